@@ -1,0 +1,35 @@
+package io.kindb.catalog;
+
+import org.jspecify.annotations.Nullable;
+/**
+ * A table column. Its {@code id} is its index in {@link Table#columns} and in a row's value array.
+ *
+ * @param defaultExpression the SQL text of the default, if any
+ * @param missingValue the encoded value for rows that were stored before the column existed
+ * @param sequenceId the sequence that the column owns (serial or identity), or 0
+ * @param hidden true for the generated key of a table that has no primary key
+ */
+public record Column(
+    int id,
+    String name,
+    ColumnType type,
+    boolean notNull,
+    @Nullable String defaultExpression,
+    byte @Nullable [] missingValue,
+    Identity identity,
+    int sequenceId,
+    boolean hidden,
+    ElementState state) {
+
+  /** The column's {@code GENERATED ... AS IDENTITY} clause. */
+  public enum Identity {
+    NONE,
+    BY_DEFAULT,
+    ALWAYS
+  }
+
+  /** Returns whether statements can name the column. */
+  public boolean isVisible() {
+    return state == ElementState.PUBLIC && !hidden;
+  }
+}

@@ -1,0 +1,56 @@
+package io.kindb.catalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/**
+ * An edge of the constraint graph, from a child table to a parent table.
+ *
+ * @param childColumnIds the referencing columns, in the order of the referenced key
+ * @param parentIndexId the referenced UNIQUE index, or {@code parentTableId} for the primary key
+ * @param reverseIndexId the child table's {@link Index.Kind#REVERSE} index on {@code childColumnIds}
+ * @param nulledColumnIds the columns that SET NULL clears
+ * @param previousBehavior what deletes did in the preceding version, while that is being changed
+ * @param validated false under NOT VALID, when existing rows may reference absent parents
+ */
+public record ForeignKey(
+    int id,
+    String name,
+    int childTableId,
+    List<Integer> childColumnIds,
+    int parentTableId,
+    List<Integer> parentColumnIds,
+    int parentIndexId,
+    int reverseIndexId,
+    ReferentialAction onDelete,
+    ReferentialAction onUpdate,
+    List<Integer> nulledColumnIds,
+    @Nullable DeleteBehavior previousBehavior,
+    boolean matchFull,
+    Timing timing,
+    boolean validated,
+    State state) {
+
+  /** When the constraint is checked in a transaction block. */
+  public enum Timing {
+    NOT_DEFERRABLE,
+    INITIALLY_IMMEDIATE,
+    INITIALLY_DEFERRED
+  }
+
+  /** The rollout states, in the order of adding the constraint. */
+  public enum State {
+    /** Writers only remove entries. */
+    DELETE_ONLY,
+    /** Writers check parents, add entries and treat the edge as blocking; deletes ignore it. */
+    WRITE_ONLY,
+    /** As before, and a delete that would need the edge waits. */
+    GUARDED,
+    /** Deletes apply the action; writers still treat the edge as blocking. */
+    PUBLIC_STRICT,
+    PUBLIC
+  }
+
+  public boolean referencesPrimaryKey() {
+    return parentIndexId == parentTableId;
+  }
+}

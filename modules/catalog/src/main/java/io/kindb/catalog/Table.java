@@ -1,0 +1,39 @@
+package io.kindb.catalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/**
+ * A table. Tables, indexes, constraints and sequences share one id space, and ids are not reused.
+ *
+ * @param columns all columns ever added, dropped ones included, indexed by column id
+ * @param state {@link ElementState#PUBLIC} if statements can name the table
+ */
+public record Table(
+    int id,
+    String name,
+    List<Column> columns,
+    String primaryKeyName,
+    List<Integer> primaryKeyColumnIds,
+    List<Index> indexes,
+    List<CheckConstraint> checks,
+    ElementState state) {
+
+  /** Returns the visible column named {@code columnName}. */
+  public @Nullable Column findColumn(String columnName) {
+    for (Column column : columns) {
+      if (column.isVisible() && column.name().equals(columnName)) {
+        return column;
+      }
+    }
+    return null;
+  }
+
+  public Index getIndex(int indexId) {
+    for (Index index : indexes) {
+      if (index.id() == indexId) {
+        return index;
+      }
+    }
+    throw new IllegalArgumentException("table %s has no indexId=%d".formatted(name, indexId));
+  }
+}

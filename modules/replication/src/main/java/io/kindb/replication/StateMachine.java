@@ -1,0 +1,36 @@
+package io.kindb.replication;
+
+import org.jspecify.annotations.Nullable;
+/**
+ * The replicated state of one group on one node. All methods are called on the group's event loop.
+ *
+ * <p>The state has two parts: the storage keys that start with the group id, and an in-memory part
+ * that is saved only by {@link #serializeState}. A checkpoint pairs that value with an applied
+ * index. After a crash, storage may be ahead of the checkpoint and the log is replayed from the
+ * checkpoint, so the writes of {@link #apply} must not depend on what it reads from storage.
+ */
+public interface StateMachine {
+  /** Creates the state machines of a node. */
+  interface Factory {
+    /** {@code state} is a value of {@link StateMachine#serializeState}, or null for a new group. */
+    StateMachine createStateMachine(Replica replica, byte @Nullable [] state);
+  }
+
+  /** Applies a committed command. Indexes increase, but skip Raft's own entries. */
+  void apply(long index, byte[] command);
+
+  /** Returns the in-memory state as of the last applied command, for a checkpoint or snapshot. */
+  byte[] serializeState();
+
+  /** The replica leads and has applied every command of earlier terms. */
+  void onLeadershipGained();
+
+  /**
+   * The replica stopped leading, or began a leadership transfer. Commands that it proposed may still
+   * be applied. If it leads again, {@link #onLeadershipGained} follows after they are all decided.
+   */
+  void onLeadershipLost();
+
+  /** The replica was removed or is being replaced by a snapshot. It does not lead. */
+  void close();
+}

@@ -1,0 +1,84 @@
+package io.kindb.runtime;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** Reads what {@link ByteWriter} wrote. Throws {@link IndexOutOfBoundsException} past the end. */
+public final class ByteReader {
+  private final byte[] buffer;
+  private final int limit;
+  private int position;
+
+  public ByteReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public ByteReader(byte[] bytes, int offset, int length) {
+    buffer = bytes;
+    position = offset;
+    limit = offset + length;
+  }
+
+  /** Returns the next byte as an unsigned number. */
+  public int readByte() {
+    return buffer[skip(1)] & 0xFF;
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  /** Returns the next two bytes as an unsigned number. */
+  public int readShort() {
+    return (readByte() << 8) | readByte();
+  }
+
+  public int readInt() {
+    return Bytes.getInt(buffer, skip(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return Bytes.getLong(buffer, skip(Long.BYTES));
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+  }
+
+  public int readVarInt() {
+    return (int) readVarLong();
+  }
+
+  public byte[] readRaw(int length) {
+    int offset = skip(length);
+    return Arrays.copyOfRange(buffer, offset, offset + length);
+  }
+
+  public byte[] readBytes() {
+    return readRaw(readVarInt());
+  }
+
+  public String readString() {
+    int length = readVarInt();
+    return new String(buffer, skip(length), length, StandardCharsets.UTF_8);
+  }
+
+  public int getRemaining() {
+    return limit - position;
+  }
+
+  /** Advances by {@code byteCount} and returns the previous position. */
+  public int skip(int byteCount) {
+    int start = Objects.checkFromIndexSize(position, byteCount, limit);
+    position += byteCount;
+    return start;
+  }
+}

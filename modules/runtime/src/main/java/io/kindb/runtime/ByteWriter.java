@@ -1,0 +1,104 @@
+package io.kindb.runtime;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growable buffer. Fixed-width numbers are big-endian; variable-width numbers are LEB128. */
+public final class ByteWriter {
+  private byte[] buffer;
+  private int size;
+
+  public ByteWriter() {
+    this(64);
+  }
+
+  public ByteWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
+
+  public void writeByte(int value) {
+    reserve(1);
+    buffer[size++] = (byte) value;
+  }
+
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  public void writeShort(int value) {
+    writeByte(value >>> 8);
+    writeByte(value);
+  }
+
+  public void writeInt(int value) {
+    reserve(Integer.BYTES);
+    Bytes.setInt(buffer, size, value);
+    size += Integer.BYTES;
+  }
+
+  public void writeLong(long value) {
+    reserve(Long.BYTES);
+    Bytes.setLong(buffer, size, value);
+    size += Long.BYTES;
+  }
+
+  /** Writes {@code value} as unsigned, in one byte if it is below 128. */
+  public void writeVarLong(long value) {
+    reserve(10);
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      buffer[size++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    buffer[size++] = (byte) remaining;
+  }
+
+  public void writeVarInt(int value) {
+    writeVarLong(Integer.toUnsignedLong(value));
+  }
+
+  /** Writes {@code bytes} without a length. */
+  public void writeRaw(byte[] bytes) {
+    writeRaw(bytes, 0, bytes.length);
+  }
+
+  public void writeRaw(byte[] bytes, int offset, int length) {
+    reserve(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
+  }
+
+  /** Writes the length of {@code bytes}, then their content. */
+  public void writeBytes(byte[] bytes) {
+    writeVarInt(bytes.length);
+    writeRaw(bytes);
+  }
+
+  public void writeString(String text) {
+    writeBytes(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the internal array, which is valid up to {@link #getSize} until the next write. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
+  /** Discards all bytes from {@code newSize} on. */
+  public void truncate(int newSize) {
+    size = newSize;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  private void reserve(int byteCount) {
+    if (buffer.length - size < byteCount) {
+      buffer = Arrays.copyOf(buffer, Math.max(size + byteCount, buffer.length * 2));
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.kindb.runtime;
+
+/** Converts values of one type to and from bytes. Implementations are thread-safe. */
+public interface Codec<T> {
+  void write(ByteWriter writer, T value);
+
+  T read(ByteReader reader);
+
+  default byte[] encode(T value) {
+    var writer = new ByteWriter();
+    write(writer, value);
+    return writer.toByteArray();
+  }
+
+  default T decode(byte[] bytes) {
+    return read(new ByteReader(bytes));
+  }
+}

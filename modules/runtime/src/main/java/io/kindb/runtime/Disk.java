@@ -1,0 +1,43 @@
+package io.kindb.runtime;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files in a node's data directory, named by relative paths. Thread-safe. All methods block, so
+ * after start-up they are called through {@link EventLoop#executeBlocking}. Failures are thrown as
+ * {@link java.io.UncheckedIOException}. Creating and deleting a file are durable on return.
+ */
+public interface Disk {
+  /** An open file. A crash may lose or tear any write that {@link #sync} has not covered. */
+  interface DiskFile extends AutoCloseable {
+    long getSizeBytes();
+
+    void write(long position, byte[] source, int offset, int length);
+
+    /** Returns {@code length} bytes, or fewer if the file ends first. */
+    byte[] read(long position, int length);
+
+    void sync();
+
+    @Override
+    void close();
+  }
+
+  /** Opens a file, creating it and its directory if they are absent. */
+  DiskFile openFile(String name);
+
+  void deleteFile(String name);
+
+  /** Returns the sorted relative paths of the files in {@code directory}. */
+  List<String> listFiles(String directory);
+
+  /** Returns a small file's content, or null if it is absent. */
+  byte @Nullable [] readFile(String name);
+
+  /** Replaces a small file's content atomically and durably. */
+  void replaceFile(String name, byte[] content);
+
+  /** Returns a value that differs when the file has been restored from a copy. */
+  long getFileFingerprint(String name);
+}

@@ -1,0 +1,17 @@
+package io.kindb.runtime;
+
+/**
+ * The node's hybrid logical clock. Thread-safe. Every message carries the sender's clock and raises
+ * the receiver's before it is handled. The clock never exceeds a bound that is durable on disk, and
+ * a restarted node resumes from that bound, so it never goes backwards.
+ */
+public interface HybridClock {
+  /** A timestamp is approximately the Unix time in microseconds shifted left by this amount. */
+  int LOGICAL_BITS = 10;
+
+  /** Returns a timestamp greater than every timestamp returned or observed before. */
+  long nextTimestamp();
+
+  /** Raises the clock to at least {@code timestamp}. */
+  void observeTimestamp(long timestamp);
+}

@@ -1,0 +1,40 @@
+package io.kindb.runtime;
+
+import java.util.function.IntConsumer;
+
+/**
+ * One event loop's access to other loops and nodes. Not thread-safe.
+ *
+ * <p>Messages may be lost, duplicated and reordered, but are never corrupted. All messages of one
+ * turn to one peer leave in one write. A message to the local node is passed by reference and is
+ * never handled inside the sending call, so messages must not be modified after they are sent. A
+ * message is handled by the destination's {@link NodeRuntime#getEventLoop loop for its shard}.
+ */
+public interface Messenger {
+  /** Receives one-way messages. A reply sent to {@code sourceShard} reaches the sending loop. */
+  interface MessageHandler<M> {
+    void handleMessage(int sourceNodeId, int sourceShard, M message);
+  }
+
+  /** Answers requests. If the promise fails, the caller gets an {@link UnreachableException}. */
+  interface RequestHandler<Q, R> {
+    Promise<R> handleRequest(int sourceNodeId, Q request);
+  }
+
+  <M> void subscribe(Topic<M> topic, MessageHandler<M> handler);
+
+  <M> void send(Topic<M> topic, int nodeId, int shard, M message);
+
+  <Q, R> void serve(Service<Q, R> service, RequestHandler<Q, R> handler);
+
+  /** Fails with {@link UnreachableException} on a timeout or as soon as the connection is lost. */
+  <Q, R> Promise<R> call(
+      Service<Q, R> service, int nodeId, int shard, Q request, long timeoutMillis);
+
+  /** Calls shard 0 of the process at {@code address}. Neither side needs to have an identity. */
+  <Q, R> Promise<R> callAddress(
+      Service<Q, R> service, NodeAddress address, Q request, long timeoutMillis);
+
+  /** Calls {@code listener} with a peer's id when a connection to it is refused or closed. */
+  void addDisconnectListener(IntConsumer listener);
+}

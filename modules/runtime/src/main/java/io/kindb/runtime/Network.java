@@ -1,0 +1,23 @@
+package io.kindb.runtime;
+
+/**
+ * The node's identity and address book. Thread-safe.
+ *
+ * <p>A node id is a positive number that names one store: a node that loses its disk joins under a
+ * new id. A message sent to a node id is delivered only to a process with that id in the same
+ * cluster. A node also learns the address of every peer that connects to it.
+ */
+public interface Network {
+  /** The id of a node that has not joined a cluster, and of an unknown node. */
+  int NO_NODE = 0;
+
+  NodeAddress getLocalAddress();
+
+  /** Returns the id given to {@link #setIdentity}, or {@link #NO_NODE}. */
+  int getLocalNodeId();
+
+  /** Enables messages by node id. Called once, after the node has joined a cluster. */
+  void setIdentity(long clusterId, int nodeId);
+
+  void setPeerAddress(int nodeId, NodeAddress address);
+}

@@ -1,0 +1,205 @@
+package io.kindb.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The eventual result of an operation. Not thread-safe: it is created, completed and observed on
+ * one event loop. Callbacks run synchronously, in registration order.
+ *
+ * <p>A {@link RuntimeException} thrown by a transformation fails the derived promise. An {@link
+ * Error}, and anything thrown by an {@link #onComplete} callback, propagates to the event loop.
+ */
+public final class Promise<T> {
+  /** Receives a result. Exactly one of the arguments is null. */
+  public interface Callback<T> {
+    void accept(@Nullable T value, @Nullable RuntimeException failure);
+  }
+
+  private @Nullable T value;
+  private @Nullable RuntimeException failure;
+  private @Nullable Callback<T> firstCallback;
+  private @Nullable List<Callback<T>> laterCallbacks;
+
+  public static <T> Promise<T> of(T value) {
+    var promise = new Promise<T>();
+    promise.value = value;
+    return promise;
+  }
+
+  public static Promise<Unit> done() {
+    return of(Unit.VALUE);
+  }
+
+  public static <T> Promise<T> failed(RuntimeException failure) {
+    var promise = new Promise<T>();
+    promise.failure = failure;
+    return promise;
+  }
+
+  /** Calls {@code operation}, converting a thrown exception into a failed promise. */
+  public static <T> Promise<T> start(Supplier<Promise<T>> operation) {
+    try {
+      return operation.get();
+    } catch (RuntimeException exception) {
+      return failed(exception);
+    }
+  }
+
+  /** Waits for all promises, then yields their values in order or the first one's failure. */
+  public static <T> Promise<List<T>> all(List<Promise<T>> promises) {
+    var combined = new Promise<List<T>>();
+    int[] pendingCount = {promises.size() + 1};
+    Callback<T> countDown =
+        (_, _) -> {
+          if (--pendingCount[0] == 0) {
+            completeWithAll(combined, promises);
+          }
+        };
+    for (Promise<T> promise : promises) {
+      promise.onComplete(countDown);
+    }
+    countDown.accept(null, null);
+    return combined;
+  }
+
+  private static <T> void completeWithAll(Promise<List<T>> combined, List<Promise<T>> promises) {
+    var values = new ArrayList<T>(promises.size());
+    for (Promise<T> promise : promises) {
+      if (promise.failure != null) {
+        combined.fail(promise.failure);
+        return;
+      }
+      values.add(promise.getValue());
+    }
+    combined.complete(values);
+  }
+
+  /** Runs {@code iteration} until it yields false or fails, in constant stack depth. */
+  public static Promise<Unit> repeatWhile(Supplier<Promise<Boolean>> iteration) {
+    var finished = new Promise<Unit>();
+    continueLoop(iteration, of(true), finished);
+    return finished;
+  }
+
+  private static void continueLoop(
+      Supplier<Promise<Boolean>> iteration, Promise<Boolean> previous, Promise<Unit> finished) {
+    Promise<Boolean> current = previous;
+    while (Boolean.TRUE.equals(current.value)) {
+      current = start(iteration);
+    }
+    Promise<Boolean> last = current;
+    if (last.isDone()) {
+      finished.settle(last.failure == null ? Unit.VALUE : null, last.failure);
+    } else {
+      last.onComplete((_, _) -> continueLoop(iteration, last, finished));
+    }
+  }
+
+  public boolean isDone() {
+    return value != null || failure != null;
+  }
+
+  /** Returns the value of a promise that is done, or throws its failure. */
+  public T getValue() {
+    if (failure != null) {
+      throw failure;
+    }
+    return requireNonNull(value, "the promise is not done");
+  }
+
+  /** Sets the value. Has no effect if the promise is already done. */
+  public void complete(T result) {
+    settle(result, null);
+  }
+
+  /** Sets the failure. Has no effect if the promise is already done. */
+  public void fail(RuntimeException cause) {
+    settle(null, cause);
+  }
+
+  public void onComplete(Callback<T> callback) {
+    if (isDone()) {
+      callback.accept(value, failure);
+    } else if (firstCallback == null) {
+      firstCallback = callback;
+    } else {
+      if (laterCallbacks == null) {
+        laterCallbacks = new ArrayList<>();
+      }
+      laterCallbacks.add(callback);
+    }
+  }
+
+  /** Consumes the value of an operation that must not fail. A failure stops the node. */
+  public void onValue(Consumer<T> consumer) {
+    onComplete((_, _) -> consumer.accept(getValue()));
+  }
+
+  /** Copies this promise's result to {@code target}. */
+  public void forwardTo(Promise<T> target) {
+    onComplete(target::settle);
+  }
+
+  public <R> Promise<R> map(Function<T, R> transformation) {
+    return then(result -> of(transformation.apply(result)));
+  }
+
+  public <R> Promise<R> then(Function<T, Promise<R>> next) {
+    return handle(next, Promise::failed);
+  }
+
+  public Promise<T> recover(Function<RuntimeException, Promise<T>> fallback) {
+    return handle(Promise::of, fallback);
+  }
+
+  /** Runs {@code action} on either result, before the callbacks of the returned promise. */
+  public Promise<T> andFinally(Runnable action) {
+    onComplete((_, _) -> action.run());
+    return this;
+  }
+
+  /** Continues with {@code next} on success and with {@code fallback} on failure. */
+  public <R> Promise<R> handle(
+      Function<T, Promise<R>> next, Function<RuntimeException, Promise<R>> fallback) {
+    if (isDone()) {
+      return applyContinuation(next, fallback);
+    }
+    var derived = new Promise<R>();
+    onComplete((_, _) -> applyContinuation(next, fallback).forwardTo(derived));
+    return derived;
+  }
+
+  private <R> Promise<R> applyContinuation(
+      Function<T, Promise<R>> next, Function<RuntimeException, Promise<R>> fallback) {
+    try {
+      return failure == null ? next.apply(getValue()) : fallback.apply(failure);
+    } catch (RuntimeException exception) {
+      return failed(exception);
+    }
+  }
+
+  private void settle(@Nullable T result, @Nullable RuntimeException cause) {
+    if (isDone()) {
+      return;
+    }
+    value = result;
+    failure = cause;
+    Callback<T> first = firstCallback;
+    List<Callback<T>> later = laterCallbacks;
+    firstCallback = null;
+    laterCallbacks = null;
+    if (first != null) {
+      first.accept(result, cause);
+    }
+    if (later != null) {
+      later.forEach(callback -> callback.accept(result, cause));
+    }
+  }
+}

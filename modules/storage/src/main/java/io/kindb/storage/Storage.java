@@ -1,0 +1,22 @@
+package io.kindb.storage;
+
+import io.kindb.runtime.EventLoop;
+/**
+ * An ordered key-value store. Thread-safe.
+ *
+ * <p>The first two bytes of a key are the id of the replication group that owns it. A scan whose
+ * bounds lie within one prefix of {@link #FILTER_PREFIX_LENGTH} bytes uses a Bloom filter.
+ */
+public interface Storage extends AutoCloseable {
+  /** Group id (2 bytes), relation id (4 bytes) and the first 8 bytes of the first column. */
+  int FILTER_PREFIX_LENGTH = 14;
+
+  /** Returns the session of {@code loop}, the same one on every call. */
+  StorageSession getSession(EventLoop loop);
+
+  /** Blocks until every write that a session has {@link StorageSession#submit submitted} is durable. */
+  void flush();
+
+  @Override
+  void close();
+}
