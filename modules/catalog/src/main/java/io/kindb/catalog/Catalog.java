@@ -1,6 +1,7 @@
 package io.kindb.catalog;
 
 import java.util.List;
+
 /**
  * One immutable version of the schema with all its constraints. Lists are ordered by id.
  *

@@ -1,6 +1,7 @@
 package io.kindb.catalog;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * A table column. Its {@code id} is its index in {@link Table#columns} and in a row's value array.
  *

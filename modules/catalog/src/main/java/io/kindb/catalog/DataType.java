@@ -1,6 +1,5 @@
 package io.kindb.catalog;
 
-import java.util.UUID;
 /**
  * The storable types, each with its PostgreSQL name and OID and the Java class of its values. SQL
  * NULL is Java null. Constants are stored by ordinal, so new ones are appended.

@@ -1,6 +1,5 @@
 package io.kindb.catalog;
 
-
 /** What a delete does when it reaches a parent row through one foreign key. */
 public enum DeleteBehavior {
   /** The constraint is not enforced yet, or an older constraint on the same columns acts. */

@@ -1,6 +1,5 @@
 package io.kindb.catalog;
 
-
 /** The rollout state of a column, index or CHECK constraint, in the order of adding it. */
 public enum ElementState {
   /** Writers remove index entries and preserve column values, but add and check nothing. */

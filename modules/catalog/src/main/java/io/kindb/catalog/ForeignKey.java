@@ -2,12 +2,14 @@ package io.kindb.catalog;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * An edge of the constraint graph, from a child table to a parent table.
  *
  * @param childColumnIds the referencing columns, in the order of the referenced key
  * @param parentIndexId the referenced UNIQUE index, or {@code parentTableId} for the primary key
- * @param reverseIndexId the child table's {@link Index.Kind#REVERSE} index on {@code childColumnIds}
+ * @param reverseIndexId the child table's {@link Index.Kind#REVERSE} index on {@code
+ *     childColumnIds}
  * @param nulledColumnIds the columns that SET NULL clears
  * @param previousBehavior what deletes did in the preceding version, while that is being changed
  * @param validated false under NOT VALID, when existing rows may reference absent parents

@@ -1,6 +1,7 @@
 package io.kindb.catalog;
 
 import java.util.List;
+
 /**
  * A set of entries that order a table's rows by {@code columnIds}, then by primary key.
  *
@@ -11,7 +12,12 @@ import java.util.List;
  * @param constraint true if the index was declared as a UNIQUE constraint
  */
 public record Index(
-    int id, String name, Kind kind, List<Integer> columnIds, boolean constraint, ElementState state) {
+    int id,
+    String name,
+    Kind kind,
+    List<Integer> columnIds,
+    boolean constraint,
+    ElementState state) {
 
   /** How entries are placed and constrained. */
   public enum Kind {

@@ -1,6 +1,5 @@
 package io.kindb.catalog;
 
-
 /** What happens to a child row when its parent key is deleted or updated. */
 public enum ReferentialAction {
   NO_ACTION,

@@ -2,6 +2,7 @@ package io.kindb.catalog;
 
 import java.util.EnumMap;
 import java.util.Map;
+
 /** An error for the client, with PostgreSQL's SQLSTATE and optional error fields. */
 public class SqlException extends RuntimeException {
   private static final long serialVersionUID = 1;

@@ -91,10 +91,10 @@ public enum SqlState {
   private final String code;
 
   SqlState(String code) {
- this.code = code;
- }
+    this.code = code;
+  }
 
- public String getCode() {
- return code;
- }
+  public String getCode() {
+    return code;
+  }
 }

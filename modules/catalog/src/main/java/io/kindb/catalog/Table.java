@@ -2,6 +2,7 @@ package io.kindb.catalog;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A table. Tables, indexes, constraints and sequences share one id space, and ids are not reused.
  *

@@ -3,6 +3,7 @@ package io.kindb.replication;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.storage.StorageSession;
+
 /** A state machine's handle on its Raft group. Used only on the group's event loop. */
 public interface Replica {
   /** The metadata group. Partition ids, from 1, are the ids of the other groups. */
@@ -19,14 +20,16 @@ public interface Replica {
 
   /**
    * Appends {@code command} and returns its index. Legal only between {@link
-   * StateMachine#onLeadershipGained} and {@link StateMachine#onLeadershipLost}. Either the command is
-   * applied at that index or leadership is lost first. It never calls the state machine directly.
+   * StateMachine#onLeadershipGained} and {@link StateMachine#onLeadershipLost}. Either the command
+   * is applied at that index or leadership is lost first. It never calls the state machine
+   * directly.
    */
   long propose(byte[] command);
 
   /**
    * Yields true once a majority has acknowledged this leader's term in a message round that began
-   * after this call, and false if leadership is lost first. One round serves all of a loop's groups.
+   * after this call, and false if leadership is lost first. One round serves all of a loop's
+   * groups.
    */
   Promise<Boolean> confirmLeadership();
 }

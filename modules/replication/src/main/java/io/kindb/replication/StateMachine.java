@@ -1,6 +1,7 @@
 package io.kindb.replication;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * The replicated state of one group on one node. All methods are called on the group's event loop.
  *
@@ -26,8 +27,9 @@ public interface StateMachine {
   void onLeadershipGained();
 
   /**
-   * The replica stopped leading, or began a leadership transfer. Commands that it proposed may still
-   * be applied. If it leads again, {@link #onLeadershipGained} follows after they are all decided.
+   * The replica stopped leading, or began a leadership transfer. Commands that it proposed may
+   * still be applied. If it leads again, {@link #onLeadershipGained} follows after they are all
+   * decided.
    */
   void onLeadershipLost();
 

@@ -1,6 +1,7 @@
 package io.kindb.storage;
 
 import io.kindb.runtime.EventLoop;
+
 /**
  * An ordered key-value store. Thread-safe.
  *
@@ -14,7 +15,9 @@ public interface Storage extends AutoCloseable {
   /** Returns the session of {@code loop}, the same one on every call. */
   StorageSession getSession(EventLoop loop);
 
-  /** Blocks until every write that a session has {@link StorageSession#submit submitted} is durable. */
+  /**
+   * Blocks until every write that a session has {@link StorageSession#submit submitted} is durable.
+   */
   void flush();
 
   @Override

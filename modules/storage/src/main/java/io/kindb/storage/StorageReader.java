@@ -1,6 +1,7 @@
 package io.kindb.storage;
 
 import org.jspecify.annotations.Nullable;
+
 /** Read access to a store or to a snapshot of it. */
 public interface StorageReader {
   /** Receives the pairs of a scan. It may keep the arrays, and must not call the reader. */

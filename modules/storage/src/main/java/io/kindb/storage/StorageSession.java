@@ -1,6 +1,5 @@
 package io.kindb.storage;
 
-
 /**
  * One event loop's access to the store. Not thread-safe. Writes are collected in a batch that is
  * submitted at the end of the turn at the latest; reads always see the session's earlier writes.

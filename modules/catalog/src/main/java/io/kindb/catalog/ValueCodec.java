@@ -1,0 +1,146 @@
+package io.kindb.catalog;
+
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+
+/**
+ * Encodes one non-null value of a {@link DataType}, for a key or for a row. The formats are part of
+ * the versioned key and row formats that contain them.
+ *
+ * <p>Key encodings are prefix-free and sort like the SQL values under unsigned byte comparison.
+ * Equal SQL values have equal key encodings, also across the integer widths and across {@code text}
+ * and {@code varchar}. A key loses the scale of a numeric and the padding of a {@code char}, so it
+ * is never decoded. A {@code jsonb} key sorts by its text.
+ *
+ * <p>Value encodings are self-delimiting and lossless. They too are shared by the integer widths
+ * and by {@code text} and {@code varchar}, so widening a column rewrites no row.
+ */
+public final class ValueCodec {
+  private static final int NEGATIVE_MARKER = 1;
+  private static final int ZERO_MARKER = 2;
+  private static final int POSITIVE_MARKER = 3;
+
+  private ValueCodec() {}
+
+  /** Appends the order-preserving encoding of {@code value}. */
+  public static void writeKey(ByteWriter writer, DataType type, Object value) {
+    switch (type) {
+      case BOOLEAN -> writer.writeBoolean((Boolean) value);
+      case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ ->
+          writer.writeLong((Long) value ^ Long.MIN_VALUE);
+      case NUMERIC -> writeNumericKey(writer, (BigDecimal) value);
+      case REAL, DOUBLE -> writeFloatKey(writer, (Double) value);
+      case TEXT, VARCHAR, JSONB -> writeStringKey(writer, (String) value);
+      case CHAR -> writeStringKey(writer, stripPadding((String) value));
+      case BYTEA -> writeBytesKey(writer, (byte[]) value);
+      case UUID -> writeUuid(writer, (UUID) value);
+    }
+  }
+
+  /** Appends the encoding of {@code value} that {@link #readValue} decodes. */
+  public static void writeValue(ByteWriter writer, DataType type, Object value) {
+    switch (type) {
+      case BOOLEAN -> writer.writeBoolean((Boolean) value);
+      case SMALLINT, INTEGER, BIGINT, DATE -> writeZigZag(writer, (Long) value);
+      case TIMESTAMP, TIMESTAMPTZ -> writer.writeLong((Long) value);
+      case NUMERIC -> writeNumericValue(writer, (BigDecimal) value);
+      case REAL, DOUBLE -> writer.writeLong(Double.doubleToLongBits((Double) value));
+      case TEXT, VARCHAR, CHAR, JSONB -> writer.writeString((String) value);
+      case BYTEA -> writer.writeBytes((byte[]) value);
+      case UUID -> writeUuid(writer, (UUID) value);
+    }
+  }
+
+  /** Reads one value that {@link #writeValue} wrote. */
+  public static Object readValue(ByteReader reader, DataType type) {
+    return switch (type) {
+      case BOOLEAN -> reader.readBoolean();
+      case SMALLINT, INTEGER, BIGINT, DATE -> readZigZag(reader);
+      case TIMESTAMP, TIMESTAMPTZ -> reader.readLong();
+      case NUMERIC -> new BigDecimal(new BigInteger(reader.readBytes()), (int) readZigZag(reader));
+      case REAL, DOUBLE -> Double.longBitsToDouble(reader.readLong());
+      case TEXT, VARCHAR, CHAR, JSONB -> reader.readString();
+      case BYTEA -> reader.readBytes();
+      case UUID -> new UUID(reader.readLong(), reader.readLong());
+    };
+  }
+
+  /** Returns {@code text} without the trailing spaces that pad a {@code char} value. */
+  public static String stripPadding(String text) {
+    int end = text.length();
+    while (end > 0 && text.charAt(end - 1) == ' ') {
+      end--;
+    }
+    return text.substring(0, end);
+  }
+
+  /** Writes a sign marker, the decimal exponent and the digits, inverted for a negative value. */
+  private static void writeNumericKey(ByteWriter writer, BigDecimal value) {
+    if (value.signum() == 0) {
+      writer.writeByte(ZERO_MARKER);
+      return;
+    }
+    int inversionMask = value.signum() < 0 ? -1 : 0;
+    writer.writeByte(value.signum() < 0 ? NEGATIVE_MARKER : POSITIVE_MARKER);
+    writer.writeInt((value.precision() - value.scale()) ^ Integer.MIN_VALUE ^ inversionMask);
+    String digits = value.unscaledValue().abs().toString();
+    int end = digits.length();
+    while (digits.charAt(end - 1) == '0') {
+      end--;
+    }
+    for (int index = 0; index < end; index += 2) {
+      int highDigit = digits.charAt(index) - '0';
+      int lowDigit = index + 1 < end ? digits.charAt(index + 1) - '0' : 0;
+      writer.writeByte((highDigit * 10 + lowDigit + 1) ^ inversionMask);
+    }
+    writer.writeByte(inversionMask);
+  }
+
+  /** Adding 0.0 maps -0 to 0. NaN has one bit pattern, which sorts last as in PostgreSQL. */
+  private static void writeFloatKey(ByteWriter writer, double value) {
+    long bits = Double.doubleToLongBits(value + 0.0);
+    writer.writeLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
+  }
+
+  private static void writeStringKey(ByteWriter writer, String text) {
+    writeBytesKey(writer, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Terminates with 0x00, and escapes 0x00 as 0x01 0x01 and 0x01 as 0x01 0x02. */
+  private static void writeBytesKey(ByteWriter writer, byte[] bytes) {
+    int runStart = 0;
+    for (int index = 0; index < bytes.length; index++) {
+      if (bytes[index] == 0 || bytes[index] == 1) {
+        writer.writeRaw(bytes, runStart, index - runStart);
+        writer.writeByte(1);
+        writer.writeByte(bytes[index] + 1);
+        runStart = index + 1;
+      }
+    }
+    writer.writeRaw(bytes, runStart, bytes.length - runStart);
+    writer.writeByte(0);
+  }
+
+  private static void writeNumericValue(ByteWriter writer, BigDecimal value) {
+    writer.writeBytes(value.unscaledValue().toByteArray());
+    writeZigZag(writer, value.scale());
+  }
+
+  private static void writeUuid(ByteWriter writer, UUID value) {
+    writer.writeLong(value.getMostSignificantBits());
+    writer.writeLong(value.getLeastSignificantBits());
+  }
+
+  private static void writeZigZag(ByteWriter writer, long value) {
+    writer.writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  private static long readZigZag(ByteReader reader) {
+    long encoded = reader.readVarLong();
+    return (encoded >>> 1) ^ -(encoded & 1);
+  }
+}
