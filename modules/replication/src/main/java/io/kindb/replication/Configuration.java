@@ -1,0 +1,25 @@
+package io.kindb.replication;
+
+import java.util.List;
+
+/**
+ * The members of a group.
+ *
+ * @param index the log index of the entry that introduced it, which orders a group's configurations
+ * @param voters the node ids that vote and count towards a majority
+ * @param learners the node ids that only receive the log
+ */
+public record Configuration(long index, List<Integer> voters, List<Integer> learners) {
+  public Configuration {
+    voters = List.copyOf(voters);
+    learners = List.copyOf(learners);
+  }
+
+  public boolean isVoter(int nodeId) {
+    return voters.contains(nodeId);
+  }
+
+  public boolean isMember(int nodeId) {
+    return voters.contains(nodeId) || learners.contains(nodeId);
+  }
+}

@@ -1,0 +1,26 @@
+package io.kindb.replication;
+
+/**
+ * The sizes and intervals of one node's replication.
+ *
+ * @param segmentSizeBytes the size of a WAL segment file
+ * @param checkpointWalBytes the WAL growth that starts a checkpoint, which bounds replay at restart
+ * @param checkpointIntervalMillis the longest time between checkpoints while the WAL grows
+ * @param retainedWalBytes how much checkpointed WAL is kept for followers that are behind
+ * @param heartbeatIntervalMillis the interval between heartbeats to each peer
+ * @param failureTimeoutMillis the silence after which a peer is considered dead
+ * @param snapshotChunkBytes the size of one snapshot chunk
+ * @param maxConcurrentSnapshots the limit on outgoing and on incoming snapshots of each event loop
+ */
+public record ReplicationOptions(
+    int segmentSizeBytes,
+    long checkpointWalBytes,
+    long checkpointIntervalMillis,
+    long retainedWalBytes,
+    long heartbeatIntervalMillis,
+    long failureTimeoutMillis,
+    int snapshotChunkBytes,
+    int maxConcurrentSnapshots) {
+  public static final ReplicationOptions DEFAULT =
+      new ReplicationOptions(8 << 20, 64L << 20, 60_000, 512L << 20, 100, 700, 256 << 10, 4);
+}
