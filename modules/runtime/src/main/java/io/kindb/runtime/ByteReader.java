@@ -42,6 +42,10 @@ public final class ByteReader {
     return Bytes.getLong(buffer, skip(Long.BYTES));
   }
 
+  public double readDouble() {
+    return Double.longBitsToDouble(readLong());
+  }
+
   public long readVarLong() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
@@ -55,6 +59,12 @@ public final class ByteReader {
 
   public int readVarInt() {
     return (int) readVarLong();
+  }
+
+  /** Reads a count of elements that each occupy at least one of the remaining bytes. */
+  public int readCount() {
+    int count = readVarInt();
+    return Objects.checkIndex(count, getRemaining() + 1);
   }
 
   public byte[] readRaw(int length) {

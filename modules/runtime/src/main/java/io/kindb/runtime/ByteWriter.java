@@ -42,6 +42,10 @@ public final class ByteWriter {
     size += Long.BYTES;
   }
 
+  public void writeDouble(double value) {
+    writeLong(Double.doubleToRawLongBits(value));
+  }
+
   /** Writes {@code value} as unsigned, in one byte if it is below 128. */
   public void writeVarLong(long value) {
     reserve(10);

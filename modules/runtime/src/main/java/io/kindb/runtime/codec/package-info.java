@@ -1,0 +1,2 @@
+/** The implementation of {@link io.kindb.runtime.RecordCodec}. */
+package io.kindb.runtime.codec;
