@@ -1,0 +1,66 @@
+package io.kindb.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A query: its body with the clauses that apply to the body's whole result. */
+public record Query(
+    List<CommonTable> with,
+    Body body,
+    List<SortKey> orderBy,
+    @Nullable Expression limit,
+    @Nullable Expression offset,
+    @Nullable RowLock lock)
+    implements Statement {
+
+  public static Query of(Body body) {
+    return new Query(List.of(), body, List.of(), null, null, null);
+  }
+
+  /** One non-recursive WITH item. {@code columnNames} is empty if the statement lists none. */
+  public record CommonTable(String name, List<String> columnNames, Query query) {}
+
+  /** {@code FOR strength [OF tableNames]}, with neither NOWAIT nor SKIP LOCKED. */
+  public record RowLock(Strength strength, List<String> tableNames) {
+    /** The keywords after FOR. */
+    public enum Strength {
+      UPDATE,
+      NO_KEY_UPDATE,
+      SHARE,
+      KEY_SHARE
+    }
+  }
+
+  /** The part of a query that produces rows. */
+  public sealed interface Body {}
+
+  /**
+   * A SELECT block.
+   *
+   * @param distinct true for DISTINCT without ON
+   * @param from the comma-separated items; empty without a FROM clause
+   */
+  public record Select(
+      boolean distinct,
+      List<Expression> distinctOn,
+      List<SelectItem> items,
+      List<FromItem> from,
+      @Nullable Expression where,
+      List<Expression> groupBy,
+      @Nullable Expression having)
+      implements Body {}
+
+  /** A VALUES list. All rows have the same length. */
+  public record Values(List<List<Expression>> rows) implements Body {}
+
+  /** {@code left operator [ALL] right}. */
+  public record SetOperation(Operator operator, boolean all, Query left, Query right)
+      implements Body {
+    /** The set operators. */
+    public enum Operator {
+      UNION,
+      INTERSECT,
+      EXCEPT
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.kindb.sql.ast;
+
+import java.util.List;
+
+/**
+ * A type as a statement names it.
+ *
+ * @param name PostgreSQL's {@code pg_type.typname} for the types that have SQL keywords ({@code
+ *     int2, int4, int8, bool, numeric, float4, float8, varchar, bpchar, timestamp, timestamptz,
+ *     time, timetz, interval}), otherwise the identifier without {@code pg_catalog.}, such as
+ *     {@code text}, {@code regclass}, {@code serial}, or {@code char} for the quoted "char"
+ * @param modifiers the numbers in parentheses; CHARACTER without a length has the modifier 1
+ */
+public record TypeName(String name, List<Integer> modifiers, boolean array) {
+  public static TypeName of(String name) {
+    return new TypeName(name, List.of(), false);
+  }
+}
