@@ -1,4 +1,61 @@
 package io.kindb.sql.ast;
 
-/** A statement that changes the catalog. */
-public sealed interface DdlStatement extends Statement {}
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that changes the catalog. TRUNCATE is one, because it replaces a table's storage. */
+public sealed interface DdlStatement extends Statement {
+  /** CREATE TABLE. {@code constraints} includes the key and CHECK constraints of its columns. */
+  record CreateTable(
+      QualifiedName name,
+      boolean ifNotExists,
+      List<ColumnDefinition> columns,
+      List<TableConstraint> constraints,
+      List<Option> storageParameters)
+      implements DdlStatement {}
+
+  record AlterTable(QualifiedName name, boolean ifExists, List<AlterAction> actions)
+      implements DdlStatement {}
+
+  /** CREATE INDEX on plain columns. Every index is built as if CONCURRENTLY were given. */
+  record CreateIndex(
+      @Nullable String name,
+      QualifiedName table,
+      boolean unique,
+      boolean ifNotExists,
+      List<String> columnNames,
+      List<Option> storageParameters)
+      implements DdlStatement {}
+
+  record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)
+      implements DdlStatement {}
+
+  /** {@code ALTER SEQUENCE name OWNED BY table.columnName}. */
+  record SetSequenceOwner(
+      QualifiedName name, boolean ifExists, QualifiedName table, String columnName)
+      implements DdlStatement {}
+
+  /** {@code CREATE SCHEMA [IF NOT EXISTS] name}. */
+  record CreateSchema(String name, boolean ifNotExists) implements DdlStatement {}
+
+  /** {@code ALTER kind name RENAME TO newName}. */
+  record Rename(RelationKind kind, QualifiedName name, boolean ifExists, String newName)
+      implements DdlStatement {}
+
+  /** {@code ALTER kind name OWNER TO owner}; {@code owner} is null for CURRENT_USER. */
+  record SetOwner(RelationKind kind, QualifiedName name, boolean ifExists, @Nullable String owner)
+      implements DdlStatement {}
+
+  record Drop(RelationKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
+      implements DdlStatement {}
+
+  record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
+      implements DdlStatement {}
+
+  /** The objects that share the namespace of relations. */
+  enum RelationKind {
+    TABLE,
+    INDEX,
+    SEQUENCE
+  }
+}

@@ -6,6 +6,7 @@ import io.kindb.sql.ast.Statement;
 import java.util.List;
 
 /** Parses SQL text into the abstract syntax tree. Thread-safe. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class SqlParser {
   private SqlParser() {}
 

@@ -1,0 +1,13 @@
+package io.kindb.sql.ast;
+
+import org.jspecify.annotations.Nullable;
+
+/** The options of a sequence that does not cycle; a component is null where the default applies. */
+public record SequenceOptions(
+    @Nullable TypeName type,
+    @Nullable Long start,
+    @Nullable Long increment,
+    @Nullable Long minimum,
+    @Nullable Long maximum) {
+  public static final SequenceOptions DEFAULTS = new SequenceOptions(null, null, null, null, null);
+}
