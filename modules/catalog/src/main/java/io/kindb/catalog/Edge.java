@@ -1,0 +1,125 @@
+package io.kindb.catalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A foreign key of one catalog version, with the rules that writers and deletes apply to it. */
+public final class Edge {
+  private final ForeignKey foreignKey;
+  private final TableSchema child;
+  private final TableSchema parent;
+  private final IndexSchema reverseIndex;
+  private final DeleteBehavior deleteBehavior;
+
+  /** Links the edge into its tables. Older edges must have been created already. */
+  Edge(ForeignKey foreignKey, TableSchema child, TableSchema parent) {
+    this.foreignKey = foreignKey;
+    this.child = child;
+    this.parent = parent;
+    reverseIndex = child.getIndex(foreignKey.reverseIndexId());
+    deleteBehavior = hasActingTwin() ? DeleteBehavior.IGNORE : computeDeleteBehavior();
+    child.parentEdges.add(this);
+    parent.childEdges.add(this);
+  }
+
+  public ForeignKey getForeignKey() {
+    return foreignKey;
+  }
+
+  public TableSchema getChild() {
+    return child;
+  }
+
+  public TableSchema getParent() {
+    return parent;
+  }
+
+  public IndexSchema getReverseIndex() {
+    return reverseIndex;
+  }
+
+  public DeleteBehavior getDeleteBehavior() {
+    return deleteBehavior;
+  }
+
+  /** Returns whether writers check the parent of a new reference. */
+  public boolean isEnforcedOnWrites() {
+    return foreignKey.state() != ForeignKey.State.DELETE_ONLY;
+  }
+
+  /** Returns whether a new reference needs the ancestor check (I10). */
+  public boolean isBlockingForWriters() {
+    DeleteBehavior previous = foreignKey.previousBehavior();
+    return isEnforcedOnWrites()
+        && (foreignKey.state() != ForeignKey.State.PUBLIC
+            || deleteBehavior.isBlocking()
+            || (previous != null && previous.isBlocking()));
+  }
+
+  /** Returns whether the ancestor check follows this edge, and applies when a reference changes. */
+  public boolean isCascadeForWriters() {
+    return isEnforcedOnWrites()
+        && (foreignKey.onDelete() == ReferentialAction.CASCADE
+            || foreignKey.previousBehavior() == DeleteBehavior.CASCADE);
+  }
+
+  /** Returns whether a reference to an absent parent may exist. */
+  public boolean allowsDanglingReferences() {
+    return isEnforcedOnWrites()
+        && !(foreignKey.validated() && foreignKey.state() == ForeignKey.State.PUBLIC);
+  }
+
+  /**
+   * Returns the prefix of the entries that reference a parent row, or null if its key has a NULL.
+   */
+  public byte @Nullable [] computeChildrenPrefix(@Nullable Object[] parentValues) {
+    List<Integer> columnIds = foreignKey.parentColumnIds();
+    @Nullable Object[] keyValues = new Object[columnIds.size()];
+    for (int index = 0; index < keyValues.length; index++) {
+      keyValues[index] = parentValues[columnIds.get(index)];
+    }
+    return reverseIndex.getKeyCodec().encodePrefix(keyValues);
+  }
+
+  /** Returns the values of a child row after SET NULL. */
+  public @Nullable Object[] clearReference(@Nullable Object[] childValues) {
+    @Nullable Object[] values = childValues.clone();
+    for (int columnId : foreignKey.nulledColumnIds()) {
+      values[columnId] = null;
+    }
+    return values;
+  }
+
+  private boolean isPublic() {
+    return foreignKey.state().compareTo(ForeignKey.State.PUBLIC_STRICT) >= 0;
+  }
+
+  /** Returns whether an older public constraint has the same columns and parent. */
+  private boolean hasActingTwin() {
+    return child.parentEdges.stream()
+        .anyMatch(
+            older ->
+                older.isPublic()
+                    && older.foreignKey.parentTableId() == foreignKey.parentTableId()
+                    && older.foreignKey.parentColumnIds().equals(foreignKey.parentColumnIds())
+                    && older.foreignKey.childColumnIds().equals(foreignKey.childColumnIds()));
+  }
+
+  private DeleteBehavior computeDeleteBehavior() {
+    if (!isPublic()) {
+      return foreignKey.state() == ForeignKey.State.GUARDED
+          ? DeleteBehavior.GUARD
+          : DeleteBehavior.IGNORE;
+    }
+    return switch (foreignKey.onDelete()) {
+      case NO_ACTION -> DeleteBehavior.NO_ACTION;
+      case RESTRICT -> DeleteBehavior.RESTRICT;
+      case CASCADE -> DeleteBehavior.CASCADE;
+      case SET_NULL ->
+          foreignKey.nulledColumnIds().stream()
+                  .anyMatch(id -> child.getTable().columns().get(id).notNull())
+              ? DeleteBehavior.NOT_NULL_VIOLATION
+              : DeleteBehavior.SET_NULL;
+    };
+  }
+}

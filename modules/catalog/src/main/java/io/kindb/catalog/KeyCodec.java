@@ -1,0 +1,105 @@
+package io.kindb.catalog;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.kindb.runtime.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the columns of a primary key or an index as a key prefix, and chooses its partition.
+ *
+ * <p>The partition is a hash of the first column alone, whatever the relation and the integer
+ * width. In a nullable key, each column starts with a marker byte that sorts NULL last.
+ */
+public final class KeyCodec {
+  /** The partition id of a prefix whose entries may be in any partition. */
+  public static final int ANY_PARTITION = 0;
+
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+  private static final int VALUE_MARKER = 1;
+  private static final int NULL_MARKER = 2;
+
+  private final int relationId;
+  private final int partitionCount;
+  private final int[] columnIds;
+  private final DataType[] dataTypes;
+  private final boolean nullable;
+  private final boolean local;
+
+  KeyCodec(
+      int relationId, List<Column> columns, boolean nullable, boolean local, int partitionCount) {
+    this.relationId = relationId;
+    this.partitionCount = partitionCount;
+    this.columnIds = columns.stream().mapToInt(Column::id).toArray();
+    this.dataTypes =
+        columns.stream().map(column -> column.type().dataType()).toArray(DataType[]::new);
+    this.nullable = nullable;
+    this.local = local;
+  }
+
+  public int getRelationId() {
+    return relationId;
+  }
+
+  public int getColumnCount() {
+    return columnIds.length;
+  }
+
+  /** Returns the key's columns from a row's values, in key order. */
+  public @Nullable Object[] extractValues(@Nullable Object[] rowValues) {
+    @Nullable Object[] keyValues = new Object[columnIds.length];
+    for (int index = 0; index < columnIds.length; index++) {
+      keyValues[index] = rowValues[columnIds[index]];
+    }
+    return keyValues;
+  }
+
+  /**
+   * Encodes the first {@code keyValues.length} columns. The partition id of the result is {@link
+   * #ANY_PARTITION} if those values do not determine it. Returns null if a value is null and the
+   * key is not nullable, since no such key exists.
+   */
+  public byte @Nullable [] encodePrefix(@Nullable Object[] keyValues) {
+    var writer = new ByteWriter(40);
+    int partitionId = ANY_PARTITION;
+    for (int index = 0; index < keyValues.length; index++) {
+      Object value = keyValues[index];
+      if (nullable) {
+        writer.writeByte(value == null ? NULL_MARKER : VALUE_MARKER);
+      }
+      if (value != null) {
+        int start = writer.getSize();
+        ValueCodec.writeKey(writer, dataTypes[index], value);
+        if (index == 0 && !local) {
+          long hash = HASHER.hashBytesToLong(writer.getBuffer(), start, writer.getSize() - start);
+          partitionId = 1 + (int) Long.remainderUnsigned(hash, partitionCount);
+        }
+      } else if (!nullable) {
+        return null;
+      }
+    }
+    return Keys.createKey(partitionId, relationId, writer.getBuffer(), 0, writer.getSize());
+  }
+
+  /** Encodes all key columns of a row that is being stored, within the size limit. */
+  byte @Nullable [] encodeRow(@Nullable Object[] rowValues) {
+    byte[] key = encodePrefix(extractValues(rowValues));
+    if (key != null && key.length - Keys.HEADER_LENGTH > Keys.MAX_COLUMNS_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "index row size %d exceeds maximum %d"
+              .formatted(key.length - Keys.HEADER_LENGTH, Keys.MAX_COLUMNS_LENGTH));
+    }
+    return key;
+  }
+
+  /** Returns the id of the reference that {@code row} holds in these columns. */
+  long computeReferenceId(Row row) {
+    long referenceId = 0;
+    for (int columnId : columnIds) {
+      referenceId = referenceId * 31 + row.getColumnStamp(columnId);
+    }
+    return referenceId;
+  }
+}

@@ -1,0 +1,39 @@
+package io.kindb.catalog;
+
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of a table row. It is immutable: the arrays must not be modified.
+ *
+ * <p>A <i>stamp</i> is a random non-zero number that identifies one write. Every indexed column has
+ * the stamp of the write that last changed it, and the reference id of an index entry is derived
+ * from the stamps of its columns. So a reference that is cleared and set again has a new id, and a
+ * row already has an id for an index that is created later.
+ *
+ * @param version the commit timestamp, or 0 if the row is not committed
+ * @param keyStamp the stamp of the last write that changed a referenced or referencing column
+ * @param creationStamp the stamp of the insert
+ * @param columnStamps by column id, the stamp of a later change or 0; empty if there is none
+ * @param values by column id
+ */
+public record Row(
+    byte[] key,
+    long version,
+    long keyStamp,
+    long creationStamp,
+    long[] columnStamps,
+    @Nullable Object[] values) {
+
+  static final long[] NO_STAMPS = {};
+
+  /** Returns a new stamp. */
+  public static long generateStamp(RandomGenerator random) {
+    return random.nextLong() | 1;
+  }
+
+  long getColumnStamp(int columnId) {
+    boolean changed = columnId < columnStamps.length && columnStamps[columnId] != 0;
+    return changed ? columnStamps[columnId] : creationStamp;
+  }
+}

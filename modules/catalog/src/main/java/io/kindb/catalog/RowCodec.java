@@ -1,0 +1,153 @@
+package io.kindb.catalog;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored form of a table's rows.
+ *
+ * <pre>
+ * value:   version(8) payload
+ * payload: keyStamp(8) format(1) [creationStamp(8) count (columnId stamp(8))*]
+ *          columnCount nullBitmap values
+ * </pre>
+ *
+ * A row may have more or fewer columns than the catalog version that reads it.
+ */
+public final class RowCodec {
+  /** The limit on a row's payload. */
+  public static final int MAX_PAYLOAD_LENGTH = 8 << 20;
+
+  private static final int FORMAT_UNCHANGED_STAMPS = 1;
+  private static final int FORMAT_CHANGED_STAMPS = 2;
+
+  private final DataType[] dataTypes;
+  private final boolean[] dropped;
+  private final @Nullable Object[] missingValues;
+
+  RowCodec(Table table) {
+    int columnCount = table.columns().size();
+    dataTypes = new DataType[columnCount];
+    dropped = new boolean[columnCount];
+    missingValues = new Object[columnCount];
+    for (Column column : table.columns()) {
+      DataType dataType = column.type().dataType();
+      byte[] missingValue = column.missingValue();
+      dataTypes[column.id()] = dataType;
+      dropped[column.id()] = column.state() == ElementState.DROPPED;
+      if (missingValue != null) {
+        missingValues[column.id()] = ValueCodec.readValue(new ByteReader(missingValue), dataType);
+      }
+    }
+  }
+
+  public static long getVersion(byte[] storedValue) {
+    return Bytes.getLong(storedValue, 0);
+  }
+
+  public static long getKeyStamp(byte[] storedValue) {
+    return Bytes.getLong(storedValue, Long.BYTES);
+  }
+
+  /** Returns the value that stores {@code payload} at {@code version}. */
+  public static byte[] createStoredValue(long version, byte[] payload) {
+    byte[] value = new byte[Long.BYTES + payload.length];
+    Bytes.setLong(value, 0, version);
+    System.arraycopy(payload, 0, value, Long.BYTES, payload.length);
+    return value;
+  }
+
+  public byte[] encodePayload(Row row) {
+    var writer = new ByteWriter(160);
+    writeStamps(writer, row);
+    writeValues(writer, row.values());
+    if (writer.getSize() > MAX_PAYLOAD_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "row is too big: size %d, maximum size %d"
+              .formatted(writer.getSize(), MAX_PAYLOAD_LENGTH));
+    }
+    return writer.toByteArray();
+  }
+
+  public Row decodeRow(byte[] key, byte[] storedValue) {
+    var reader = new ByteReader(storedValue);
+    long version = reader.readLong();
+    long keyStamp = reader.readLong();
+    int format = reader.readByte();
+    if (format == FORMAT_UNCHANGED_STAMPS) {
+      return new Row(
+          key, version, keyStamp, keyStamp, Row.NO_STAMPS, readValues(reader, storedValue));
+    }
+    checkInvariant(format == FORMAT_CHANGED_STAMPS, "unknown row format=%d", format);
+    long creationStamp = reader.readLong();
+    long[] columnStamps = new long[dataTypes.length];
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      int columnId = reader.readVarInt();
+      long stamp = reader.readLong();
+      if (columnId < columnStamps.length) {
+        columnStamps[columnId] = stamp;
+      }
+    }
+    return new Row(
+        key, version, keyStamp, creationStamp, columnStamps, readValues(reader, storedValue));
+  }
+
+  private static void writeStamps(ByteWriter writer, Row row) {
+    writer.writeLong(row.keyStamp());
+    long[] stamps = row.columnStamps();
+    if (stamps.length == 0) {
+      writer.writeByte(FORMAT_UNCHANGED_STAMPS);
+      return;
+    }
+    writer.writeByte(FORMAT_CHANGED_STAMPS);
+    writer.writeLong(row.creationStamp());
+    int changedCount = 0;
+    for (long stamp : stamps) {
+      changedCount += stamp == 0 ? 0 : 1;
+    }
+    writer.writeVarInt(changedCount);
+    for (int columnId = 0; columnId < stamps.length; columnId++) {
+      if (stamps[columnId] != 0) {
+        writer.writeVarInt(columnId);
+        writer.writeLong(stamps[columnId]);
+      }
+    }
+  }
+
+  private void writeValues(ByteWriter writer, @Nullable Object[] values) {
+    writer.writeVarInt(dataTypes.length);
+    int bitmapOffset = writer.getSize();
+    for (int columnId = 0; columnId < dataTypes.length; columnId += Byte.SIZE) {
+      writer.writeByte(0);
+    }
+    for (int columnId = 0; columnId < dataTypes.length; columnId++) {
+      Object value = values[columnId];
+      if (value == null || dropped[columnId]) {
+        writer.getBuffer()[bitmapOffset + columnId / Byte.SIZE] |=
+            (byte) (1 << (columnId % Byte.SIZE));
+      } else {
+        ValueCodec.writeValue(writer, dataTypes[columnId], value);
+      }
+    }
+  }
+
+  private @Nullable Object[] readValues(ByteReader reader, byte[] storedValue) {
+    int storedCount = reader.readVarInt();
+    int bitmapOffset = reader.skip(Math.ceilDiv(storedCount, Byte.SIZE));
+    @Nullable Object[] values = new Object[dataTypes.length];
+    for (int columnId = 0; columnId < values.length; columnId++) {
+      if (columnId >= storedCount) {
+        values[columnId] = missingValues[columnId];
+      } else if ((storedValue[bitmapOffset + columnId / Byte.SIZE] & (1 << (columnId % Byte.SIZE)))
+          == 0) {
+        values[columnId] = ValueCodec.readValue(reader, dataTypes[columnId]);
+      }
+    }
+    return values;
+  }
+}

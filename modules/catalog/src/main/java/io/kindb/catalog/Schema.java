@@ -1,0 +1,98 @@
+package io.kindb.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Catalog} compiled for lookups by id and name. Immutable and shared between threads. */
+public final class Schema {
+  private final Catalog catalog;
+  private final int partitionCount;
+  private final Map<Integer, TableSchema> tablesById = new LinkedHashMap<>();
+  private final Map<String, TableSchema> publicTablesByName = new HashMap<>();
+  private final Map<Integer, Edge> edgesById = new HashMap<>();
+
+  public Schema(Catalog catalog, int partitionCount) {
+    this.catalog = catalog;
+    this.partitionCount = partitionCount;
+    for (Table table : catalog.tables()) {
+      var tableSchema = new TableSchema(table, partitionCount);
+      tablesById.put(table.id(), tableSchema);
+      if (table.state() == ElementState.PUBLIC) {
+        publicTablesByName.put(table.name(), tableSchema);
+      }
+    }
+    for (ForeignKey key : catalog.foreignKeys()) {
+      edgesById.put(
+          key.id(), new Edge(key, getTable(key.childTableId()), getTable(key.parentTableId())));
+    }
+    for (TableSchema table : findTablesThatReach(edge -> edge.getDeleteBehavior().isBlocking())) {
+      table.reachesBlockingEdge = true;
+    }
+    for (TableSchema table :
+        findTablesThatReach(edge -> edge.getForeignKey().previousBehavior() != null)) {
+      table.reachesChangingEdge = true;
+    }
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public long getVersion() {
+    return catalog.version();
+  }
+
+  /** Partition ids run from 1 to this count. */
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  /** Returns the tables in every state, ordered by id. */
+  public Collection<TableSchema> getTables() {
+    return tablesById.values();
+  }
+
+  public TableSchema getTable(int tableId) {
+    return requireNonNull(findTable(tableId), "unknown tableId");
+  }
+
+  public @Nullable TableSchema findTable(int tableId) {
+    return tablesById.get(tableId);
+  }
+
+  /** Returns the public table named {@code name}. */
+  public @Nullable TableSchema findTable(String name) {
+    return publicTablesByName.get(name);
+  }
+
+  public Edge getEdge(int foreignKeyId) {
+    return requireNonNull(edgesById.get(foreignKeyId), "unknown foreignKeyId");
+  }
+
+  /** Returns the tables from which a delete can reach an edge that satisfies {@code predicate}. */
+  private Set<TableSchema> findTablesThatReach(Predicate<Edge> predicate) {
+    var reached = new LinkedHashSet<TableSchema>();
+    var queue = new ArrayDeque<TableSchema>();
+    getTables().stream()
+        .filter(table -> table.childEdges.stream().anyMatch(predicate))
+        .forEach(queue::add);
+    while (!queue.isEmpty()) {
+      TableSchema table = queue.remove();
+      if (reached.add(table)) {
+        table.parentEdges.stream()
+            .filter(edge -> edge.getDeleteBehavior() == DeleteBehavior.CASCADE)
+            .forEach(edge -> queue.add(edge.getParent()));
+      }
+    }
+    return reached;
+  }
+}

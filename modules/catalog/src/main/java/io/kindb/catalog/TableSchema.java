@@ -1,0 +1,148 @@
+package io.kindb.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.runtime.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** A table of one catalog version: its encodings and its place in the constraint graph. */
+public final class TableSchema {
+  private final Table table;
+  private final RowCodec rowCodec;
+  private final KeyCodec primaryKeyCodec;
+  private final List<IndexSchema> indexes;
+  private final BitSet indexedColumnIds = new BitSet();
+  private final BitSet keyColumnIds = new BitSet();
+
+  // Filled in while the Schema is constructed, and constant afterwards.
+  final List<Edge> childEdges = new ArrayList<>();
+  final List<Edge> parentEdges = new ArrayList<>();
+  boolean reachesBlockingEdge;
+  boolean reachesChangingEdge;
+
+  TableSchema(Table table, int partitionCount) {
+    this.table = table;
+    rowCodec = new RowCodec(table);
+    List<Column> keyColumns =
+        table.primaryKeyColumnIds().stream().map(table.columns()::get).toList();
+    primaryKeyCodec = new KeyCodec(table.id(), keyColumns, false, false, partitionCount);
+    indexes =
+        table.indexes().stream()
+            .map(index -> new IndexSchema(table, index, partitionCount))
+            .toList();
+    for (Index index : table.indexes()) {
+      index.columnIds().forEach(indexedColumnIds::set);
+      if (index.kind() == Index.Kind.UNIQUE || index.kind() == Index.Kind.REVERSE) {
+        index.columnIds().forEach(keyColumnIds::set);
+      }
+    }
+  }
+
+  public Table getTable() {
+    return table;
+  }
+
+  public int getId() {
+    return table.id();
+  }
+
+  public RowCodec getRowCodec() {
+    return rowCodec;
+  }
+
+  public KeyCodec getPrimaryKeyCodec() {
+    return primaryKeyCodec;
+  }
+
+  /** Returns the indexes in every state, reverse indexes included. */
+  public List<IndexSchema> getIndexes() {
+    return indexes;
+  }
+
+  public IndexSchema getIndex(int indexId) {
+    return indexes.get(table.indexes().indexOf(table.getIndex(indexId)));
+  }
+
+  /** Returns the foreign keys that reference this table, in every state, oldest first. */
+  public List<Edge> getChildEdges() {
+    return childEdges;
+  }
+
+  /** Returns the foreign keys of this table, in every state, oldest first. */
+  public List<Edge> getParentEdges() {
+    return parentEdges;
+  }
+
+  /** Returns whether a delete from this table can reach a blocking edge, and so needs a probe. */
+  public boolean reachesBlockingEdge() {
+    return reachesBlockingEdge;
+  }
+
+  /** Returns whether a delete from this table can reach an edge whose action is changing (I16). */
+  public boolean reachesChangingEdge() {
+    return reachesChangingEdge;
+  }
+
+  /** Returns a new row. Its primary-key columns must not be null. */
+  public Row createRow(@Nullable Object[] values, long stamp) {
+    byte[] key = requireNonNull(primaryKeyCodec.encodeRow(values), "null in a primary key");
+    checkIndexSizes(values);
+    return new Row(key, 0, stamp, stamp, Row.NO_STAMPS, values);
+  }
+
+  /**
+   * Returns {@code row} with new values and the same primary key. The key stamp of the result
+   * differs from that of {@code row} exactly if the update conflicts with key-share locks.
+   */
+  public Row updateRow(Row row, @Nullable Object[] values, long stamp) {
+    long[] stamps = row.columnStamps();
+    long keyStamp = row.keyStamp();
+    boolean indexedColumnChanged = false;
+    for (int id = indexedColumnIds.nextSetBit(0);
+        id >= 0;
+        id = indexedColumnIds.nextSetBit(id + 1)) {
+      if (!isSameKey(id, row.values()[id], values[id])) {
+        if (!indexedColumnChanged) {
+          stamps = Arrays.copyOf(stamps, values.length);
+          indexedColumnChanged = true;
+        }
+        stamps[id] = stamp;
+        keyStamp = keyColumnIds.get(id) ? stamp : keyStamp;
+      }
+    }
+    if (indexedColumnChanged) {
+      checkIndexSizes(values);
+    }
+    return new Row(row.key(), 0, keyStamp, row.creationStamp(), stamps, values);
+  }
+
+  private void checkIndexSizes(@Nullable Object[] values) {
+    for (int id = indexedColumnIds.nextSetBit(0);
+        id >= 0;
+        id = indexedColumnIds.nextSetBit(id + 1)) {
+      if (values[id] != null && !(values[id] instanceof Long || values[id] instanceof UUID)) {
+        indexes.forEach(index -> index.getKeyCodec().encodeRow(values));
+        return;
+      }
+    }
+  }
+
+  private boolean isSameKey(int columnId, @Nullable Object first, @Nullable Object second) {
+    if (first == null || second == null || first.equals(second)) {
+      return Objects.equals(first, second);
+    }
+    return Arrays.equals(encodeKeyColumn(columnId, first), encodeKeyColumn(columnId, second));
+  }
+
+  private byte[] encodeKeyColumn(int columnId, Object value) {
+    var writer = new ByteWriter(16);
+    ValueCodec.writeKey(writer, table.columns().get(columnId).type().dataType(), value);
+    return writer.toByteArray();
+  }
+}

@@ -1,0 +1,15 @@
+package io.kindb.partition.protocol;
+
+/** The strength of a row lock. */
+public enum LockMode {
+  /** A reference to the row, or an ancestor check. */
+  KEY_SHARE,
+  /** An update that keeps the row's key stamp, or FOR UPDATE. */
+  UPDATE,
+  /** An insert, a delete, or an update that changes the key stamp. */
+  EXCLUSIVE;
+
+  public boolean conflictsWith(LockMode other) {
+    return this == EXCLUSIVE || other == EXCLUSIVE || (this == UPDATE && other == UPDATE);
+  }
+}

@@ -1,0 +1,177 @@
+package io.kindb.partition.protocol;
+
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Service;
+import io.kindb.runtime.Tag;
+import java.util.List;
+
+/**
+ * A request to a partition. Besides the responses named here, any request may get {@code
+ * NotLeader}, and a tagged request other than {@code Prepare} may get {@code PartitionBehind} or
+ * {@code SenderBehind}. A read may also get {@code Uncertain} or {@code SnapshotUnavailable}.
+ */
+public sealed interface PartitionRequest {
+  /** The service that carries requests. Its shard is the partition id. */
+  Service<Envelope, PartitionResponse> SERVICE =
+      new Service<>(
+          20, RecordCodec.create(Envelope.class), RecordCodec.create(PartitionResponse.class));
+
+  /** A request with its destination. */
+  record Envelope(int partitionId, PartitionRequest request) {}
+
+  /** Reads rows by key. With no keys, it only confirms the catalog version. Yields {@code Rows}. */
+  @Tag(1)
+  record GetRows(FenceTag tag, ReadTime time, List<byte[]> keys) implements PartitionRequest {}
+
+  /**
+   * Reads up to {@code limit} rows, and about 1 MB, of {@code [startKey, endKey)}. Yields {@code
+   * Page}.
+   */
+  @Tag(2)
+  record ScanRows(
+      FenceTag tag, ReadTime time, byte[] startKey, byte[] endKey, boolean descending, int limit)
+      implements PartitionRequest {}
+
+  /**
+   * Reads up to {@code limit} index entries. The result includes every entry that is valid at the
+   * read time, and possibly others, so each must be confirmed at its row. Yields {@code Page}.
+   *
+   * @param rowTableId the indexed table, to also read the rows that are in this partition; or 0
+   */
+  @Tag(3)
+  record ScanEntries(
+      FenceTag tag,
+      ReadTime time,
+      byte[] startKey,
+      byte[] endKey,
+      boolean descending,
+      int limit,
+      int rowTableId)
+      implements PartitionRequest {}
+
+  /**
+   * Keeps the state at {@code timestamp}, which must follow every commit that the reader needs,
+   * until {@code Unpin} or until no request has used {@code pinId} on the partition's event loop
+   * for a minute. {@code pinId} is random and may be used for many partitions. Yields {@code
+   * Pinned}.
+   */
+  @Tag(4)
+  record Pin(FenceTag tag, long pinId, long timestamp) implements PartitionRequest {}
+
+  /** Sent to the node that holds the pin. Yields {@code Done}. */
+  @Tag(5)
+  record Unpin(long pinId) implements PartitionRequest {}
+
+  /**
+   * Asks for a vote. With one participant, a yes vote is the commit. Yields {@code Prepared},
+   * {@code Committed}, {@code Aborted} or {@code OutcomeUnknown}; all but the last are replicated
+   * first.
+   *
+   * @param age the id of the statement's first attempt, for wait-die
+   * @param resolved lets the partition forget outcomes without asking the other participants
+   */
+  @Tag(6)
+  record Prepare(
+      TransactionId id,
+      TransactionId age,
+      FenceTag tag,
+      int[] participantIds,
+      List<Condition> conditions,
+      List<Write> writes,
+      ResolvedRange resolved)
+      implements PartitionRequest {}
+
+  /**
+   * States that every participant has acknowledged {@code Resolve} for each committed
+   * multi-partition transaction of the sender's origin whose id timestamp is in {@code [start,
+   * end)}.
+   */
+  record ResolvedRange(long start, long end) {}
+
+  /**
+   * Delivers an outcome: the greatest vote timestamp, or {@link #ABORT} if a participant answered
+   * {@code Aborted}. Yields {@code Done} when it is durable.
+   */
+  @Tag(7)
+  record Resolve(TransactionId id, long commitTimestamp) implements PartitionRequest {
+    public static final long ABORT = 0;
+  }
+
+  /** Yields this partition's vote as {@code Prepare} does. If it has not voted, it votes no. */
+  @Tag(8)
+  record RecoverVote(TransactionId id) implements PartitionRequest {}
+
+  /**
+   * Takes an intent: a lock in the leader's memory that the partition may drop at any time, and
+   * does drop five seconds after it was last acquired. Repeating the request with the same {@code
+   * owner} renews it and returns the same token if it is still held. {@code Prepare} consumes it.
+   * Yields {@code IntentGranted}, or {@code Aborted} (a row that is absent must be confirmed by a
+   * read).
+   *
+   * @param owner the age of the statement
+   * @param mode EXCLUSIVE for a delete's probe; UPDATE to queue for a contended row
+   * @param holdsOtherIntents whether waiting could deadlock, so that wait-die applies
+   */
+  @Tag(9)
+  record AcquireIntent(
+      FenceTag tag, TransactionId owner, byte[] key, LockMode mode, boolean holdsOtherIntents)
+      implements PartitionRequest {}
+
+  /** Yields {@code Done}. */
+  @Tag(10)
+  record ReleaseIntent(byte[] key, long intentToken) implements PartitionRequest {}
+
+  /**
+   * Waits until the rows {@code keys} have no prepared write, no intent, and no tombstone (or, with
+   * {@code childrenOnly}, none with unfinished steps). Yields {@code Done} or {@code TimedOut}.
+   */
+  @Tag(11)
+  record AwaitRows(List<byte[]> keys, boolean childrenOnly, long timeoutMillis)
+      implements PartitionRequest {}
+
+  /** Deletes or nulls each row that still holds its entry (I8). Yields {@code StepResults}. */
+  @Tag(12)
+  record ApplySteps(long catalogVersion, TransactionId cascadeId, int depth, List<Step> steps)
+      implements PartitionRequest {}
+
+  /** One reverse-index entry under a tombstone. */
+  record Step(int foreignKeyId, byte[] entryKey) {}
+
+  /** Removes entries that their rows are known not to hold any more. Yields {@code Done}. */
+  @Tag(13)
+  record RemoveEntries(List<byte[]> entryKeys) implements PartitionRequest {}
+
+  /**
+   * Advances the fence, then waits up to {@code drainTimeoutMillis} for the prepared transactions
+   * and cascades below {@code minTransactionVersion}. Yields {@code FenceStatus}.
+   */
+  @Tag(14)
+  record AdvanceFence(Fence fence, long drainTimeoutMillis) implements PartitionRequest {}
+
+  /**
+   * Deletes the data of tables, indexes or sequences that no live version has. Yields {@code Done}.
+   */
+  @Tag(15)
+  record DropRelations(int[] relationIds) implements PartitionRequest {}
+
+  /**
+   * Lists tombstones: all of them at a pinned time, or else the roots with unfinished steps. Yields
+   * {@code Tombstones}.
+   */
+  @Tag(16)
+  record ListTombstones(ReadTime time) implements PartitionRequest {}
+
+  /**
+   * Makes every replica hash its state at one log index. {@code checksumId} is a hybrid timestamp
+   * that follows the start of every replica's node. Yields {@code Done}.
+   */
+  @Tag(17)
+  record ComputeChecksum(long checksumId) implements PartitionRequest {}
+
+  /**
+   * Sent to each replica. Yields {@code Checksum}, or {@code SnapshotUnavailable} if the replica
+   * has not applied that {@code ComputeChecksum}.
+   */
+  @Tag(18)
+  record GetChecksum(long checksumId) implements PartitionRequest {}
+}

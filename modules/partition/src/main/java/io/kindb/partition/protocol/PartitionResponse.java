@@ -1,0 +1,113 @@
+package io.kindb.partition.protocol;
+
+import io.kindb.runtime.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to a {@link PartitionRequest}. */
+public sealed interface PartitionResponse {
+  PartitionResponse DONE = new Done();
+
+  @Tag(1)
+  record Done() implements PartitionResponse {}
+
+  /** The node does not lead the partition, or stopped leading while the request was in progress. */
+  @Tag(2)
+  record NotLeader(int leaderNodeId) implements PartitionResponse {}
+
+  /** The partition's leader lacks the request's catalog version and is fetching it. */
+  @Tag(3)
+  record PartitionBehind() implements PartitionResponse {}
+
+  /** The request's catalog version is below the fence. */
+  @Tag(4)
+  record SenderBehind(long minimumVersion) implements PartitionResponse {}
+
+  /**
+   * The statement must restart at {@code restartTimestamp} or later, keeping its observed clocks.
+   */
+  @Tag(5)
+  record Uncertain(long restartTimestamp, long observedClock) implements PartitionResponse {}
+
+  /** The partition no longer has that timestamp, pin or checksum. */
+  @Tag(6)
+  record SnapshotUnavailable() implements PartitionResponse {}
+
+  /**
+   * Stored values in the order of the keys, null for an absent row.
+   *
+   * @param tombstoneIndexes the indexes of the absent rows that now have a tombstone
+   */
+  @Tag(7)
+  record Rows(
+      long timestamp, long observedClock, List<byte @Nullable []> values, int[] tombstoneIndexes)
+      implements PartitionResponse {}
+
+  /**
+   * Keys in scan order. For {@code ScanRows}, {@code values} are their stored values. For {@code
+   * ScanEntries} they are the rows of the entries, null if the row is absent or in another
+   * partition; without {@code rowTableId} the list is empty.
+   *
+   * @param hasMore whether the range may have keys after the last one returned
+   */
+  @Tag(8)
+  record Page(
+      long timestamp,
+      long observedClock,
+      List<byte[]> keys,
+      List<byte @Nullable []> values,
+      boolean hasMore)
+      implements PartitionResponse {}
+
+  @Tag(9)
+  record Pinned(int nodeId) implements PartitionResponse {}
+
+  /** A durable yes vote. */
+  @Tag(10)
+  record Prepared(long voteTimestamp) implements PartitionResponse {}
+
+  /** {@code mayCascade} is false if no deleted row of this partition has children to wait for. */
+  @Tag(11)
+  record Committed(long commitTimestamp, boolean mayCascade) implements PartitionResponse {}
+
+  /**
+   * A no vote or a refused intent. {@code conditionIndex} is -1 unless a condition is the cause.
+   */
+  @Tag(12)
+  record Aborted(AbortReason reason, int conditionIndex) implements PartitionResponse {}
+
+  /** The id is below the watermark (I5). It is not executed now, but may have been earlier. */
+  @Tag(13)
+  record OutcomeUnknown() implements PartitionResponse {}
+
+  @Tag(14)
+  record IntentGranted(long intentToken, byte[] storedValue) implements PartitionResponse {}
+
+  @Tag(15)
+  record TimedOut() implements PartitionResponse {}
+
+  /** {@code rowCount} counts the rows that the finished steps and their descendants changed. */
+  @Tag(16)
+  record StepResults(List<StepStatus> statuses, long rowCount) implements PartitionResponse {}
+
+  @Tag(17)
+  record FenceStatus(Fence fence, boolean drained) implements PartitionResponse {}
+
+  @Tag(18)
+  record Tombstones(List<TombstoneStatus> tombstones) implements PartitionResponse {}
+
+  @Tag(19)
+  record Checksum(long value) implements PartitionResponse {}
+
+  /** {@code rowCount} is the progress that the current leader has seen. */
+  record TombstoneStatus(Tombstone tombstone, long rowCount) {}
+
+  /** The result of one cascade step. */
+  enum StepStatus {
+    DONE,
+    /** The row's own cascade is still running; the step is to be sent again. */
+    PENDING,
+    /** SET NULL changes index entries in other partitions; the sender must run a transaction. */
+    NEEDS_TRANSACTION
+  }
+}

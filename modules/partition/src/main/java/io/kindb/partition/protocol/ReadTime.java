@@ -1,0 +1,29 @@
+package io.kindb.partition.protocol;
+
+import io.kindb.runtime.Tag;
+
+/** The state that a read sees. Every read first waits for the prepared writes that it may need. */
+public sealed interface ReadTime {
+  ReadTime LATEST = new Latest();
+
+  /**
+   * The newest state. The response's timestamp is a snapshot at which the result holds, so the
+   * first request of a statement can choose the snapshot and never restarts.
+   */
+  @Tag(1)
+  record Latest() implements ReadTime {}
+
+  /**
+   * The state at {@code timestamp} (I6). A newer row version whose vote at this partition is at
+   * most {@code observedClock} may precede the statement, and is answered with {@code Uncertain}.
+   *
+   * @param observedClock the value from this partition's first response to the statement; 0 if
+   *     there was none; or {@code timestamp} if that is known to follow every acknowledged commit
+   */
+  @Tag(2)
+  record Snapshot(long timestamp, long observedClock) implements ReadTime {}
+
+  /** A view from {@code Pin}. It is read from the node that pinned it, leader or not. */
+  @Tag(3)
+  record Pinned(long pinId) implements ReadTime {}
+}

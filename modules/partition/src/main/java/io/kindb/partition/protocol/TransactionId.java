@@ -1,0 +1,15 @@
+package io.kindb.partition.protocol;
+
+/**
+ * Identifies one write attempt. A smaller id is older.
+ *
+ * @param timestamp a fresh value of the gateway's hybrid clock
+ * @param origin identifies the gateway's node and event loop
+ */
+public record TransactionId(long timestamp, int origin) implements Comparable<TransactionId> {
+  @Override
+  public int compareTo(TransactionId other) {
+    int order = Long.compare(timestamp, other.timestamp);
+    return order != 0 ? order : Integer.compare(origin, other.origin);
+  }
+}

@@ -1,0 +1,29 @@
+package io.kindb.partition.protocol;
+
+import io.kindb.runtime.Tag;
+
+/** A change to one key. A write to a row needs a {@link Condition} that locks that row. */
+public sealed interface Write {
+  byte[] key();
+
+  /** Stores {@code payload}, with the commit timestamp as its version. */
+  @Tag(1)
+  record PutRow(byte[] key, byte[] payload) implements Write {}
+
+  /** Removes a row whose children and index entries the transaction handles itself. */
+  @Tag(2)
+  record RemoveRow(byte[] key) implements Write {}
+
+  /**
+   * Replaces a live row with a tombstone, which cascades to its children and removes its index
+   * entries. The sender must have ruled out blocking references.
+   */
+  @Tag(3)
+  record DeleteRow(byte[] key) implements Write {}
+
+  @Tag(4)
+  record PutEntry(byte[] key) implements Write {}
+
+  @Tag(5)
+  record RemoveEntry(byte[] key) implements Write {}
+}
