@@ -1,0 +1,12 @@
+package io.kindb.sql.expression;
+
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+
+/** A resolved aggregate call. {@code count(*)} has no arguments. */
+public record BoundAggregate(
+    AggregateFunction function, List<BoundExpression> arguments, SqlType type) {
+  public Accumulator createAccumulator() {
+    return function.factory().apply(arguments.stream().map(BoundExpression::type).toList());
+  }
+}

@@ -1,0 +1,50 @@
+package io.kindb.sql.expression;
+
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.ValueOrder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code left operator ANY (array)}, or {@code ALL} if {@code requiresAll}; also {@code IN} over a
+ * subquery. {@code left} and the elements agree in type as in a {@link BoundComparison}.
+ */
+public record BoundArrayComparison(
+    ComparisonOperator operator, boolean requiresAll, BoundExpression left, BoundExpression array)
+    implements BoundExpression {
+  @Override
+  public SqlType type() {
+    return SqlType.BOOLEAN;
+  }
+
+  @Override
+  public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+    Object value = left.evaluate(row, context);
+    if (!(array.evaluate(row, context) instanceof List<?> elements)) {
+      return null;
+    }
+    if (value == null) {
+      return elements.isEmpty() ? requiresAll : null;
+    }
+    boolean hasNull = false;
+    for (Object element : elements) {
+      if (element == null) {
+        hasNull = true;
+      } else if (operator.acceptsOrder(ValueOrder.compare(left.type(), value, element))
+          != requiresAll) {
+        return !requiresAll;
+      }
+    }
+    return hasNull ? null : requiresAll;
+  }
+
+  @Override
+  public List<BoundExpression> operands() {
+    return List.of(left, array);
+  }
+
+  @Override
+  public BoundExpression withOperands(List<BoundExpression> newOperands) {
+    return new BoundArrayComparison(operator, requiresAll, newOperands.get(0), newOperands.get(1));
+  }
+}

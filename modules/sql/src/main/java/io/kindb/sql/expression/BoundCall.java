@@ -1,0 +1,27 @@
+package io.kindb.sql.expression;
+
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A call of a scalar function or of an operator other than a comparison. */
+public record BoundCall(ScalarFunction function, List<BoundExpression> operands, SqlType type)
+    implements BoundExpression {
+  @Override
+  public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+    @Nullable Object[] values = new Object[operands.size()];
+    boolean hasNull = false;
+    for (int index = 0; index < values.length; index++) {
+      values[index] = operands.get(index).evaluate(row, context);
+      hasNull |= values[index] == null;
+    }
+    return hasNull && function.isStrict()
+        ? null
+        : function.body().invoke(new Arguments(values, operands, context));
+  }
+
+  @Override
+  public BoundExpression withOperands(List<BoundExpression> newOperands) {
+    return new BoundCall(function, newOperands, type);
+  }
+}

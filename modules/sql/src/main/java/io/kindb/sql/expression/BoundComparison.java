@@ -1,0 +1,40 @@
+package io.kindb.sql.expression;
+
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.ValueOrder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A comparison. The operands have one Java class and one order, so if one is a bare column, the
+ * other's value can be encoded as a key of that column. Their types may differ, as {@code integer}
+ * and {@code bigint} do.
+ */
+public record BoundComparison(
+    ComparisonOperator operator, BoundExpression left, BoundExpression right)
+    implements BoundExpression {
+  @Override
+  public SqlType type() {
+    return SqlType.BOOLEAN;
+  }
+
+  @Override
+  public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+    Object leftValue = left.evaluate(row, context);
+    Object rightValue = right.evaluate(row, context);
+    if (leftValue == null || rightValue == null) {
+      return null;
+    }
+    return operator.acceptsOrder(ValueOrder.compare(left.type(), leftValue, rightValue));
+  }
+
+  @Override
+  public List<BoundExpression> operands() {
+    return List.of(left, right);
+  }
+
+  @Override
+  public BoundExpression withOperands(List<BoundExpression> newOperands) {
+    return new BoundComparison(operator, newOperands.get(0), newOperands.get(1));
+  }
+}

@@ -1,0 +1,47 @@
+package io.kindb.sql.expression;
+
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.ValueOrder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** {@code operand IN (candidates)}. The types agree as in a {@link BoundComparison}. */
+public record BoundInList(BoundExpression operand, List<BoundExpression> candidates)
+    implements BoundExpression {
+  @Override
+  public SqlType type() {
+    return SqlType.BOOLEAN;
+  }
+
+  @Override
+  public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+    Object value = operand.evaluate(row, context);
+    if (value == null) {
+      return null;
+    }
+    boolean hasNull = false;
+    for (int index = 0; index < candidates.size(); index++) {
+      Object candidate = candidates.get(index).evaluate(row, context);
+      if (candidate == null) {
+        hasNull = true;
+      } else if (ValueOrder.compare(operand.type(), value, candidate) == 0) {
+        return true;
+      }
+    }
+    return hasNull ? null : false;
+  }
+
+  @Override
+  public List<BoundExpression> operands() {
+    var operands = new ArrayList<>(candidates);
+    operands.addFirst(operand);
+    return operands;
+  }
+
+  @Override
+  public BoundExpression withOperands(List<BoundExpression> newOperands) {
+    return new BoundInList(
+        newOperands.getFirst(), List.copyOf(newOperands.subList(1, newOperands.size())));
+  }
+}

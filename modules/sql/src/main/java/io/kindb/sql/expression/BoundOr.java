@@ -1,0 +1,23 @@
+package io.kindb.sql.expression;
+
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A disjunction under three-valued logic. */
+public record BoundOr(List<BoundExpression> operands) implements BoundExpression {
+  @Override
+  public SqlType type() {
+    return SqlType.BOOLEAN;
+  }
+
+  @Override
+  public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
+    return ThreeValuedLogic.evaluateUntil(true, operands, row, context);
+  }
+
+  @Override
+  public BoundExpression withOperands(List<BoundExpression> newOperands) {
+    return new BoundOr(newOperands);
+  }
+}

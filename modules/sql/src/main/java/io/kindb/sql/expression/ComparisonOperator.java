@@ -1,0 +1,55 @@
+package io.kindb.sql.expression;
+
+import org.jspecify.annotations.Nullable;
+
+/** The six comparison operators. */
+public enum ComparisonOperator {
+  EQUAL("="),
+  NOT_EQUAL("<>"),
+  LESS("<"),
+  LESS_OR_EQUAL("<="),
+  GREATER(">"),
+  GREATER_OR_EQUAL(">=");
+
+  private final String symbol;
+
+  ComparisonOperator(String symbol) {
+    this.symbol = symbol;
+  }
+
+  public static @Nullable ComparisonOperator findBySymbol(String symbol) {
+    for (ComparisonOperator operator : values()) {
+      if (operator.symbol.equals(symbol)) {
+        return operator;
+      }
+    }
+    return symbol.equals("!=") ? NOT_EQUAL : null;
+  }
+
+  public String getSymbol() {
+    return symbol;
+  }
+
+  /** Returns the operator that gives the same result for swapped operands. */
+  public ComparisonOperator swapOperands() {
+    return switch (this) {
+      case EQUAL, NOT_EQUAL -> this;
+      case LESS -> GREATER;
+      case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+      case GREATER -> LESS;
+      case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+    };
+  }
+
+  /** Applies the operator to {@code order}, the result of a three-way comparison. */
+  public boolean acceptsOrder(int order) {
+    return switch (this) {
+      case EQUAL -> order == 0;
+      case NOT_EQUAL -> order != 0;
+      case LESS -> order < 0;
+      case LESS_OR_EQUAL -> order <= 0;
+      case GREATER -> order > 0;
+      case GREATER_OR_EQUAL -> order >= 0;
+    };
+  }
+}

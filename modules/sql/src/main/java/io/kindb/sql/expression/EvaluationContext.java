@@ -1,0 +1,41 @@
+package io.kindb.sql.expression;
+
+import io.kindb.catalog.Catalog;
+import java.time.ZoneId;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The state of the running statement that expressions read. */
+public interface EvaluationContext {
+  /** Returns the value of {@code $(index + 1)}. */
+  @Nullable Object getParameter(int index);
+
+  /** Returns a value that the executor computed beforehand. See {@link BoundSlot}. */
+  @Nullable Object getSlot(int index);
+
+  ZoneId getTimeZone();
+
+  /** Returns the start of the transaction, in microseconds since the Unix epoch. */
+  long getTransactionStartMicros();
+
+  /** Returns the start of the statement, in microseconds since the Unix epoch. */
+  long getStatementStartMicros();
+
+  /** Returns the current time, in microseconds since the Unix epoch. */
+  long getWallClockMicros();
+
+  RandomGenerator getRandom();
+
+  /** Returns the catalog that the statement runs under. */
+  Catalog getCatalog();
+
+  String getUserName();
+
+  String getDatabaseName();
+
+  /** Returns the value that SHOW would print, or null if the setting does not exist. */
+  @Nullable String findSetting(String name);
+
+  /** Acts as SET, or as SET LOCAL if {@code isLocal}. */
+  void changeSetting(String name, String value, boolean isLocal);
+}

@@ -1,0 +1,65 @@
+package io.kindb.sql.expression;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The parameter types of one statement while it is bound. A parameter without a declared type takes
+ * the first type to which it is coerced.
+ */
+public final class ParameterTypes {
+  private static final int MAX_PARAMETER_COUNT = 65_535;
+
+  private final List<SqlType> types = new ArrayList<>();
+  private final boolean allowsUndeclared;
+
+  /** Starts from the OIDs of a Parse message, where 0 leaves the type to be inferred. */
+  public ParameterTypes(int[] declaredOids) {
+    for (int oid : declaredOids) {
+      types.add(oid == 0 ? SqlType.UNKNOWN : SqlType.fromOid(oid));
+    }
+    allowsUndeclared = true;
+  }
+
+  private ParameterTypes() {
+    allowsUndeclared = false;
+  }
+
+  /** Returns the instance for a statement that cannot have parameters. */
+  public static ParameterTypes createEmpty() {
+    return new ParameterTypes();
+  }
+
+  /** Returns the types after binding. Throws 42P18 if one is still unknown. */
+  public List<SqlType> getResolvedTypes() {
+    int unknownIndex = types.indexOf(SqlType.UNKNOWN);
+    if (unknownIndex >= 0) {
+      throw new SqlException(
+          SqlState.INDETERMINATE_DATATYPE,
+          "could not determine data type of parameter $" + (unknownIndex + 1));
+    }
+    return List.copyOf(types);
+  }
+
+  /** Returns the parameter {@code $number} with its type as known so far. */
+  BoundParameter bindParameter(int number) {
+    if (!allowsUndeclared || number < 1 || number > MAX_PARAMETER_COUNT) {
+      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
+    }
+    while (types.size() < number) {
+      types.add(SqlType.UNKNOWN);
+    }
+    return new BoundParameter(number - 1, types.get(number - 1));
+  }
+
+  /** Gives the parameter {@code type}, unless it has one, and returns it with its final type. */
+  BoundParameter inferType(BoundParameter parameter, SqlType type) {
+    if (types.get(parameter.index()) == SqlType.UNKNOWN) {
+      types.set(parameter.index(), type);
+    }
+    return bindParameter(parameter.index() + 1);
+  }
+}

@@ -1,0 +1,167 @@
+package io.kindb.sql.type;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.JsonValue.JsonArray;
+import io.kindb.sql.type.JsonValue.JsonBoolean;
+import io.kindb.sql.type.JsonValue.JsonNull;
+import io.kindb.sql.type.JsonValue.JsonNumber;
+import io.kindb.sql.type.JsonValue.JsonObject;
+import io.kindb.sql.type.JsonValue.JsonString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Map;
+
+/** Parses JSON text and prints it in the normalized form of {@code jsonb}. */
+public final class JsonText {
+  /** Bounds the recursion of every function over a {@link JsonValue}. */
+  private static final int MAX_NESTING_DEPTH = 500;
+
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+          .build();
+
+  private JsonText() {}
+
+  /** Parses one JSON value. The last of duplicate keys prevails. */
+  public static JsonValue parse(String text) {
+    try (JsonParser parser = FACTORY.createParser(text)) {
+      if (parser.nextToken() == null) {
+        throw createSyntaxError("The input string ended unexpectedly.");
+      }
+      JsonValue value = readValue(parser);
+      if (parser.nextToken() != null) {
+        throw createSyntaxError("Expected end of input.");
+      }
+      return value;
+    } catch (StreamConstraintsException exception) {
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED, "json value exceeds a size or nesting limit")
+          .withField(SqlException.Field.DETAIL, exception.getOriginalMessage());
+    } catch (JacksonException exception) {
+      throw createSyntaxError(exception.getOriginalMessage());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  public static String format(JsonValue value) {
+    var output = new StringBuilder();
+    appendValue(output, value, 0);
+    return output.toString();
+  }
+
+  private static JsonValue readValue(JsonParser parser) throws IOException {
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> readObject(parser);
+      case START_ARRAY -> readArray(parser);
+      case VALUE_STRING -> new JsonString(readString(parser));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new JsonNumber(Numerics.parse(parser.getText()));
+      case VALUE_TRUE, VALUE_FALSE -> new JsonBoolean(parser.getBooleanValue());
+      default -> JsonValue.NULL;
+    };
+  }
+
+  private static JsonValue readObject(JsonParser parser) throws IOException {
+    JsonObject object = JsonObject.createEmpty();
+    while (parser.nextToken() != JsonToken.END_OBJECT) {
+      String key = readString(parser);
+      parser.nextToken();
+      object.members().put(key, readValue(parser));
+    }
+    return object;
+  }
+
+  private static JsonValue readArray(JsonParser parser) throws IOException {
+    var elements = new ArrayList<JsonValue>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      elements.add(readValue(parser));
+    }
+    return new JsonArray(elements);
+  }
+
+  private static String readString(JsonParser parser) throws IOException {
+    String text = parser.getText();
+    if (text.indexOf(0) >= 0) {
+      throw new SqlException(
+              SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence")
+          .withField(SqlException.Field.DETAIL, "\\u0000 cannot be converted to text.");
+    }
+    if (text.codePoints()
+        .anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+      throw createSyntaxError("A Unicode surrogate is not part of a pair.");
+    }
+    return text;
+  }
+
+  private static void appendValue(StringBuilder output, JsonValue value, int depth) {
+    if (depth > MAX_NESTING_DEPTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "json value is nested deeper than " + MAX_NESTING_DEPTH + " levels");
+    }
+    switch (value) {
+      case JsonNull _ -> output.append("null");
+      case JsonBoolean(boolean flag) -> output.append(flag);
+      case JsonNumber(BigDecimal number) -> output.append(number.toPlainString());
+      case JsonString(String text) -> appendString(output, text);
+      case JsonArray array -> appendArray(output, array, depth + 1);
+      case JsonObject object -> appendObject(output, object, depth + 1);
+    }
+  }
+
+  private static void appendArray(StringBuilder output, JsonArray array, int depth) {
+    output.append('[');
+    String separator = "";
+    for (JsonValue element : array.elements()) {
+      appendValue(output.append(separator), element, depth);
+      separator = ", ";
+    }
+    output.append(']');
+  }
+
+  private static void appendObject(StringBuilder output, JsonObject object, int depth) {
+    output.append('{');
+    String separator = "";
+    for (Map.Entry<String, JsonValue> member : object.members().entrySet()) {
+      appendString(output.append(separator), member.getKey());
+      appendValue(output.append(": "), member.getValue(), depth);
+      separator = ", ";
+    }
+    output.append('}');
+  }
+
+  private static void appendString(StringBuilder output, String text) {
+    output.append('"');
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      int escapeIndex = "\"\\\b\f\n\r\t".indexOf(character);
+      if (escapeIndex >= 0) {
+        output.append('\\').append("\"\\bfnrt".charAt(escapeIndex));
+      } else if (character < ' ') {
+        output.append("\\u").append(HexFormat.of().toHexDigits(character));
+      } else {
+        output.append(character);
+      }
+    }
+    output.append('"');
+  }
+
+  private static SqlException createSyntaxError(String detail) {
+    return new SqlException(
+            SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json")
+        .withField(SqlException.Field.DETAIL, detail);
+  }
+}

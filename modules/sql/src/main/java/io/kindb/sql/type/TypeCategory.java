@@ -1,0 +1,24 @@
+package io.kindb.sql.type;
+
+/** PostgreSQL's {@code typcategory}. Implicit conversions stay within one category. */
+public enum TypeCategory {
+  ARRAY('A'),
+  BOOLEAN('B'),
+  DATETIME('D'),
+  NUMERIC('N'),
+  PSEUDO('P'),
+  STRING('S'),
+  TIMESPAN('T'),
+  USER('U'),
+  UNKNOWN('X');
+
+  private final char code;
+
+  TypeCategory(char code) {
+    this.code = code;
+  }
+
+  public char getCode() {
+    return code;
+  }
+}

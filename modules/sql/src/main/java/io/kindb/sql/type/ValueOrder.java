@@ -1,0 +1,104 @@
+package io.kindb.sql.type;
+
+import io.kindb.catalog.ValueCodec;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The order and the equality of non-null values. */
+public final class ValueOrder {
+  private ValueOrder() {}
+
+  /** Compares two values of {@code type}. */
+  public static int compare(SqlType type, Object left, Object right) {
+    return switch (left) {
+      case Long number -> number.compareTo((Long) right);
+      case String text -> compareStrings(type, text, (String) right);
+      case UUID uuid -> compareUuids(uuid, (UUID) right);
+      case Boolean flag -> flag.compareTo((Boolean) right);
+      case BigDecimal number -> number.compareTo((BigDecimal) right);
+      // Adding 0.0 maps -0 to 0. NaN equals itself and exceeds every other value.
+      case Double number -> Double.compare(number + 0.0, (Double) right + 0.0);
+      case byte[] bytes -> Arrays.compareUnsigned(bytes, (byte[]) right);
+      case Interval interval ->
+          interval.computeSpanMicros().compareTo(((Interval) right).computeSpanMicros());
+      case ObjectReference reference ->
+          Long.compare(reference.oid(), ((ObjectReference) right).oid());
+      default -> compareArrays(type.getElementType(), (List<?>) left, (List<?>) right);
+    };
+  }
+
+  /** Compares like {@link #compare}, with null equal to null and greater than every value. */
+  public static int compareNullsLast(SqlType type, @Nullable Object left, @Nullable Object right) {
+    if (left == null || right == null) {
+      return Boolean.compare(left == null, right == null);
+    }
+    return compare(type, left, right);
+  }
+
+  /**
+   * Returns an object whose {@code equals} and {@code hashCode} follow SQL equality, for hash
+   * joins, grouping and DISTINCT. The hash code is the same in every process.
+   */
+  public static Object createHashKey(SqlType type, Object value) {
+    return switch (value) {
+      case String text when type == SqlType.CHAR -> ValueCodec.stripPadding(text);
+      case String text when type == SqlType.JSONB -> JsonOrder.createHashKey(text);
+      case BigDecimal number -> number.stripTrailingZeros();
+      case Double number -> number + 0.0;
+      case byte[] bytes -> ByteBuffer.wrap(bytes);
+      case Interval interval -> interval.computeSpanMicros();
+      case ObjectReference reference -> reference.oid();
+      case List<?> elements -> createArrayHashKey(type.getElementType(), elements);
+      default -> value;
+    };
+  }
+
+  /** Compares by code point, which is the order of the UTF-8 bytes. */
+  static int compareCodePoints(String left, String right) {
+    int commonLength = Math.min(left.length(), right.length());
+    for (int index = 0; index < commonLength; index++) {
+      if (left.charAt(index) != right.charAt(index)) {
+        return Integer.compare(left.codePointAt(index), right.codePointAt(index));
+      }
+    }
+    return Integer.compare(left.length(), right.length());
+  }
+
+  private static int compareStrings(SqlType type, String left, String right) {
+    return switch (type) {
+      case CHAR -> compareCodePoints(ValueCodec.stripPadding(left), ValueCodec.stripPadding(right));
+      case JSONB -> JsonOrder.compare(JsonText.parse(left), JsonText.parse(right));
+      default -> compareCodePoints(left, right);
+    };
+  }
+
+  private static int compareUuids(UUID left, UUID right) {
+    int order = Long.compareUnsigned(left.getMostSignificantBits(), right.getMostSignificantBits());
+    return order != 0
+        ? order
+        : Long.compareUnsigned(left.getLeastSignificantBits(), right.getLeastSignificantBits());
+  }
+
+  private static int compareArrays(SqlType elementType, List<?> left, List<?> right) {
+    for (int index = 0; index < Math.min(left.size(), right.size()); index++) {
+      int order = compareNullsLast(elementType, left.get(index), right.get(index));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Integer.compare(left.size(), right.size());
+  }
+
+  private static Object createArrayHashKey(SqlType elementType, List<?> elements) {
+    var keys = new ArrayList<@Nullable Object>(elements.size());
+    for (Object element : elements) {
+      keys.add(element == null ? null : createHashKey(elementType, element));
+    }
+    return keys;
+  }
+}
