@@ -8,7 +8,12 @@ public enum ElementState {
   WRITE_ONLY,
   PUBLIC,
   /** Columns only: the id stays reserved, and writers store NULL. */
-  DROPPED;
+  DROPPED,
+  /**
+   * Tables only: statements can read the table while its storage is being replaced, and a write
+   * waits for a later version.
+   */
+  READ_ONLY;
 
   public boolean isWritable() {
     return this == WRITE_ONLY || this == PUBLIC;

@@ -26,7 +26,7 @@ public final class Schema {
     for (Table table : catalog.tables()) {
       var tableSchema = new TableSchema(table, partitionCount);
       tablesById.put(table.id(), tableSchema);
-      if (table.state() == ElementState.PUBLIC) {
+      if (table.state() == ElementState.PUBLIC || table.state() == ElementState.READ_ONLY) {
         publicTablesByName.put(table.name(), tableSchema);
       }
     }

@@ -1,0 +1,45 @@
+package io.kindb.control;
+
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Service;
+import io.kindb.runtime.Tag;
+import org.jspecify.annotations.Nullable;
+
+/** An operator's request, which any node accepts. Every request may be repeated after a timeout. */
+public sealed interface AdminRequest {
+  /** The service to call by address. Any request may yield {@code Refused} or {@code Retry}. */
+  Service<AdminRequest, AdminResponse> SERVICE =
+      new Service<>(
+          40, RecordCodec.create(AdminRequest.class), RecordCodec.create(AdminResponse.class));
+
+  /** A timeout that covers the node's own attempts to answer. */
+  long TIMEOUT_MILLIS = 30_000;
+
+  int DEFAULT_PARTITION_COUNT = 256;
+
+  /**
+   * Forms a cluster from the receiver and the started nodes that it is connected to through join
+   * lists. Yields {@code Initialized}, or {@code AlreadyInitialized}.
+   *
+   * @param minimumNodeCount the request yields {@code Retry} until this many nodes are found
+   */
+  @Tag(1)
+  record Initialize(int partitionCount, int replicaCount, int minimumNodeCount)
+      implements AdminRequest {}
+
+  /** Yields {@code Decommissioning} while replicas move off the node, and then {@code Done}. */
+  @Tag(2)
+  record Decommission(int nodeId) implements AdminRequest {}
+
+  /** Yields {@code Status}. */
+  @Tag(3)
+  record GetStatus() implements AdminRequest {}
+
+  /** Changes the {@link ClusterSettings} that are not null. Yields {@code Done}. */
+  @Tag(4)
+  record Configure(
+      @Nullable Integer replicaCount,
+      @Nullable Integer movesPerMinute,
+      @Nullable Integer deadNodeTimeoutSeconds)
+      implements AdminRequest {}
+}

@@ -1,0 +1,33 @@
+package io.kindb.control;
+
+import io.kindb.runtime.Tag;
+import java.util.List;
+
+/** The answer to an {@link AdminRequest}. */
+public sealed interface AdminResponse {
+  @Tag(1)
+  record Done() implements AdminResponse {}
+
+  /** The request is invalid, and repeating it does not help. */
+  @Tag(2)
+  record Refused(String message) implements AdminResponse {}
+
+  /** The request cannot be answered yet. */
+  @Tag(3)
+  record Retry(String message) implements AdminResponse {}
+
+  @Tag(4)
+  record Initialized(int nodeCount) implements AdminResponse {}
+
+  @Tag(5)
+  record AlreadyInitialized() implements AdminResponse {}
+
+  @Tag(6)
+  record Decommissioning(int remainingReplicaCount) implements AdminResponse {}
+
+  /** {@code pendingMoveCount} counts the groups that are moving or waiting to move. */
+  @Tag(7)
+  record Status(
+      int partitionCount, ClusterSettings settings, int pendingMoveCount, List<NodeStatus> nodes)
+      implements AdminResponse {}
+}

@@ -1,0 +1,16 @@
+package io.kindb.control;
+
+import io.kindb.runtime.Promise;
+import java.util.List;
+
+/** Reports the state of the cluster. Each instance belongs to one event loop. */
+public interface ClusterInspector {
+  /** Asks every node for its status. The result is ordered by node id. */
+  Promise<List<NodeStatus>> listNodes();
+
+  /** Asks every node for the partitions that it leads. The result is ordered by partition id. */
+  Promise<List<PartitionStatus>> listPartitions();
+
+  /** Yields the recent and running schema changes, oldest first, or fails with SQLSTATE 40001. */
+  Promise<List<SchemaChangeStatus>> listSchemaChanges();
+}

@@ -1,0 +1,20 @@
+package io.kindb.control;
+
+import io.kindb.runtime.NodeAddress;
+
+/**
+ * One node of the cluster. If it did not answer, its version and counts are 0.
+ *
+ * @param state {@code live}, {@code decommissioning} or {@code unreachable}
+ * @param replicaCount the partition replicas that the node holds now
+ * @param metadataVoter whether the node is assigned to the metadata group
+ */
+public record NodeStatus(
+    int nodeId,
+    NodeAddress address,
+    String zone,
+    String state,
+    long catalogVersion,
+    int replicaCount,
+    int leaderCount,
+    boolean metadataVoter) {}

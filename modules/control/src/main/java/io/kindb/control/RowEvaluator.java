@@ -1,0 +1,19 @@
+package io.kindb.control;
+
+import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.Table;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL semantics that constraint validation needs. Implementations are thread-safe. */
+public interface RowEvaluator {
+  /**
+   * Returns a test of a row's values, by column id, that is false if they violate {@code check}.
+   * The test may throw a {@link SqlException}. It is used by one thread.
+   */
+  Predicate<@Nullable Object[]> compileCheck(Table table, CheckConstraint check);
+
+  /** Returns the text form of {@code value}, for an error message. */
+  String formatValue(ColumnType type, Object value);
+}

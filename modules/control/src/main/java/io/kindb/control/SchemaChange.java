@@ -1,0 +1,28 @@
+package io.kindb.control;
+
+import io.kindb.catalog.Catalog;
+import java.util.List;
+
+/**
+ * The effect of one DDL statement. The intermediate catalog versions, backfills and validations are
+ * derived from the difference between the base catalog and {@code target}, matched by id.
+ *
+ * <p>Rules for {@code target}:
+ *
+ * <ul>
+ *   <li>It keeps the base's version. New elements take ids from {@code nextId} and are public.
+ *   <li>A dropped column stays in the list as {@code DROPPED}; other dropped elements are absent.
+ *   <li>Reverse indexes need no care: a new foreign key has {@code reverseIndexId} 0, and reverse
+ *       indexes are created, shared, named and removed as needed.
+ *   <li>A constraint is validated if it is {@code validated} here and was absent or not validated.
+ *   <li>Dropping a foreign key and adding one with the same columns and parent changes its action.
+ *   <li>Changing {@code primaryKeyColumnIds} rewrites a table whose key was the hidden column.
+ * </ul>
+ *
+ * @param truncatedTableIds the tables to empty, including all tables that reference them
+ */
+public record SchemaChange(Catalog target, List<Integer> truncatedTableIds) {
+  public static SchemaChange of(Catalog target) {
+    return new SchemaChange(target, List.of());
+  }
+}

@@ -1,0 +1,13 @@
+package io.kindb.control;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One schema-change job.
+ *
+ * @param state {@code running}, {@code backfilling}, {@code validating}, {@code rolling back},
+ *     {@code succeeded} or {@code failed}
+ * @param progress from 0 to 1
+ */
+public record SchemaChangeStatus(
+    long jobId, String statement, String state, double progress, @Nullable String error) {}
