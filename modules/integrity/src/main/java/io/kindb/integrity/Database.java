@@ -1,0 +1,20 @@
+package io.kindb.integrity;
+
+import io.kindb.catalog.Sequence;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+
+/** One event loop's entry point for statements. Not thread-safe. */
+public interface Database {
+  /** Runs {@code body} as a transaction of its own, and yields its result once it has committed. */
+  <T> Promise<T> executeAutocommit(StatementSettings settings, StatementBody<T> body);
+
+  /** Starts a transaction block. It holds nothing in the cluster until it reads. */
+  Transaction beginTransaction(IsolationLevel isolationLevel);
+
+  /** Returns the next value of {@code sequence}. The promise is usually complete on return. */
+  Promise<Long> getNextValue(Sequence sequence);
+
+  /** Implements {@code setval}. Other nodes first use up the blocks that they have reserved. */
+  Promise<Unit> setValue(Sequence sequence, long value, boolean isCalled);
+}

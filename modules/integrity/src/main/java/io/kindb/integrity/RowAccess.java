@@ -1,0 +1,74 @@
+package io.kindb.integrity;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a statement, under one catalog version and one snapshot.
+ *
+ * <p>Reads see the transaction's earlier statements, but not the writes of this one. Writes are
+ * buffered; primary keys, UNIQUE indexes and foreign keys are enforced after the body has finished.
+ * The caller enforces NOT NULL and CHECK. Row values are indexed by column id, key values are in
+ * key order, and both have the Java class of the column's {@link DataType}. Arrays are never
+ * modified after they are passed in or out.
+ */
+public interface RowAccess {
+  /**
+   * Returns the attempt's catalog version. Once this is called, the body's result or {@link
+   * SqlException} is delivered only after a partition has confirmed the version (I13).
+   */
+  Schema getSchema();
+
+  /** Reads rows by primary key. The result has the order of the keys, with null for no row. */
+  Promise<List<@Nullable Row>> getRows(TableSchema table, List<@Nullable Object[]> keyValues);
+
+  /** Opens a cursor. It needs no closing: it ends with the attempt. */
+  RowCursor scanRows(ScanRange range);
+
+  /**
+   * For ON CONFLICT: returns, for each proposed row, the row that has its key, or null. Unlike
+   * other reads it sees this statement's writes. Results are cached, so a call with many rows makes
+   * later calls for those rows complete at once. A conflict that appears before the commit restarts
+   * the statement.
+   *
+   * @param uniqueIndex null for the primary key
+   */
+  Promise<List<@Nullable Row>> findConflicts(
+      TableSchema table, @Nullable IndexSchema uniqueIndex, List<@Nullable Object[]> rowValues);
+
+  /** Returns whether this statement has inserted, updated or deleted the row at this row's key. */
+  boolean isWrittenByStatement(Row row);
+
+  void insertRow(TableSchema table, @Nullable Object[] values);
+
+  /** Updates a row that this attempt read and has not written. The primary key may change. */
+  void updateRow(TableSchema table, Row row, @Nullable Object[] values);
+
+  /** Deletes a row that this attempt read and has not written. */
+  void deleteRow(TableSchema table, Row row);
+
+  /**
+   * Deletes the row with this primary key, and yields whether it existed. An autocommit statement
+   * assumes that it does, without a read, and is run again if it does not.
+   */
+  Promise<Boolean> deleteByKey(TableSchema table, @Nullable Object[] keyValues);
+
+  /** For FOR UPDATE: the transaction commits only if {@code row} is still unchanged. */
+  void lockRow(TableSchema table, Row row);
+
+  /**
+   * Must complete before rows are sent to the client from inside the body, which is needed only for
+   * a large result. It may restart the attempt, to obtain a snapshot that needs no later restart.
+   * Afterwards the body is never run again, and a failure that needs a retry is SQLSTATE 40001.
+   */
+  Promise<Unit> beginStreaming();
+
+  /** Ensures that the body is not run again, because it consumes input that cannot be replayed. */
+  void disableRetry();
+}

@@ -1,0 +1,16 @@
+package io.kindb.integrity;
+
+import io.kindb.catalog.SqlException;
+import java.util.function.Consumer;
+
+/**
+ * The session's settings for one statement or commit.
+ *
+ * @param cascadeWaitMillis how long a commit waits for its cascades before it sends a notice
+ * @param minCatalogVersion the least catalog version that may plan the statement, or 0
+ */
+public record StatementSettings(
+    long cascadeWaitMillis,
+    long minCatalogVersion,
+    Cancellation cancellation,
+    Consumer<SqlException> noticeListener) {}

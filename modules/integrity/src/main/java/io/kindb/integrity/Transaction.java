@@ -1,0 +1,36 @@
+package io.kindb.integrity;
+
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.List;
+
+/**
+ * A transaction block. Its writes stay in the gateway until {@link #commit}.
+ *
+ * <p>A statement that writes must finish before the next one starts. A read-only statement may stay
+ * open, as a suspended portal does, and does not see the writes of later statements.
+ */
+public interface Transaction {
+  /** Runs {@code body} and checks the immediate constraints. A failure undoes its writes. */
+  <T> Promise<T> executeStatement(StatementSettings settings, StatementBody<T> body);
+
+  /** Returns a marker for {@link #rollbackToSavepoint}. A marker needs no release. */
+  int createSavepoint();
+
+  void rollbackToSavepoint(int savepoint);
+
+  /**
+   * Implements SET CONSTRAINTS. An empty {@code constraintNames} means ALL. Constraints that become
+   * immediate are checked at once.
+   */
+  Promise<Unit> setConstraints(
+      StatementSettings settings, List<String> constraintNames, boolean deferred);
+
+  boolean hasWrites();
+
+  /** Ends the transaction. Any failure other than SQLSTATE 40003 means that nothing was changed. */
+  Promise<Unit> commit(StatementSettings settings);
+
+  /** Ends the transaction and discards its writes. */
+  void rollback();
+}

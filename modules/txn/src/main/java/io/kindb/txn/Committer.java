@@ -1,0 +1,160 @@
+package io.kindb.txn;
+
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.PartitionRequest.Prepare;
+import io.kindb.partition.protocol.PartitionRequest.Resolve;
+import io.kindb.partition.protocol.PartitionRequest.ResolvedRange;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.CommitRequest.Participant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs commit attempts. One event loop owns each instance.
+ *
+ * <p>Invariant (I5): {@code Aborted} is reported only after a participant has answered {@code
+ * Aborted}, and {@code Committed} only after all have voted yes. In every other case nothing is
+ * sent to the participants, which recover the outcome among themselves.
+ */
+public final class Committer {
+  private static final int LOOP_INDEX_BITS = 8;
+
+  private final EventLoop loop;
+  private final NodeRuntime runtime;
+  private final PartitionRouter router;
+
+  /** The id timestamps of multi-partition attempts that a participant may not have resolved. */
+  private final TreeSet<Long> unresolvedTimestamps = new TreeSet<>();
+
+  private long resolvedRangeStart;
+
+  public Committer(EventLoop loop, NodeRuntime runtime, PartitionRouter router) {
+    this.loop = loop;
+    this.runtime = runtime;
+    this.router = router;
+    resolvedRangeStart = runtime.getClock().nextTimestamp();
+  }
+
+  /** Returns a new id. The first id of a statement is its age in lock conflicts. */
+  public TransactionId createTransactionId() {
+    int origin = runtime.getNetwork().getLocalNodeId() << LOOP_INDEX_BITS | loop.getIndex();
+    return new TransactionId(runtime.getClock().nextTimestamp(), origin);
+  }
+
+  /** Makes one attempt to commit {@code request}, which must not be empty. Never fails. */
+  public Promise<CommitOutcome> commit(CommitRequest request, TransactionId age) {
+    var attempt = new Attempt(createTransactionId(), request.getParticipants());
+    attempt.sendPrepares(request.getTag(), age);
+    return attempt.outcome;
+  }
+
+  private ResolvedRange getResolvedRange(TransactionId id) {
+    long end = unresolvedTimestamps.isEmpty() ? id.timestamp() : unresolvedTimestamps.first();
+    return new ResolvedRange(Math.min(resolvedRangeStart, end), end);
+  }
+
+  /** Stops tracking an attempt. One that may be unresolved is excluded from all later ranges. */
+  private void finishTracking(TransactionId id, boolean resolved) {
+    unresolvedTimestamps.remove(id.timestamp());
+    if (!resolved) {
+      resolvedRangeStart = Math.max(resolvedRangeStart, id.timestamp() + 1);
+    }
+  }
+
+  private final class Attempt {
+    final Promise<CommitOutcome> outcome = new Promise<>();
+    private final TransactionId id;
+    private final Collection<Participant> participants;
+    private final int[] participantIds;
+    private int responseCount;
+    private int yesVoteCount;
+    private long commitTimestamp;
+
+    Attempt(TransactionId id, Collection<Participant> participants) {
+      this.id = id;
+      this.participants = participants;
+      participantIds = new int[participants.size()];
+      int index = 0;
+      for (Participant participant : participants) {
+        participantIds[index++] = participant.partitionId();
+      }
+    }
+
+    void sendPrepares(FenceTag tag, TransactionId age) {
+      ResolvedRange resolved = getResolvedRange(id);
+      if (participantIds.length > 1) {
+        unresolvedTimestamps.add(id.timestamp());
+      }
+      for (Participant participant : participants) {
+        var prepare =
+            new Prepare(
+                id,
+                age,
+                tag,
+                participantIds,
+                participant.conditions(),
+                participant.writes(),
+                resolved);
+        router
+            .send(participant.partitionId(), prepare)
+            .onComplete((response, _) -> handleVote(participant, response));
+      }
+    }
+
+    private void handleVote(Participant participant, @Nullable PartitionResponse response) {
+      if (outcome.isDone()) {
+        return;
+      }
+      responseCount++;
+      if (response instanceof PartitionResponse.Aborted(AbortReason reason, int conditionIndex)) {
+        abort(
+            participant,
+            new CommitOutcome.Aborted(
+                reason, conditionIndex < 0 ? null : participant.conditions().get(conditionIndex)));
+      } else if (response instanceof PartitionResponse.Committed committed) {
+        commit(committed.commitTimestamp(), committed.mayCascade() || participantIds.length > 1);
+      } else {
+        if (response instanceof PartitionResponse.Prepared(long voteTimestamp)) {
+          yesVoteCount++;
+          commitTimestamp = Math.max(commitTimestamp, voteTimestamp);
+        }
+        if (yesVoteCount == participantIds.length) {
+          commit(commitTimestamp, true);
+        } else if (responseCount == participantIds.length) {
+          finishTracking(id, false);
+          outcome.complete(new CommitOutcome.Unknown());
+        }
+      }
+    }
+
+    private void commit(long timestamp, boolean mayCascade) {
+      if (participantIds.length > 1) {
+        var resolve = new Resolve(id, timestamp);
+        var acknowledgements = new ArrayList<Promise<PartitionResponse>>(participantIds.length);
+        for (int partitionId : participantIds) {
+          acknowledgements.add(router.send(partitionId, resolve));
+        }
+        Promise.all(acknowledgements)
+            .onComplete((_, failure) -> finishTracking(id, failure == null));
+      }
+      outcome.complete(new CommitOutcome.Committed(timestamp, mayCascade));
+    }
+
+    private void abort(Participant refusingParticipant, CommitOutcome.Aborted aborted) {
+      for (int partitionId : participantIds) {
+        if (partitionId != refusingParticipant.partitionId()) {
+          router.send(partitionId, new Resolve(id, Resolve.ABORT));
+        }
+      }
+      finishTracking(id, true);
+      outcome.complete(aborted);
+    }
+  }
+}
