@@ -1,0 +1,96 @@
+package io.kindb.runtime.core;
+
+import io.kindb.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
+
+/**
+ * The order of work within a turn. A runtime delivers I/O and timers, then calls {@link
+ * #finishTurn}, which runs queued tasks, then end-of-turn tasks, and last flushes messages.
+ *
+ * <p>The number of tasks per turn is limited, so tasks that queue further tasks cannot starve I/O.
+ */
+public abstract class AbstractEventLoop implements EventLoop {
+  private static final int MAX_ROUNDS_PER_TURN = 8;
+  private static final int MAX_TASKS_PER_ROUND = 8192;
+
+  private final int index;
+  private final RandomGenerator random;
+  private final LoopMessenger messenger;
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> endOfTurnTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> nextTurnTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
+
+  protected AbstractEventLoop(int index, RandomGenerator random, NodeContext context) {
+    this.index = index;
+    this.random = random;
+    this.messenger = new LoopMessenger(this, context);
+  }
+
+  /** Ensures that {@link #finishTurn} is called soon. Called on this loop when work is queued. */
+  protected abstract void requestTurn();
+
+  @Override
+  public final int getIndex() {
+    return index;
+  }
+
+  @Override
+  public final RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public final LoopMessenger getMessenger() {
+    return messenger;
+  }
+
+  @Override
+  public final void executeAtEndOfTurn(Runnable task) {
+    endOfTurnTasks.add(task);
+    requestTurn();
+  }
+
+  @Override
+  public final void executeNextTurn(Runnable task) {
+    nextTurnTasks.add(task);
+    requestTurn();
+  }
+
+  /** Like {@link #execute}, for callers that are on this loop. */
+  protected final void executeLocally(Runnable task) {
+    tasks.add(task);
+    requestTurn();
+  }
+
+  final void executeAtFlush(Runnable task) {
+    flushTasks.add(task);
+    requestTurn();
+  }
+
+  protected final boolean hasQueuedWork() {
+    return !(tasks.isEmpty()
+        && endOfTurnTasks.isEmpty()
+        && nextTurnTasks.isEmpty()
+        && flushTasks.isEmpty());
+  }
+
+  protected final void finishTurn() {
+    int round = 0;
+    do {
+      runTasks(tasks, MAX_TASKS_PER_ROUND);
+      runTasks(endOfTurnTasks, Integer.MAX_VALUE);
+    } while (!tasks.isEmpty() && ++round < MAX_ROUNDS_PER_TURN);
+    runTasks(flushTasks, Integer.MAX_VALUE);
+    while (!nextTurnTasks.isEmpty()) {
+      tasks.add(nextTurnTasks.remove());
+    }
+  }
+
+  private static void runTasks(ArrayDeque<Runnable> queue, int maxCount) {
+    for (int count = 0; count < maxCount && !queue.isEmpty(); count++) {
+      queue.remove().run();
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.kindb.runtime.core;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.runtime.Network;
+import io.kindb.runtime.NodeAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The node's identity and its peers' addresses, and the rule for admitting a connection. */
+public final class AddressBook implements Network {
+  private record Identity(long clusterId, int nodeId) {}
+
+  private final NodeAddress localAddress;
+  private final Map<Integer, NodeAddress> addressesByNodeId = new ConcurrentHashMap<>();
+  private volatile Identity identity = new Identity(0, NO_NODE);
+
+  public AddressBook(NodeAddress localAddress) {
+    this.localAddress = localAddress;
+  }
+
+  @Override
+  public NodeAddress getLocalAddress() {
+    return localAddress;
+  }
+
+  @Override
+  public int getLocalNodeId() {
+    return identity.nodeId();
+  }
+
+  @Override
+  public void setIdentity(long clusterId, int nodeId) {
+    var assigned = new Identity(clusterId, nodeId);
+    checkInvariant(
+        identity.nodeId() == NO_NODE || identity.equals(assigned),
+        "cannot replace %s with %s",
+        identity,
+        assigned);
+    identity = assigned;
+  }
+
+  @Override
+  public void setPeerAddress(int nodeId, NodeAddress address) {
+    addressesByNodeId.put(nodeId, address);
+  }
+
+  /**
+   * Returns whether the connection is meant for this node, and if so records the peer's address.
+   */
+  public boolean admitPeer(Hello hello) {
+    if (hello.destinationNodeId() == NO_NODE) {
+      return hello.sourceNodeId() == NO_NODE;
+    }
+    if (!identity.equals(new Identity(hello.clusterId(), hello.destinationNodeId()))) {
+      return false;
+    }
+    setPeerAddress(hello.sourceNodeId(), hello.sourceAddress());
+    return true;
+  }
+
+  /** Returns null if the address is unknown, or if this node has no identity to connect with. */
+  @Nullable NodeAddress findPeerAddress(int nodeId) {
+    return getLocalNodeId() == NO_NODE ? null : addressesByNodeId.get(nodeId);
+  }
+
+  Hello createHello(int loopIndex, int destinationNodeId) {
+    Identity local = identity;
+    int sourceNodeId = destinationNodeId == NO_NODE ? NO_NODE : local.nodeId();
+    return new Hello(local.clusterId(), sourceNodeId, loopIndex, localAddress, destinationNodeId);
+  }
+}

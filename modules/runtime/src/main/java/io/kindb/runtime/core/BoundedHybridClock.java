@@ -1,0 +1,106 @@
+package io.kindb.runtime.core;
+
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Disk;
+import io.kindb.runtime.HybridClock;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * A hybrid clock whose upper bound is kept on disk.
+ *
+ * <p>Invariant: no timestamp is returned or observed above the durable bound. The bound is extended
+ * in the background when the clock is halfway to it, so a caller blocks on the disk only after a
+ * forward jump of the clock or a long idle period.
+ */
+public final class BoundedHybridClock implements HybridClock {
+  private static final String FILE_NAME = "clock";
+  private static final int FORMAT_VERSION = 1;
+  private static final long WALL_CLOCK_MARGIN = 2_000_000L << LOGICAL_BITS;
+
+  /** Smaller than the other margin, because each restart advances the clock by the margin. */
+  private static final long TIMESTAMP_MARGIN = 500_000L << LOGICAL_BITS;
+
+  private final Disk disk;
+  private final LongSupplier wallClockMicros;
+  private final Executor blockingExecutor;
+  private final AtomicLong lastTimestamp;
+  private final AtomicBoolean extensionScheduled = new AtomicBoolean();
+  private volatile long durableBound;
+  private volatile long extensionThreshold;
+
+  public BoundedHybridClock(Disk disk, LongSupplier wallClockMicros, Executor blockingExecutor) {
+    this.disk = disk;
+    this.wallClockMicros = wallClockMicros;
+    this.blockingExecutor = blockingExecutor;
+    this.durableBound = readBound(disk);
+    this.lastTimestamp = new AtomicLong(durableBound);
+  }
+
+  @Override
+  public long nextTimestamp() {
+    long physical = wallClockMicros.getAsLong() << LOGICAL_BITS;
+    long timestamp =
+        lastTimestamp.accumulateAndGet(physical, (last, now) -> Math.max(last + 1, now));
+    ensureBoundCovers(timestamp);
+    return timestamp;
+  }
+
+  @Override
+  public void observeTimestamp(long timestamp) {
+    if (timestamp > lastTimestamp.get()) {
+      lastTimestamp.accumulateAndGet(timestamp, Math::max);
+    }
+    ensureBoundCovers(timestamp);
+  }
+
+  private void ensureBoundCovers(long timestamp) {
+    if (timestamp <= extensionThreshold) {
+      return;
+    }
+    if (timestamp > durableBound) {
+      extendBound();
+    } else if (extensionScheduled.compareAndSet(false, true)) {
+      blockingExecutor.execute(
+          () -> {
+            extendBound();
+            extensionScheduled.set(false);
+          });
+    }
+  }
+
+  private synchronized void extendBound() {
+    long timestamp = lastTimestamp.get();
+    if (timestamp <= extensionThreshold) {
+      return;
+    }
+    long physical = wallClockMicros.getAsLong() << LOGICAL_BITS;
+    long bound =
+        Math.max(
+            durableBound, Math.max(physical + WALL_CLOCK_MARGIN, timestamp + TIMESTAMP_MARGIN));
+    var writer = new ByteWriter();
+    writer.writeByte(FORMAT_VERSION);
+    writer.writeLong(bound);
+    writer.writeLong(~bound);
+    disk.replaceFile(FILE_NAME, writer.toByteArray());
+    durableBound = bound;
+    extensionThreshold = timestamp + (bound - timestamp) / 2;
+  }
+
+  private static long readBound(Disk disk) {
+    byte[] content = disk.readFile(FILE_NAME);
+    if (content == null) {
+      return 0;
+    }
+    if (content.length != 1 + 2 * Long.BYTES
+        || content[0] != FORMAT_VERSION
+        || Bytes.getLong(content, 1) != ~Bytes.getLong(content, 1 + Long.BYTES)) {
+      throw new IllegalStateException(
+          "file \"" + FILE_NAME + "\" is corrupt or has an unknown format version");
+    }
+    return Bytes.getLong(content, 1);
+  }
+}

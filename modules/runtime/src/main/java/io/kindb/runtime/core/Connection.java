@@ -1,0 +1,122 @@
+package io.kindb.runtime.core;
+
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Codec;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One loop's end of a connection, in both directions. The messages of a turn form one frame: the
+ * sender's clock, followed by {@link Envelope envelopes}.
+ *
+ * <p>A message is dropped when the peer does not keep up, so memory per connection is bounded.
+ */
+public final class Connection {
+  public static final int MAX_MESSAGE_SIZE_BYTES = 256 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+  private static final int MAX_RETAINED_BUFFER_BYTES = 256 << 10;
+  private static final int MAX_BYTES_BEFORE_LINK = 4 << 20;
+
+  private final LoopMessenger messenger;
+  private final int peerNodeId;
+  private final boolean accepted;
+  private final Runnable flushTask = this::flush;
+  private ByteWriter frame = new ByteWriter();
+  private Transport.@Nullable Link link;
+  private boolean closed;
+
+  Connection(LoopMessenger messenger, int peerNodeId, boolean accepted) {
+    this.messenger = messenger;
+    this.peerNodeId = peerNodeId;
+    this.accepted = accepted;
+  }
+
+  /** Handles a frame from the peer. The array must not be modified afterwards. */
+  public void handleFrame(byte[] receivedFrame) {
+    var reader = new ByteReader(receivedFrame);
+    messenger.getContext().getClock().observeTimestamp(reader.readLong());
+    while (reader.getRemaining() > 0) {
+      Envelope envelope;
+      try {
+        envelope = Envelope.read(reader, receivedFrame);
+      } catch (IndexOutOfBoundsException exception) {
+        messenger.getContext().getTransport().reportMalformedMessage(peerNodeId, exception);
+        return;
+      }
+      messenger.routeEnvelope(this, envelope);
+    }
+  }
+
+  /** Handles the refusal or the end of the connection. Only the first call has an effect. */
+  public void handleClose() {
+    if (!closed) {
+      closed = true;
+      frame = new ByteWriter(0);
+      messenger.handleClose(this);
+    }
+  }
+
+  int getPeerNodeId() {
+    return peerNodeId;
+  }
+
+  /** Returns whether the peer opened this connection. */
+  boolean isAccepted() {
+    return accepted;
+  }
+
+  void attachLink(Transport.Link attachedLink) {
+    link = attachedLink;
+    messenger.getLoop().executeAtFlush(flushTask);
+  }
+
+  /** Adds a message to this turn's frame. Returns false if the message was dropped. */
+  <T> boolean append(
+      Envelope.Kind kind, int id, int shard, long replyTag, Codec<T> codec, T payload) {
+    int previousSize = frame.getSize();
+    if (closed
+        || !(link == null
+            ? previousSize < MAX_BYTES_BEFORE_LINK
+            : link.hasCapacity(previousSize))) {
+      return false;
+    }
+    if (previousSize == 0) {
+      frame.writeLong(0);
+      messenger.getLoop().executeAtFlush(flushTask);
+    }
+    int validSize = previousSize;
+    try {
+      Envelope.write(frame, kind, id, shard, replyTag, codec, payload);
+      int sizeBytes = frame.getSize() - previousSize;
+      if (sizeBytes > MAX_MESSAGE_SIZE_BYTES) {
+        LOGGER.error(
+            "dropped a message with id={}: sizeBytes={} exceeds the limit of {}",
+            id,
+            sizeBytes,
+            MAX_MESSAGE_SIZE_BYTES);
+        return false;
+      }
+      validSize = frame.getSize();
+      return true;
+    } finally {
+      frame.truncate(validSize);
+    }
+  }
+
+  private void flush() {
+    if (link == null || frame.getSize() == 0) {
+      return;
+    }
+    Bytes.setLong(frame.getBuffer(), 0, messenger.getContext().getClock().nextTimestamp());
+    link.sendFrame(frame.getBuffer(), frame.getSize());
+    if (frame.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
+      frame = new ByteWriter();
+    } else {
+      frame.truncate(0);
+    }
+  }
+}

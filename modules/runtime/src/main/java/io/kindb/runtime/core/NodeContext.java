@@ -1,0 +1,16 @@
+package io.kindb.runtime.core;
+
+import io.kindb.runtime.NodeRuntime;
+
+/** What the event loops of one node share. Thread-safe. */
+public interface NodeContext extends NodeRuntime {
+  @Override
+  AddressBook getNetwork();
+
+  Transport getTransport();
+
+  /** Returns the messenger of the loop that owns {@code shard}. */
+  default LoopMessenger getMessenger(int shard) {
+    return ((AbstractEventLoop) getEventLoop(shard)).getMessenger();
+  }
+}

@@ -1,0 +1,25 @@
+package io.kindb.runtime.core;
+
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeAddress;
+
+/** Carries frames between nodes. A frame arrives whole and unmodified, or not at all. */
+public interface Transport {
+  /** One end of a connection. It is used only on the loop that owns the connection. */
+  interface Link {
+    /** Sends a copy of the first {@code length} bytes of {@code frame}. */
+    void sendFrame(byte[] frame, int length);
+
+    /** Returns false if {@code byteCount} further bytes would exceed the send buffer's limit. */
+    boolean hasCapacity(int byteCount);
+  }
+
+  /**
+   * Starts to connect to {@code address}. The transport calls {@code connection} later, on {@code
+   * loop}. The destination passes an admitted link to {@link LoopMessenger#acceptLink}.
+   */
+  Link connect(EventLoop loop, NodeAddress address, Hello hello, Connection connection);
+
+  /** Reports a message that was dropped because it could not be decoded. Thread-safe. */
+  void reportMalformedMessage(int sourceNodeId, RuntimeException cause);
+}

@@ -1,0 +1,104 @@
+package io.kindb.simulator.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.runtime.Disk;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Files in memory. Creating, replacing and deleting a file are atomic and durable. */
+final class SimulatedDisk implements Disk {
+  /** Unwinds blocking work at the point where its process stops. */
+  private static final class ProcessStoppedError extends Error {
+    private static final long serialVersionUID = 1;
+
+    ProcessStoppedError() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final RandomGenerator random;
+  private final NavigableMap<String, SimulatedFile> filesByName = new TreeMap<>();
+  private long remainingOperationCount = Long.MAX_VALUE;
+
+  SimulatedDisk(RandomGenerator random) {
+    this.random = random;
+  }
+
+  @Override
+  public DiskFile openFile(String name) {
+    return filesByName.computeIfAbsent(name, _ -> createFile(new byte[0]));
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    countOperation();
+    filesByName.remove(name);
+  }
+
+  @Override
+  public List<String> listFiles(String directory) {
+    String prefix = directory.isEmpty() || directory.endsWith("/") ? directory : directory + "/";
+    return filesByName.keySet().stream()
+        .filter(name -> name.startsWith(prefix) && name.indexOf('/', prefix.length()) < 0)
+        .toList();
+  }
+
+  @Override
+  public byte @Nullable [] readFile(String name) {
+    SimulatedFile file = filesByName.get(name);
+    return file == null ? null : file.read(0, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public void replaceFile(String name, byte[] content) {
+    filesByName.put(name, createFile(content.clone()));
+  }
+
+  @Override
+  public long getFileFingerprint(String name) {
+    return requireNonNull(filesByName.get(name), () -> "file " + name + " does not exist")
+        .getFingerprint();
+  }
+
+  void loseUnsyncedWrites() {
+    filesByName.values().forEach(file -> file.loseUnsyncedWrites(random));
+  }
+
+  SimulatedDisk copy(RandomGenerator copyRandom, boolean preserveFingerprints) {
+    var copy = new SimulatedDisk(copyRandom);
+    filesByName.forEach(
+        (name, file) -> {
+          long fingerprint = preserveFingerprints ? file.getFingerprint() : copyRandom.nextLong();
+          copy.filesByName.put(
+              name, new SimulatedFile(copy, file.read(0, Integer.MAX_VALUE), fingerprint));
+        });
+    return copy;
+  }
+
+  /** Runs {@code work} until it attempts more than {@code operationCount} modifications. */
+  void runWithOperationLimit(int operationCount, Runnable work) {
+    remainingOperationCount = operationCount;
+    try {
+      work.run();
+    } catch (ProcessStoppedError _) {
+      // The rest of the work is lost with the process.
+    } finally {
+      remainingOperationCount = Long.MAX_VALUE;
+    }
+  }
+
+  void countOperation() {
+    if (remainingOperationCount-- <= 0) {
+      throw new ProcessStoppedError();
+    }
+  }
+
+  private SimulatedFile createFile(byte[] content) {
+    countOperation();
+    return new SimulatedFile(this, content, random.nextLong());
+  }
+}

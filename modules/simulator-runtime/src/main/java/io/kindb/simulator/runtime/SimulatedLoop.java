@@ -1,0 +1,121 @@
+package io.kindb.simulator.runtime;
+
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.core.AbstractEventLoop;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event loop on virtual time. After each turn it is busy for a few microseconds, and everything
+ * that arrives meanwhile is handled in one turn, so batches form as on a real loop.
+ */
+final class SimulatedLoop extends AbstractEventLoop {
+  private static final long MIN_TURN_NANOS = 2_000;
+  private static final long MAX_TURN_NANOS = 100_000;
+
+  private final Simulation simulation;
+  private final SimulatedProcess process;
+  private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
+  private long busyUntilNanos;
+  private boolean turnPending;
+
+  SimulatedLoop(
+      Simulation simulation, SimulatedProcess process, int index, RandomGenerator random) {
+    super(index, random, process);
+    this.simulation = simulation;
+    this.process = process;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    executeLocally(task);
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    var timer = new SimulatedTimer(task);
+    simulation.schedule(delayMillis, timer::expire);
+    return timer;
+  }
+
+  @Override
+  public <T> Promise<T> executeBlocking(Supplier<T> work) {
+    var result = new Promise<T>();
+    process.executeBlocking(
+        () -> {
+          Promise<T> outcome = Promise.start(() -> Promise.of(work.get()));
+          deliverInput(() -> outcome.forwardTo(result));
+        });
+    return result;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return simulation.getNowNanos();
+  }
+
+  @Override
+  protected void requestTurn() {
+    if (!turnPending) {
+      turnPending = true;
+      simulation.scheduleAt(
+          Math.max(busyUntilNanos, simulation.getNowNanos()),
+          () -> process.runWhenActive(this::runTurn));
+    }
+  }
+
+  /** Handles an I/O completion or a timer. Must be called outside every turn. */
+  void deliverInput(Runnable input) {
+    if (!process.isRunning()) {
+      return;
+    }
+    inputs.add(input);
+    if (turnPending || process.isPaused() || simulation.getNowNanos() < busyUntilNanos) {
+      requestTurn();
+    } else {
+      turnPending = true;
+      runTurn();
+    }
+  }
+
+  private void runTurn() {
+    while (!inputs.isEmpty()) {
+      inputs.remove().run();
+    }
+    finishTurn();
+    turnPending = false;
+    busyUntilNanos =
+        simulation.getNowNanos() + getRandom().nextLong(MIN_TURN_NANOS, MAX_TURN_NANOS);
+    if (hasQueuedWork()) {
+      requestTurn();
+    }
+  }
+
+  private final class SimulatedTimer implements Timer, Runnable {
+    private @Nullable Runnable task;
+
+    SimulatedTimer(Runnable task) {
+      this.task = task;
+    }
+
+    void expire() {
+      if (task != null) {
+        deliverInput(this);
+      }
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}

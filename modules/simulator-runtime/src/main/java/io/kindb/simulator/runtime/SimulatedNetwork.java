@@ -1,0 +1,129 @@
+package io.kindb.simulator.runtime;
+
+import io.kindb.runtime.NodeAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether and when each frame arrives. */
+public final class SimulatedNetwork {
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final List<BitSet> blockedDestinationsBySource = new ArrayList<>();
+  private NetworkConditions conditions = NetworkConditions.RELIABLE;
+  private long frameCount;
+
+  SimulatedNetwork(Simulation simulation, RandomGenerator random) {
+    this.simulation = simulation;
+    this.random = random;
+  }
+
+  public void setConditions(NetworkConditions newConditions) {
+    conditions = newConditions;
+  }
+
+  /** Drops every frame from {@code source} to {@code destination}, in this direction only. */
+  public void block(SimulatedNode source, SimulatedNode destination) {
+    getBlockedDestinations(source).set(destination.getIndex());
+  }
+
+  public void unblock(SimulatedNode source, SimulatedNode destination) {
+    getBlockedDestinations(source).clear(destination.getIndex());
+  }
+
+  /** Blocks both directions between the nodes of {@code side} and all other current nodes. */
+  public void partition(Collection<SimulatedNode> side) {
+    for (SimulatedNode other : simulation.getNodes()) {
+      if (!side.contains(other)) {
+        for (SimulatedNode member : side) {
+          block(member, other);
+          block(other, member);
+        }
+      }
+    }
+  }
+
+  public void isolate(SimulatedNode node) {
+    partition(List.of(node));
+  }
+
+  /** Removes all blocks. The conditions remain. */
+  public void heal() {
+    blockedDestinationsBySource.clear();
+  }
+
+  /** Returns the number of frames sent so far, including lost ones. */
+  public long getFrameCount() {
+    return frameCount;
+  }
+
+  @Nullable SimulatedNode findNode(NodeAddress address) {
+    for (SimulatedNode node : simulation.getNodes()) {
+      if (node.getAddress().equals(address)) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Runs {@code delivery} any number of times. Returns the arrival time that the connection's next
+   * frame must not precede, given {@code previousArrivalNanos} for this one.
+   */
+  long transmitFrame(
+      SimulatedNode source,
+      SimulatedNode destination,
+      byte[] frame,
+      long previousArrivalNanos,
+      Runnable delivery) {
+    frameCount++;
+    simulation.recordTrace(Arrays.hashCode(frame));
+    if (isBlocked(source, destination) || drawOutcome(conditions.lossProbability())) {
+      return previousArrivalNanos;
+    }
+    long arrivalNanos = Math.max(previousArrivalNanos, drawArrivalNanos());
+    if (drawOutcome(conditions.duplicateProbability())) {
+      simulation.scheduleAt(arrivalNanos + drawReorderNanos(), delivery);
+    }
+    boolean reordered = drawOutcome(conditions.reorderProbability());
+    simulation.scheduleAt(arrivalNanos + (reordered ? drawReorderNanos() : 0), delivery);
+    return arrivalNanos;
+  }
+
+  /** Runs {@code delivery} once, unless the direction is blocked. */
+  void transmitReset(SimulatedNode source, SimulatedNode destination, Runnable delivery) {
+    if (!isBlocked(source, destination)) {
+      simulation.scheduleAt(drawArrivalNanos(), delivery);
+    }
+  }
+
+  private boolean isBlocked(SimulatedNode source, SimulatedNode destination) {
+    return getBlockedDestinations(source).get(destination.getIndex());
+  }
+
+  private BitSet getBlockedDestinations(SimulatedNode source) {
+    while (blockedDestinationsBySource.size() <= source.getIndex()) {
+      blockedDestinationsBySource.add(new BitSet());
+    }
+    return blockedDestinationsBySource.get(source.getIndex());
+  }
+
+  private boolean drawOutcome(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  private long drawArrivalNanos() {
+    return simulation.getNowNanos()
+        + 1_000 * random.nextLong(conditions.minDelayMicros(), conditions.maxDelayMicros() + 1);
+  }
+
+  /** Cubing makes most delays short and a few long. */
+  private long drawReorderNanos() {
+    double fraction = random.nextDouble();
+    return (long) (fraction * fraction * fraction * NetworkConditions.MAX_REORDER_MICROS * 1_000);
+  }
+}

@@ -1,0 +1,170 @@
+package io.kindb.simulator.runtime;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.runtime.Disk;
+import io.kindb.runtime.NodeAddress;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A machine: an address, a wall clock and a disk, which outlive the processes that run on it.
+ *
+ * <p>Faults are injected from outside the node's own loops: between runs, or in a task of {@link
+ * Simulation#schedule}.
+ */
+public final class SimulatedNode {
+  /** A copy of everything that a node has stored. */
+  public static final class DiskImage {
+    private final SimulatedDisk disk;
+    private final ImmutableTree storageContent;
+
+    private DiskImage(SimulatedDisk disk, ImmutableTree storageContent) {
+      this.disk = disk;
+      this.storageContent = storageContent;
+    }
+  }
+
+  private static final long START_EPOCH_MICROS = 1_800_000_000_000_000L;
+
+  private final Simulation simulation;
+  private final int index;
+  private final NodeAddress address;
+  private final SplittableRandom random;
+  private int loopCount;
+  private SimulatedDisk disk;
+  private ImmutableTree storageContent = ImmutableTree.EMPTY;
+  private long clockOffsetMicros;
+  private long maxBlockingLatencyMicros = 1_000;
+  private @Nullable SimulatedProcess process;
+
+  SimulatedNode(Simulation simulation, int index, int loopCount, SplittableRandom random) {
+    this.simulation = simulation;
+    this.index = index;
+    this.address = new NodeAddress("node" + index, 5433);
+    this.loopCount = loopCount;
+    this.random = random;
+    this.disk = new SimulatedDisk(random);
+  }
+
+  /** Returns the index in {@link Simulation#getNodes}, which is not a node id. */
+  public int getIndex() {
+    return index;
+  }
+
+  public NodeAddress getAddress() {
+    return address;
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  public SimulatedProcess getProcess() {
+    return requireNonNull(process, () -> address + " is not running");
+  }
+
+  /** Starts a process on the current disk. The caller then builds its components on the result. */
+  public SimulatedProcess start() {
+    checkStopped();
+    process =
+        new SimulatedProcess(
+            simulation,
+            this,
+            loopCount,
+            disk,
+            new SimulatedStorage(storageContent),
+            random.split());
+    return process;
+  }
+
+  /** Cuts the power: unsynced writes are lost or torn, and peers may notice only by timeouts. */
+  public void crash() {
+    stopProcess(/* notifyPeers= */ random.nextBoolean());
+    disk.loseUnsyncedWrites();
+  }
+
+  /** Like SIGKILL: connections are reset, and file writes survive, although still unsynced. */
+  public void kill() {
+    stopProcess(/* notifyPeers= */ true);
+  }
+
+  /** Like SIGSTOP: the process does nothing, while its messages and timers accumulate. */
+  public void pause() {
+    getProcess().setPaused(true);
+  }
+
+  public void resume() {
+    getProcess().setPaused(false);
+  }
+
+  public void wipeDisk() {
+    checkStopped();
+    disk = new SimulatedDisk(random);
+    storageContent = ImmutableTree.EMPTY;
+  }
+
+  /** Returns an atomic copy of the disk. The node may be running. */
+  public DiskImage copyDisk() {
+    return new DiskImage(
+        disk.copy(random, /* preserveFingerprints= */ true),
+        process == null ? storageContent : process.getStorage().getDurableContent());
+  }
+
+  /** Restores {@code image} file by file, which changes the files' fingerprints. */
+  public void restoreDisk(DiskImage image) {
+    replaceDisk(image, /* preserveFingerprints= */ false);
+  }
+
+  /** Restores {@code image} at the block level, which preserves the files' fingerprints. */
+  public void rollBackDisk(DiskImage image) {
+    replaceDisk(image, /* preserveFingerprints= */ true);
+  }
+
+  /** Returns the disk, for a test that inspects or corrupts files. */
+  public Disk getDisk() {
+    return disk;
+  }
+
+  /** Moves the wall clock by {@code deltaMillis}, in either direction. */
+  public void jumpClock(long deltaMillis) {
+    clockOffsetMicros += deltaMillis * 1_000;
+  }
+
+  /** Sets the upper limit of the duration of blocking work, such as a sync. */
+  public void setMaxBlockingLatencyMicros(long latencyMicros) {
+    maxBlockingLatencyMicros = latencyMicros;
+  }
+
+  /** Sets the number of event loops of the next process. */
+  public void setLoopCount(int newLoopCount) {
+    loopCount = newLoopCount;
+  }
+
+  long getWallClockMicros() {
+    return START_EPOCH_MICROS + simulation.getNowNanos() / 1_000 + clockOffsetMicros;
+  }
+
+  long drawBlockingLatencyNanos() {
+    return 1_000 * random.nextLong(1, maxBlockingLatencyMicros + 2);
+  }
+
+  private void stopProcess(boolean notifyPeers) {
+    if (process != null) {
+      process.stop(notifyPeers);
+      storageContent = process.getStorage().computeContentAfterCrash(random);
+      process = null;
+    }
+  }
+
+  private void replaceDisk(DiskImage image, boolean preserveFingerprints) {
+    checkStopped();
+    disk = image.disk.copy(random, preserveFingerprints);
+    storageContent = image.storageContent;
+  }
+
+  private void checkStopped() {
+    checkInvariant(process == null, "%s is running", address);
+  }
+}

@@ -1,0 +1,138 @@
+package io.kindb.simulator.runtime;
+
+import io.kindb.runtime.Disk;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HybridClock;
+import io.kindb.runtime.core.AddressBook;
+import io.kindb.runtime.core.BoundedHybridClock;
+import io.kindb.runtime.core.NodeContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** One run of a node, from its start to its crash. Afterwards none of its tasks runs. */
+public final class SimulatedProcess implements NodeContext {
+  private final Simulation simulation;
+  private final SimulatedNode node;
+  private final SimulatedDisk disk;
+  private final SimulatedStorage storage;
+  private final SplittableRandom random;
+  private final AddressBook addressBook;
+  private final SimulatedTransport transport;
+  private final HybridClock clock;
+  private final List<EventLoop> loops = new ArrayList<>();
+  private final List<Runnable> unfinishedBlockingWork = new ArrayList<>();
+  private final List<Runnable> tasksOnResume = new ArrayList<>();
+  private boolean running = true;
+  private boolean paused;
+
+  SimulatedProcess(
+      Simulation simulation,
+      SimulatedNode node,
+      int loopCount,
+      SimulatedDisk disk,
+      SimulatedStorage storage,
+      SplittableRandom random) {
+    this.simulation = simulation;
+    this.node = node;
+    this.disk = disk;
+    this.storage = storage;
+    this.random = random;
+    this.addressBook = new AddressBook(node.getAddress());
+    this.transport = new SimulatedTransport(simulation.getNetwork(), this);
+    this.clock = new BoundedHybridClock(disk, node::getWallClockMicros, this::executeBlocking);
+    for (int index = 0; index < loopCount; index++) {
+      loops.add(new SimulatedLoop(simulation, this, index, random.split()));
+    }
+  }
+
+  @Override
+  public List<EventLoop> getEventLoops() {
+    return loops;
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    return node.getWallClockMicros();
+  }
+
+  @Override
+  public HybridClock getClock() {
+    return clock;
+  }
+
+  @Override
+  public AddressBook getNetwork() {
+    return addressBook;
+  }
+
+  @Override
+  public Disk getDisk() {
+    return disk;
+  }
+
+  @Override
+  public SimulatedTransport getTransport() {
+    return transport;
+  }
+
+  public SimulatedStorage getStorage() {
+    return storage;
+  }
+
+  public SimulatedNode getNode() {
+    return node;
+  }
+
+  public boolean isRunning() {
+    return running;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Runs {@code task} now, or when a pause ends, or never if the process has stopped. */
+  void runWhenActive(Runnable task) {
+    if (paused) {
+      tasksOnResume.add(task);
+    } else if (running) {
+      task.run();
+    }
+  }
+
+  /** Runs {@code work} after a random latency, so concurrent work completes in any order. */
+  void executeBlocking(Runnable work) {
+    unfinishedBlockingWork.add(work);
+    simulation.scheduleAt(
+        simulation.getNowNanos() + node.drawBlockingLatencyNanos(),
+        () ->
+            runWhenActive(
+                () -> {
+                  unfinishedBlockingWork.remove(work);
+                  work.run();
+                }));
+  }
+
+  void setPaused(boolean newPaused) {
+    paused = newPaused;
+    if (!paused) {
+      for (Runnable task : tasksOnResume) {
+        simulation.scheduleAt(simulation.getNowNanos(), () -> runWhenActive(task));
+      }
+      tasksOnResume.clear();
+    }
+  }
+
+  /** Stops all loops. Blocking work in progress is interrupted between two disk operations. */
+  void stop(boolean notifyPeers) {
+    running = false;
+    paused = false;
+    for (Runnable work : List.copyOf(unfinishedBlockingWork)) {
+      if (random.nextInt(4) != 0) {
+        disk.runWithOperationLimit(random.nextInt(4), work);
+      }
+    }
+    transport.closeLinks(notifyPeers);
+  }
+}

@@ -1,0 +1,135 @@
+package io.kindb.simulator.runtime;
+
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.EventLoop;
+import io.kindb.storage.Storage;
+import io.kindb.storage.StorageSession;
+import io.kindb.storage.StorageSnapshot;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store in memory. A crash keeps the content as of the last flush, plus a random prefix of each
+ * session's later submitted writes.
+ */
+public final class SimulatedStorage implements Storage {
+  private record Write(long sequence, UnaryOperator<ImmutableTree> change) {}
+
+  private final SortedMap<Integer, Session> sessionsByLoopIndex = new TreeMap<>();
+  private ImmutableTree content;
+  private ImmutableTree durableContent;
+  private long writeCount;
+
+  SimulatedStorage(ImmutableTree content) {
+    this.content = content;
+    this.durableContent = content;
+  }
+
+  @Override
+  public StorageSession getSession(EventLoop loop) {
+    return sessionsByLoopIndex.computeIfAbsent(loop.getIndex(), _ -> new Session(loop));
+  }
+
+  @Override
+  public void flush() {
+    Collection<Session> sessions = sessionsByLoopIndex.values();
+    boolean allSubmitted =
+        sessions.stream()
+            .allMatch(session -> session.submittedCount == session.unflushedWrites.size());
+    durableContent = allSubmitted ? content : applyPrefixes(session -> session.submittedCount);
+    for (Session session : sessions) {
+      session.unflushedWrites.subList(0, session.submittedCount).clear();
+      session.submittedCount = 0;
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  ImmutableTree getDurableContent() {
+    return durableContent;
+  }
+
+  ImmutableTree computeContentAfterCrash(RandomGenerator random) {
+    return applyPrefixes(
+        session -> random.nextInt(4) == 0 ? 0 : random.nextInt(session.submittedCount + 1));
+  }
+
+  private ImmutableTree applyPrefixes(Function<Session, Integer> prefixLength) {
+    var writes = new ArrayList<Write>();
+    for (Session session : sessionsByLoopIndex.values()) {
+      writes.addAll(session.unflushedWrites.subList(0, prefixLength.apply(session)));
+    }
+    writes.sort(Comparator.comparingLong(Write::sequence));
+    ImmutableTree result = durableContent;
+    for (Write write : writes) {
+      result = write.change().apply(result);
+    }
+    return result;
+  }
+
+  private final class Session implements StorageSession {
+    private final EventLoop loop;
+    private final List<Write> unflushedWrites = new ArrayList<>();
+    private int submittedCount;
+
+    Session(EventLoop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return content.get(key);
+    }
+
+    @Override
+    public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+      content.scan(startKey, endKey, descending, visitor);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      byte[] keyCopy = key.clone();
+      byte[] valueCopy = value.clone();
+      addWrite(tree -> tree.put(keyCopy, valueCopy));
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      deleteRange(key, Bytes.computeSuccessor(key));
+    }
+
+    @Override
+    public void deleteRange(byte[] startKey, byte[] endKey) {
+      byte[] startKeyCopy = startKey.clone();
+      byte[] endKeyCopy = endKey.clone();
+      addWrite(tree -> tree.deleteRange(startKeyCopy, endKeyCopy));
+    }
+
+    @Override
+    public void submit() {
+      submittedCount = unflushedWrites.size();
+    }
+
+    @Override
+    public StorageSnapshot createSnapshot() {
+      return content;
+    }
+
+    private void addWrite(UnaryOperator<ImmutableTree> change) {
+      if (submittedCount == unflushedWrites.size()) {
+        loop.executeAtEndOfTurn(this::submit);
+      }
+      unflushedWrites.add(new Write(writeCount++, change));
+      content = change.apply(content);
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.kindb.simulator.runtime;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Virtual time and the queue of events. Time advances only between events. An exception that
+ * escapes a simulated task is thrown to the caller of the run method.
+ *
+ * <p>Between runs, a test may call any loop's objects directly, as if it were on that loop.
+ */
+public final class Simulation {
+  private static final long DEFAULT_TIMEOUT_MILLIS = 300_000;
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  private final long seed;
+  private final SplittableRandom random;
+  private final SimulatedNetwork network;
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private long nowNanos;
+  private long scheduledEventCount;
+  private long traceHash;
+
+  public Simulation(long seed) {
+    this.seed = seed;
+    this.random = new SplittableRandom(seed);
+    this.network = new SimulatedNetwork(this, random.split());
+  }
+
+  /** Adds a machine with an empty disk. It runs nothing until {@link SimulatedNode#start}. */
+  public SimulatedNode addNode(int loopCount) {
+    var node = new SimulatedNode(this, nodes.size(), loopCount, random.split());
+    nodes.add(node);
+    return node;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public long getSeed() {
+    return seed;
+  }
+
+  /** Returns the random source for a test's own choices. */
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  public long getNowNanos() {
+    return nowNanos;
+  }
+
+  public long getNowMillis() {
+    return nowNanos / NANOS_PER_MILLI;
+  }
+
+  /** Returns a hash of every event's time and every frame's content, to detect nondeterminism. */
+  public long getTraceHash() {
+    return traceHash;
+  }
+
+  /** Includes {@code value} in the trace hash. */
+  public void recordTrace(long value) {
+    traceHash = Long.rotateLeft((traceHash ^ value) * 0x9E3779B97F4A7C15L, 29);
+  }
+
+  /** Runs {@code task} outside every node after {@code delayMillis}. */
+  public EventLoop.Timer schedule(long delayMillis, Runnable task) {
+    return scheduleAt(
+        nowNanos + Math.clamp(delayMillis, 0, Integer.MAX_VALUE) * NANOS_PER_MILLI, task);
+  }
+
+  public void runFor(long durationMillis) {
+    tryRunUntil(() -> false, durationMillis);
+  }
+
+  /** Like {@link #runUntil(BooleanSupplier, long)}, with a timeout of five virtual minutes. */
+  public void runUntil(BooleanSupplier condition) {
+    runUntil(condition, DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  /** Runs until {@code condition} holds, and throws an {@link AssertionError} on a timeout. */
+  public void runUntil(BooleanSupplier condition, long timeoutMillis) {
+    checkInvariant(
+        tryRunUntil(condition, timeoutMillis),
+        "the condition does not hold after timeoutMillis=%d with seed=%d",
+        timeoutMillis,
+        seed);
+  }
+
+  /** Tests {@code condition} after every event. Returns false on a timeout. */
+  public boolean tryRunUntil(BooleanSupplier condition, long timeoutMillis) {
+    long deadlineNanos = nowNanos + timeoutMillis * NANOS_PER_MILLI;
+    while (!condition.getAsBoolean()) {
+      Event event = events.peek();
+      if (event == null || event.timeNanos > deadlineNanos) {
+        nowNanos = deadlineNanos;
+        return condition.getAsBoolean();
+      }
+      events.remove();
+      nowNanos = event.timeNanos;
+      recordTrace(nowNanos);
+      event.task.run();
+    }
+    return true;
+  }
+
+  /** Runs until {@code promise} is done, then returns its value or throws its failure. */
+  public <T> T await(Promise<T> promise) {
+    runUntil(promise::isDone);
+    return promise.getValue();
+  }
+
+  EventLoop.Timer scheduleAt(long timeNanos, Runnable task) {
+    var event = new Event(timeNanos, scheduledEventCount++, task);
+    events.add(event);
+    return event;
+  }
+
+  private static final class Event implements Comparable<Event>, EventLoop.Timer {
+    private final long timeNanos;
+    private final long sequence;
+    private Runnable task;
+
+    Event(long timeNanos, long sequence, Runnable task) {
+      this.timeNanos = timeNanos;
+      this.sequence = sequence;
+      this.task = task;
+    }
+
+    @Override
+    public void cancel() {
+      task = () -> {};
+    }
+
+    @Override
+    public int compareTo(Event other) {
+      return timeNanos != other.timeNanos
+          ? Long.compare(timeNanos, other.timeNanos)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
+}
