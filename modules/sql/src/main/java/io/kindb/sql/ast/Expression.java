@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public sealed interface Expression {
+  /** Returns the direct subexpressions, without entering subqueries. */
+  default List<Expression> getChildren() {
+    return ExpressionChildren.listChildren(this);
+  }
+
   /** A constant. {@code text} is the unescaped string, the number, "true", "false" or "null". */
   record Literal(Kind kind, String text) implements Expression {
     public static final Literal NULL = new Literal(Kind.NULL, "null");

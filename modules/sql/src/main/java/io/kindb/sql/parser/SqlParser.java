@@ -1,22 +1,58 @@
 package io.kindb.sql.parser;
 
-import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Statement;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Parses SQL text into the abstract syntax tree. Thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Parses SQL text. Thread-safe.
+ *
+ * <p>Failures are {@link SqlException}s with a position: 42601 for invalid syntax, 0A000 for syntax
+ * that the tree cannot represent, 54001 for excessive nesting and 54000 for excessive length.
+ */
 public final class SqlParser {
+  private static final String WARM_UP_STATEMENTS =
+      """
+      SET application_name = 'warm-up'; BEGIN; COMMIT; ROLLBACK;
+      SELECT a, count(*) FROM t WHERE a = $1 AND b IN (1, 'x') ORDER BY a DESC LIMIT 1;
+      INSERT INTO t (a, b) VALUES ($1, now()) RETURNING a;
+      UPDATE t SET a = a + 1, b = $1 WHERE a = $2;
+      DELETE FROM t WHERE a = $1;
+      COPY t (a, b) FROM STDIN;
+      CREATE TABLE t (a bigint PRIMARY KEY, b text NOT NULL REFERENCES t ON DELETE CASCADE);
+      ALTER TABLE t ADD COLUMN c integer DEFAULT 0;
+      """;
+
   private SqlParser() {}
 
   /** Parses statements separated by semicolons, and omits the empty ones. */
   public static List<Statement> parseStatements(String sql) {
-    throw SqlException.createUnsupported(sql);
+    var scanner = new StatementScanner(sql);
+    List<Statement> statements = new ArrayList<>(1);
+    while (scanner.skipToStatement()) {
+      List<SqlToken> tokens = scanner.scanStatement();
+      TokenRewriter.rewriteStatement(tokens);
+      statements.add(
+          SyntaxNode.readTree(
+              GrammarParser.parseStatement(tokens), StatementConverter::readStatement));
+    }
+    return statements;
   }
 
   /** Parses one expression, such as a stored default or CHECK condition. */
   public static Expression parseExpression(String sql) {
-    throw SqlException.createUnsupported(sql);
+    var scanner = new StatementScanner(sql);
+    List<SqlToken> tokens = scanner.scanStatement();
+    if (scanner.skipToStatement()) {
+      throw tokens.getLast().createSyntaxError();
+    }
+    return SyntaxNode.readTree(
+        GrammarParser.parseExpression(tokens), ExpressionConverter::convertExpression);
+  }
+
+  /** Loads the grammar, which takes about a second. Call it before an event loop parses SQL. */
+  public static void warmUp() {
+    parseStatements(WARM_UP_STATEMENTS);
   }
 }

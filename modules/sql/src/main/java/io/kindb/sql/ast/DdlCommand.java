@@ -1,0 +1,61 @@
+package io.kindb.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link DdlStatement} does. */
+public sealed interface DdlCommand {
+  /** CREATE TABLE. {@code constraints} includes the key and CHECK constraints of its columns. */
+  record CreateTable(
+      QualifiedName name,
+      boolean ifNotExists,
+      List<ColumnDefinition> columns,
+      List<TableConstraint> constraints,
+      List<Option> storageParameters)
+      implements DdlCommand {}
+
+  record AlterTable(QualifiedName name, boolean ifExists, List<AlterAction> actions)
+      implements DdlCommand {}
+
+  /** CREATE INDEX on plain columns. Every index is built as if CONCURRENTLY were given. */
+  record CreateIndex(
+      @Nullable String name,
+      QualifiedName table,
+      boolean unique,
+      boolean ifNotExists,
+      List<String> columnNames,
+      List<Option> storageParameters)
+      implements DdlCommand {}
+
+  record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)
+      implements DdlCommand {}
+
+  /** {@code ALTER SEQUENCE name OWNED BY table.columnName}. */
+  record SetSequenceOwner(
+      QualifiedName name, boolean ifExists, QualifiedName table, String columnName)
+      implements DdlCommand {}
+
+  /** {@code CREATE SCHEMA [IF NOT EXISTS] name}. */
+  record CreateSchema(String name, boolean ifNotExists) implements DdlCommand {}
+
+  /** {@code ALTER kind name RENAME TO newName}. */
+  record Rename(RelationKind kind, QualifiedName name, boolean ifExists, String newName)
+      implements DdlCommand {}
+
+  /** {@code ALTER kind name OWNER TO owner}; {@code owner} is null for CURRENT_USER. */
+  record SetOwner(RelationKind kind, QualifiedName name, boolean ifExists, @Nullable String owner)
+      implements DdlCommand {}
+
+  record Drop(RelationKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
+      implements DdlCommand {}
+
+  record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
+      implements DdlCommand {}
+
+  /** The objects that share the namespace of relations. */
+  enum RelationKind {
+    TABLE,
+    INDEX,
+    SEQUENCE
+  }
+}

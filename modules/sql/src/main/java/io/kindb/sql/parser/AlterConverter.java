@@ -1,0 +1,269 @@
+package io.kindb.sql.parser;
+
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ADD;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALTER;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BY;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COLUMN;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONSTRAINT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CURRENT_ROLE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CURRENT_USER;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DATA;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFAULT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DROP;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INDEX;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NULL;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.OWNED;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.OWNER;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RENAME;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_alter_index_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_alter_owner_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_alter_table_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_column_action;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_constraint_common;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_drop_constraint;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_drop_def;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_identifier;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if_exists;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if_not_exists;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_def_action;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_owner_member_object;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_owner_to;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_rename_to;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_sequence_body;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_set_def_column;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_table_action;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_validate_constraint;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENCE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SESSION_USER;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SET;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TABLE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TO;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TYPE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VALIDATE;
+
+import io.kindb.sql.ast.AlterAction;
+import io.kindb.sql.ast.AlterAction.AddColumn;
+import io.kindb.sql.ast.AlterAction.AddConstraint;
+import io.kindb.sql.ast.AlterAction.AddIdentity;
+import io.kindb.sql.ast.AlterAction.DropColumn;
+import io.kindb.sql.ast.AlterAction.DropConstraint;
+import io.kindb.sql.ast.AlterAction.RenameColumn;
+import io.kindb.sql.ast.AlterAction.RenameConstraint;
+import io.kindb.sql.ast.AlterAction.SetDefault;
+import io.kindb.sql.ast.AlterAction.SetNotNull;
+import io.kindb.sql.ast.AlterAction.SetStorageParameters;
+import io.kindb.sql.ast.AlterAction.SetType;
+import io.kindb.sql.ast.AlterAction.ValidateConstraint;
+import io.kindb.sql.ast.ColumnDefinition;
+import io.kindb.sql.ast.DdlCommand;
+import io.kindb.sql.ast.DdlCommand.AlterTable;
+import io.kindb.sql.ast.DdlCommand.RelationKind;
+import io.kindb.sql.ast.DdlCommand.Rename;
+import io.kindb.sql.ast.DdlCommand.SetOwner;
+import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Expression.Cast;
+import io.kindb.sql.ast.Expression.ColumnReference;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.TableConstraint;
+import io.kindb.sql.ast.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Converts ALTER TABLE, ALTER INDEX and ALTER SEQUENCE. */
+final class AlterConverter {
+  private AlterConverter() {}
+
+  static DdlCommand convertAlter(SyntaxNode node) {
+    node.requireTokens(ALTER);
+    return switch (node.getNextToken().getType()) {
+      case TABLE -> node.readRule(RULE_alter_table_statement, AlterConverter::convertAlterTable);
+      case INDEX -> node.readRule(RULE_alter_index_statement, AlterConverter::convertAlterIndex);
+      case SEQUENCE ->
+          node.readNextRule(
+              node.peekRule() == RULE_alter_owner_statement
+                  ? AlterConverter::convertSequenceOwner
+                  : AlterConverter::convertAlterSequence);
+      default -> throw node.createUnsupportedError();
+    };
+  }
+
+  private static DdlCommand convertAlterTable(SyntaxNode node) {
+    node.requireTokens(TABLE);
+    boolean ifExists = node.acceptRule(RULE_if_exists);
+    QualifiedName name = NameConverter.readTableName(node);
+    if (node.peekRule() == RULE_rename_to) {
+      return new Rename(RelationKind.TABLE, name, ifExists, readNewName(node));
+    }
+    if (node.getNextToken().getType() == OWNER) {
+      return node.readRule(
+          RULE_table_action, action -> readOwner(action, RelationKind.TABLE, name, ifExists));
+    }
+    return new AlterTable(
+        name,
+        ifExists,
+        node.acceptTokens(RENAME)
+            ? List.of(readRenameAction(node))
+            : node.readRules(RULE_table_action, AlterConverter::convertTableAction));
+  }
+
+  private static DdlCommand convertAlterIndex(SyntaxNode node) {
+    node.requireTokens(INDEX);
+    boolean ifExists = node.acceptRule(RULE_if_exists);
+    QualifiedName name = NameConverter.readQualifiedName(node);
+    return new Rename(
+        RelationKind.INDEX,
+        name,
+        ifExists,
+        node.readRule(RULE_index_def_action, AlterConverter::readNewName));
+  }
+
+  private static DdlCommand convertAlterSequence(SyntaxNode node) {
+    node.requireTokens(SEQUENCE);
+    boolean ifExists = node.acceptRule(RULE_if_exists);
+    QualifiedName name = NameConverter.readQualifiedName(node);
+    if (node.peekRule() != RULE_sequence_body) {
+      return new Rename(RelationKind.SEQUENCE, name, ifExists, readNewName(node));
+    }
+    return node.readNextRule(
+        option -> {
+          option.requireTokens(OWNED, BY);
+          List<String> parts = option.readNextRule(NameConverter::convertNameParts);
+          if (parts.size() == 1) {
+            throw option.createUnsupportedError("OWNED BY without a table and column");
+          }
+          var table =
+              new QualifiedName(
+                  parts.size() == 3 ? parts.getFirst() : null, parts.get(parts.size() - 2));
+          return new SetSequenceOwner(name, ifExists, table, parts.getLast());
+        });
+  }
+
+  private static DdlCommand convertSequenceOwner(SyntaxNode node) {
+    return node.readRule(
+        RULE_owner_member_object,
+        sequence -> {
+          sequence.requireTokens(SEQUENCE);
+          boolean ifExists = sequence.acceptRule(RULE_if_exists);
+          return readOwner(
+              node, RelationKind.SEQUENCE, NameConverter.readQualifiedName(sequence), ifExists);
+        });
+  }
+
+  private static SetOwner readOwner(
+      SyntaxNode parent, RelationKind kind, QualifiedName name, boolean ifExists) {
+    return parent.readRule(
+        RULE_owner_to,
+        node -> {
+          node.requireTokens(OWNER, TO);
+          SqlToken role = node.readToken();
+          boolean currentUser =
+              role.getType() == CURRENT_USER
+                  || role.getType() == CURRENT_ROLE
+                  || role.getType() == SESSION_USER;
+          return new SetOwner(kind, name, ifExists, currentUser ? null : role.getText());
+        });
+  }
+
+  private static String readNewName(SyntaxNode parent) {
+    return parent.readRule(
+        RULE_rename_to,
+        node -> {
+          node.requireTokens(RENAME, TO);
+          return node.readText();
+        });
+  }
+
+  private static AlterAction readRenameAction(SyntaxNode node) {
+    boolean constraint = node.acceptTokens(CONSTRAINT);
+    node.acceptTokens(COLUMN);
+    String name = node.readText();
+    node.requireTokens(TO);
+    return constraint
+        ? new RenameConstraint(name, node.readText())
+        : new RenameColumn(name, node.readText());
+  }
+
+  private static AlterAction convertTableAction(SyntaxNode node) {
+    if (node.acceptTokens(ADD)) {
+      return readAddAction(node);
+    }
+    if (node.acceptTokens(DROP)) {
+      node.acceptTokens(COLUMN);
+      boolean ifExists = node.acceptRule(RULE_if_exists);
+      return new DropColumn(node.readText(), ifExists, NameConverter.readCascade(node));
+    }
+    if (node.acceptTokens(ALTER)) {
+      node.acceptTokens(COLUMN);
+      String columnName = node.readRule(RULE_identifier, SyntaxNode::readText);
+      return node.readRule(RULE_column_action, action -> convertColumnAction(action, columnName));
+    }
+    if (node.acceptTokens(SET)) {
+      return new SetStorageParameters(DdlConverter.readStorageParameters(node));
+    }
+    return node.peekRule() == RULE_drop_constraint
+        ? node.readNextRule(AlterConverter::convertDropConstraint)
+        : node.readRule(RULE_validate_constraint, AlterConverter::convertValidateConstraint);
+  }
+
+  private static AlterAction readAddAction(SyntaxNode node) {
+    if (node.peekRule() == RULE_constraint_common) {
+      return new AddConstraint(ConstraintConverter.readConstraint(node, null));
+    }
+    node.acceptTokens(COLUMN);
+    boolean ifNotExists = node.acceptRule(RULE_if_not_exists);
+    List<TableConstraint> constraints = new ArrayList<>();
+    ColumnDefinition column = ColumnConverter.readColumn(node, constraints);
+    return new AddColumn(column, List.copyOf(constraints), ifNotExists);
+  }
+
+  private static AlterAction convertDropConstraint(SyntaxNode node) {
+    node.requireTokens(DROP, CONSTRAINT);
+    boolean ifExists = node.acceptRule(RULE_if_exists);
+    return new DropConstraint(node.readText(), ifExists, NameConverter.readCascade(node));
+  }
+
+  private static AlterAction convertValidateConstraint(SyntaxNode node) {
+    node.requireTokens(VALIDATE, CONSTRAINT);
+    return new ValidateConstraint(NameConverter.readSimpleNames(node).getFirst());
+  }
+
+  private static AlterAction convertColumnAction(SyntaxNode node, String columnName) {
+    if (node.acceptTokens(SET, NOT, NULL)) {
+      return new SetNotNull(columnName, true);
+    }
+    if (node.acceptTokens(DROP, NOT, NULL)) {
+      return new SetNotNull(columnName, false);
+    }
+    if (node.acceptRule(RULE_drop_def)) {
+      return new SetDefault(columnName, null);
+    }
+    if (node.acceptTokens(ADD)) {
+      return new AddIdentity(columnName, SequenceConverter.readIdentity(node));
+    }
+    if (node.acceptTokens(TYPE) || node.acceptTokens(SET, DATA, TYPE)) {
+      return readSetType(node, columnName);
+    }
+    return node.readRule(
+        RULE_set_def_column,
+        clause -> {
+          clause.requireTokens(SET, DEFAULT);
+          return new SetDefault(columnName, ExpressionConverter.readExpression(clause));
+        });
+  }
+
+  /** Accepts a USING clause only if it states the default conversion. */
+  private static AlterAction readSetType(SyntaxNode node, String columnName) {
+    TypeName type = TypeConverter.readType(node);
+    Expression conversion = ExpressionConverter.readClause(node, USING);
+    var column = new ColumnReference(null, columnName);
+    if (conversion != null
+        && !conversion.equals(column)
+        && !conversion.equals(new Cast(column, type))) {
+      throw node.createUnsupportedError("a USING expression in a type change");
+    }
+    return new SetType(columnName, type);
+  }
+}

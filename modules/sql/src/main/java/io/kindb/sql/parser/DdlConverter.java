@@ -1,0 +1,222 @@
+package io.kindb.sql.parser;
+
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONCURRENTLY;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONTINUE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CREATE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DROP;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EQUAL;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IDENTITY;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INDEX;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ON;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RESTART;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_constraint_common;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_index_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_schema_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_sequence_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_table_as_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_table_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_define_columns;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_define_table;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_drop_statements;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_identifier;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if_exists;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if_not_exists;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_column;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_columns;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_rest;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_where;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_names_references;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_only_table_multiply;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_storage_parameter_oid;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_storage_parameter_option;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_storage_parameters;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_table_column_def;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_vex;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_with_storage_parameter;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SCHEMA;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENCE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TABLE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TRUNCATE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNIQUE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
+
+import io.kindb.sql.ast.ColumnDefinition;
+import io.kindb.sql.ast.DdlCommand;
+import io.kindb.sql.ast.DdlCommand.CreateIndex;
+import io.kindb.sql.ast.DdlCommand.CreateSchema;
+import io.kindb.sql.ast.DdlCommand.CreateTable;
+import io.kindb.sql.ast.DdlCommand.Drop;
+import io.kindb.sql.ast.DdlCommand.RelationKind;
+import io.kindb.sql.ast.DdlCommand.Truncate;
+import io.kindb.sql.ast.Expression.ColumnReference;
+import io.kindb.sql.ast.Option;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.TableConstraint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Converts CREATE, DROP and TRUNCATE. */
+final class DdlConverter {
+  private DdlConverter() {}
+
+  static DdlCommand readCreate(SyntaxNode node) {
+    node.requireTokens(CREATE);
+    return switch (node.peekRule()) {
+      case RULE_create_table_statement -> node.readNextRule(DdlConverter::convertCreateTable);
+      case RULE_create_index_statement -> node.readNextRule(DdlConverter::convertCreateIndex);
+      case RULE_create_sequence_statement ->
+          node.readNextRule(SequenceConverter::convertCreateSequence);
+      case RULE_create_schema_statement -> node.readNextRule(DdlConverter::convertCreateSchema);
+      case RULE_create_table_as_statement -> throw node.createUnsupportedError("CREATE TABLE AS");
+      default -> throw node.createUnsupportedError();
+    };
+  }
+
+  static DdlCommand convertDrop(SyntaxNode node) {
+    node.requireTokens(DROP);
+    int objectToken = node.getNextToken().getType();
+    if (objectToken != TABLE && objectToken != INDEX && objectToken != SEQUENCE) {
+      throw node.createUnsupportedError();
+    }
+    return node.readRule(
+        RULE_drop_statements,
+        statement -> {
+          RelationKind kind = RelationKind.valueOf(statement.readText().toUpperCase(Locale.ROOT));
+          statement.acceptTokens(CONCURRENTLY);
+          return statement.readNextRule(targets -> convertDropTargets(targets, kind));
+        });
+  }
+
+  static DdlCommand convertTruncate(SyntaxNode node) {
+    node.requireTokens(TRUNCATE);
+    node.acceptTokens(TABLE);
+    List<QualifiedName> tables =
+        node.readRules(RULE_only_table_multiply, NameConverter::readTableName);
+    node.acceptTokens(CONTINUE, IDENTITY);
+    return new Truncate(
+        tables, node.acceptTokens(RESTART, IDENTITY), NameConverter.readCascade(node));
+  }
+
+  /** Reads the key of an index. ASC, DESC and NULLS are storage hints that change no result. */
+  static List<String> readIndexColumns(SyntaxNode parent) {
+    List<String> columnNames =
+        parent.readRule(
+            RULE_index_columns,
+            list ->
+                list.readRules(
+                    RULE_index_column,
+                    node -> {
+                      if (!(QueryConverter.convertSortKey(node).expression()
+                              instanceof ColumnReference column)
+                          || column.table() != null) {
+                        throw node.createUnsupportedError("an index on an expression");
+                      }
+                      if (node.hasNext()) {
+                        throw node.createUnsupportedError("operator class");
+                      }
+                      return column.name();
+                    }));
+    if (parent.peekRule() == RULE_index_where) {
+      throw parent.createUnsupportedError("partial index");
+    }
+    return columnNames;
+  }
+
+  static List<Option> readStorageParameters(SyntaxNode parent) {
+    return parent.readRule(
+        RULE_storage_parameters,
+        list ->
+            list.readRules(
+                RULE_storage_parameter_option,
+                node -> {
+                  String name =
+                      String.join(".", node.readNextRule(NameConverter::convertNameParts));
+                  return new Option(
+                      name,
+                      node.acceptTokens(EQUAL)
+                          ? List.of(node.readRule(RULE_vex, SessionConverter::convertSettingValue))
+                          : List.of());
+                }));
+  }
+
+  private static List<Option> readWithParameters(SyntaxNode parent) {
+    return parent.readOptionalList(
+        RULE_with_storage_parameter,
+        node -> {
+          node.requireTokens(WITH);
+          return readStorageParameters(node);
+        });
+  }
+
+  private static Drop convertDropTargets(SyntaxNode node, RelationKind kind) {
+    boolean ifExists = node.acceptRule(RULE_if_exists);
+    return new Drop(
+        kind,
+        node.readRule(RULE_names_references, NameConverter::readQualifiedNames),
+        ifExists,
+        NameConverter.readCascade(node));
+  }
+
+  private static DdlCommand convertCreateTable(SyntaxNode node) {
+    node.requireTokens(TABLE);
+    boolean ifNotExists = node.acceptRule(RULE_if_not_exists);
+    QualifiedName name = NameConverter.readQualifiedName(node);
+    List<ColumnDefinition> columns = new ArrayList<>();
+    List<TableConstraint> constraints = new ArrayList<>();
+    node.visitRule(
+        RULE_define_table,
+        definition ->
+            definition.visitRule(
+                RULE_define_columns,
+                elements -> {
+                  while (elements.peekRule() == RULE_table_column_def) {
+                    elements.visitRule(
+                        RULE_table_column_def,
+                        element -> readTableElement(element, columns, constraints));
+                  }
+                }));
+    List<Option> parameters =
+        node.readOptionalList(RULE_storage_parameter_oid, DdlConverter::readWithParameters);
+    return new CreateTable(
+        name, ifNotExists, List.copyOf(columns), List.copyOf(constraints), parameters);
+  }
+
+  private static void readTableElement(
+      SyntaxNode node, List<ColumnDefinition> columns, List<TableConstraint> constraints) {
+    if (node.peekRule() == RULE_constraint_common) {
+      constraints.add(ConstraintConverter.readConstraint(node, null));
+    } else {
+      columns.add(ColumnConverter.readColumn(node, constraints));
+    }
+  }
+
+  private static DdlCommand convertCreateIndex(SyntaxNode node) {
+    boolean unique = node.acceptTokens(UNIQUE);
+    node.requireTokens(INDEX);
+    node.acceptTokens(CONCURRENTLY);
+    boolean ifNotExists = node.acceptRule(RULE_if_not_exists);
+    String name = NameConverter.readOptionalIdentifier(node);
+    node.requireTokens(ON);
+    QualifiedName table = NameConverter.readTableName(node);
+    return node.readRule(
+        RULE_index_rest,
+        rest -> {
+          String accessMethod = rest.acceptTokens(USING) ? rest.readText() : "btree";
+          if (!accessMethod.equals("btree")) {
+            throw rest.createUnsupportedError("index access method \"" + accessMethod + "\"");
+          }
+          List<String> columnNames = readIndexColumns(rest);
+          ConstraintConverter.readNullsDistinct(rest);
+          return new CreateIndex(
+              name, table, unique, ifNotExists, columnNames, readWithParameters(rest));
+        });
+  }
+
+  private static DdlCommand convertCreateSchema(SyntaxNode node) {
+    node.requireTokens(SCHEMA);
+    boolean ifNotExists = node.acceptRule(RULE_if_not_exists);
+    return new CreateSchema(node.readRule(RULE_identifier, SyntaxNode::readText), ifNotExists);
+  }
+}

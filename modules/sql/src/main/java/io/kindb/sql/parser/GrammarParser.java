@@ -1,0 +1,65 @@
+package io.kindb.sql.parser;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Function;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.BufferedTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
+
+/**
+ * Runs the generated parser: first with the fast SLL prediction, which rejects some valid input,
+ * and after a failure with the exact LL prediction.
+ */
+final class GrammarParser extends SQLParser {
+  /** Bounds the parser's stack where operators nest without brackets, as in NOT NOT NOT. */
+  private static final int MAX_RECURSION_DEPTH = 200;
+
+  private GrammarParser(List<SqlToken> tokens, PredictionMode mode) {
+    super(new BufferedTokenStream(new ListTokenSource(tokens)));
+    removeErrorListeners();
+    setErrorHandler(new BailErrorStrategy());
+    setInterpreter(PredictionCache.createSimulator(this));
+    getInterpreter().setPredictionMode(mode);
+  }
+
+  static ParserRuleContext parseStatement(List<SqlToken> tokens) {
+    List<StatementContext> statements = parseTokens(tokens, SQLParser::sql).statement();
+    return statements.getFirst();
+  }
+
+  static ParserRuleContext parseExpression(List<SqlToken> tokens) {
+    List<VexContext> expressions = parseTokens(tokens, SQLParser::vex_eof).vex();
+    if (expressions.size() > 1) {
+      throw ((SqlToken) expressions.get(1).getStart()).createSyntaxError();
+    }
+    return expressions.getFirst();
+  }
+
+  private static <T> T parseTokens(List<SqlToken> tokens, Function<SQLParser, T> startRule) {
+    try {
+      return startRule.apply(new GrammarParser(tokens, PredictionMode.SLL));
+    } catch (ParseCancellationException _) {
+      try {
+        return startRule.apply(new GrammarParser(tokens, PredictionMode.LL));
+      } catch (ParseCancellationException failure) {
+        var mismatch = (RecognitionException) requireNonNull(failure.getCause());
+        throw ((SqlToken) mismatch.getOffendingToken()).createSyntaxError();
+      }
+    }
+  }
+
+  @Override
+  public void enterRecursionRule(ParserRuleContext context, int state, int rule, int precedence) {
+    if (_precedenceStack.size() > MAX_RECURSION_DEPTH) {
+      throw SyntaxNode.createDepthError((SqlToken) getCurrentToken());
+    }
+    super.enterRecursionRule(context, state, rule, precedence);
+  }
+}

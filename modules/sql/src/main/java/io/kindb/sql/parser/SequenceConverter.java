@@ -1,0 +1,115 @@
+package io.kindb.sql.parser;
+
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALWAYS;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BY;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CACHE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CYCLE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFAULT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.GENERATED;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IDENTITY;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INCREMENT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INTEGER;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MAXVALUE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINVALUE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NAME;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NO;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_identity_body;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if_not_exists;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_numericonly;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_sequence_body;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENCE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SMALLINT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.START;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
+
+import io.kindb.sql.ast.ColumnDefinition;
+import io.kindb.sql.ast.DdlCommand.CreateSequence;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.SequenceOptions;
+import io.kindb.sql.ast.TypeName;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the options of sequences and identity columns. */
+final class SequenceConverter {
+  private @Nullable QualifiedName sequenceName;
+  private @Nullable TypeName type;
+  private @Nullable Long start;
+  private @Nullable Long increment;
+  private @Nullable Long minimum;
+  private @Nullable Long maximum;
+
+  private SequenceConverter(SyntaxNode parent) {
+    while (parent.peekRule() == RULE_sequence_body) {
+      parent.visitRule(RULE_sequence_body, this::readOption);
+    }
+  }
+
+  static CreateSequence convertCreateSequence(SyntaxNode node) {
+    node.requireTokens(SEQUENCE);
+    boolean ifNotExists = node.acceptRule(RULE_if_not_exists);
+    QualifiedName name = NameConverter.readQualifiedName(node);
+    var converter = new SequenceConverter(node);
+    if (converter.sequenceName != null) {
+      throw node.createSyntaxError("invalid sequence option SEQUENCE NAME");
+    }
+    return new CreateSequence(name, ifNotExists, converter.buildOptions());
+  }
+
+  static ColumnDefinition.Identity readIdentity(SyntaxNode parent) {
+    return parent.readRule(
+        RULE_identity_body,
+        node -> {
+          node.requireTokens(GENERATED);
+          boolean always = node.acceptTokens(ALWAYS);
+          node.acceptTokens(BY, DEFAULT);
+          node.requireTokens(AS, IDENTITY);
+          var converter = new SequenceConverter(node);
+          return new ColumnDefinition.Identity(
+              always, converter.sequenceName, converter.buildOptions());
+        });
+  }
+
+  private SequenceOptions buildOptions() {
+    return new SequenceOptions(type, start, increment, minimum, maximum);
+  }
+
+  private void readOption(SyntaxNode node) {
+    switch (node.peekToken()) {
+      case START -> start = readNumber(node, start);
+      case INCREMENT -> increment = readNumber(node, increment);
+      case MINVALUE -> minimum = readNumber(node, minimum);
+      case MAXVALUE -> maximum = readNumber(node, maximum);
+      case AS -> type = readType(node);
+      // A storage hint: nodes choose the size of the blocks that they reserve.
+      case CACHE -> readNumber(node, null);
+      case NO -> {
+        node.requireTokens(NO);
+        node.acceptAnyToken(MINVALUE, MAXVALUE, CYCLE);
+      }
+      default -> {
+        node.requireTokens(SEQUENCE, NAME);
+        sequenceName = NameConverter.readQualifiedName(node);
+      }
+    }
+  }
+
+  private static TypeName readType(SyntaxNode node) {
+    node.requireTokens(AS);
+    return TypeName.of(
+        switch (node.readToken().getType()) {
+          case SMALLINT -> "int2";
+          case INTEGER -> "int4";
+          default -> "int8";
+        });
+  }
+
+  private static long readNumber(SyntaxNode node, @Nullable Long previous) {
+    if (previous != null) {
+      throw node.createSyntaxError("conflicting or redundant options");
+    }
+    node.readToken();
+    node.acceptAnyToken(WITH, BY);
+    return node.readRule(RULE_numericonly, NameConverter::convertInteger);
+  }
+}

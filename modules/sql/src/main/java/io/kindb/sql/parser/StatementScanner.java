@@ -1,0 +1,86 @@
+package io.kindb.sql.parser;
+
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CASE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DOT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.END;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEFT_BRACKET;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEFT_PAREN;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RIGHT_BRACKET;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RIGHT_PAREN;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEMI_COLON;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.VALUES;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import org.antlr.v4.runtime.Token;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
+
+/** Splits SQL text into the token lists of its statements, and limits their length and nesting. */
+final class StatementScanner {
+  /** Bounds the parse tree's memory. Rows that {@link ConstantRows} folds do not count. */
+  static final int MAX_TOKEN_COUNT = 250_000;
+
+  /** Bounds the parsing time, because the grammar looks ahead across each parenthesized part. */
+  static final int MAX_BRACKET_DEPTH = 50;
+
+  private final SourceCursor cursor;
+  private final Tokenizer tokenizer;
+
+  StatementScanner(String sql) {
+    cursor = new SourceCursor(sql);
+    tokenizer = new Tokenizer(cursor);
+  }
+
+  /** Skips empty statements and returns whether another statement follows. */
+  boolean skipToStatement() {
+    SqlToken token;
+    do {
+      token = tokenizer.scanToken();
+    } while (token.getType() == SEMI_COLON);
+    cursor.setOffset(token.getStartIndex());
+    return token.getType() != Token.EOF;
+  }
+
+  /** Returns the next statement's tokens. The last one is EOF, in the place of any semicolon. */
+  List<SqlToken> scanStatement() {
+    List<SqlToken> tokens = new ArrayList<>();
+    int depth = 0;
+    while (true) {
+      SqlToken token = tokenizer.scanToken();
+      int type = token.getType();
+      if (type == Token.EOF || (type == SEMI_COLON && depth <= 0)) {
+        tokens.add(new SqlToken(Token.EOF, "", token));
+        return tokens;
+      }
+      if (Keywords.isKeyword(type) && !tokens.isEmpty() && tokens.getLast().getType() == DOT) {
+        token.setType(SQLParser.Identifier);
+      }
+      tokens.add(token);
+      switch (token.getType()) {
+        case LEFT_PAREN, LEFT_BRACKET, CASE -> depth++;
+        case RIGHT_PAREN, RIGHT_BRACKET, END -> depth--;
+        case VALUES -> ConstantRows.foldLeadingRows(cursor, tokenizer, tokens);
+        default -> {}
+      }
+      checkLimits(token, depth, tokens.size());
+    }
+  }
+
+  private static void checkLimits(SqlToken token, int depth, int tokenCount) {
+    if (depth > MAX_BRACKET_DEPTH) {
+      throw token.addPosition(
+          new SqlException(
+              SqlState.STATEMENT_TOO_COMPLEX,
+              "statement nests parentheses, brackets and CASE more than %d levels deep"
+                  .formatted(MAX_BRACKET_DEPTH)));
+    }
+    if (tokenCount > MAX_TOKEN_COUNT) {
+      throw token.addPosition(
+          new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "statement has more than %d tokens".formatted(MAX_TOKEN_COUNT)));
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.kindb.sql.parser;
+
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BEGIN;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COMMA;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COMMITTED;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COPY;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFERRABLE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FORMAT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ISOLATION;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LOCAL;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NAMES;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ONLY;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.READ;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.REPEATABLE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROLE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SCHEMA;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SERIALIZABLE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SESSION;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SET;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.START;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TO;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNCOMMITTED;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WRITE;
+
+import java.util.List;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
+
+/** Rewrites valid PostgreSQL syntax that the grammar rejects into an equivalent that it accepts. */
+final class TokenRewriter {
+  private TokenRewriter() {}
+
+  /** Edits the tokens of one statement, which end with EOF. */
+  static void rewriteStatement(List<SqlToken> tokens) {
+    switch (tokens.getFirst().getType()) {
+      case BEGIN, START -> separateTransactionModes(tokens);
+      case SET -> {
+        expandParameterShorthand(tokens);
+        separateTransactionModes(tokens);
+      }
+      case COPY -> unquoteCopyFormat(tokens);
+      default -> {}
+    }
+  }
+
+  /** Inserts the commas that are optional between transaction modes. */
+  private static void separateTransactionModes(List<SqlToken> tokens) {
+    for (int index = 1; index < tokens.size(); index++) {
+      SqlToken token = tokens.get(index);
+      boolean followsMode =
+          switch (tokens.get(index - 1).getType()) {
+            case SERIALIZABLE, COMMITTED, UNCOMMITTED, WRITE, ONLY, DEFERRABLE -> true;
+            case READ -> index > 1 && tokens.get(index - 2).getType() == REPEATABLE;
+            default -> false;
+          };
+      boolean startsMode =
+          switch (token.getType()) {
+            case ISOLATION, READ, NOT, DEFERRABLE -> true;
+            default -> false;
+          };
+      if (followsMode && startsMode) {
+        tokens.add(index++, new SqlToken(COMMA, ",", token));
+      }
+    }
+  }
+
+  /** Rewrites {@code SET ROLE | SCHEMA | NAMES value} as {@code SET parameter TO value}. */
+  private static void expandParameterShorthand(List<SqlToken> tokens) {
+    int scope = tokens.get(1).getType();
+    int keywordIndex = scope == LOCAL || scope == SESSION ? 2 : 1;
+    if (tokens.size() != keywordIndex + 3) {
+      return;
+    }
+    SqlToken keyword = tokens.get(keywordIndex);
+    String parameter =
+        switch (keyword.getType()) {
+          case ROLE -> "role";
+          case SCHEMA -> "search_path";
+          case NAMES -> "client_encoding";
+          default -> null;
+        };
+    if (parameter != null) {
+      tokens.set(keywordIndex, new SqlToken(SQLParser.Identifier, parameter, keyword));
+      tokens.add(keywordIndex + 1, new SqlToken(TO, "to", keyword));
+    }
+  }
+
+  /** Rewrites {@code FORMAT 'csv'} as {@code FORMAT csv}. */
+  private static void unquoteCopyFormat(List<SqlToken> tokens) {
+    for (int index = 1; index < tokens.size(); index++) {
+      SqlToken token = tokens.get(index);
+      if (tokens.get(index - 1).getType() == FORMAT
+          && token.getType() == SQLParser.StringConstant) {
+        token.setType(Keywords.getTokenType(token.getText()));
+      }
+    }
+  }
+}

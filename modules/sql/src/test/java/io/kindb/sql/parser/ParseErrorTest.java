@@ -1,0 +1,122 @@
+package io.kindb.sql.parser;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ParseErrorTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+      SELECT a FROM t FOR UPDATE SKIP LOCKED => FOR UPDATE SKIP LOCKED
+      WITH RECURSIVE w AS (SELECT 1) SELECT 1 => WITH RECURSIVE
+      WITH w AS (DELETE FROM t) SELECT 1 => a data-modifying statement in WITH
+      SELECT a INTO u FROM t => INTO
+      SELECT * FROM a NATURAL JOIN b => NATURAL JOIN
+      SELECT * FROM t TABLESAMPLE system (1) => TABLESAMPLE
+      SELECT a FROM t GROUP BY ROLLUP (a) => grouping sets
+      SELECT sum(a) OVER (ORDER BY a ROWS UNBOUNDED PRECEDING) FROM t => window frame
+      SELECT a FROM t ORDER BY a USING < => USING
+      SELECT a FROM t FETCH FIRST 1 ROWS WITH TIES => ROWS WITH TIES
+      SELECT a SIMILAR TO 'x' => SIMILAR TO
+      SELECT a BETWEEN SYMMETRIC 1 AND 2 => BETWEEN SYMMETRIC
+      SELECT a[1:2] => array slice
+      SELECT B'01' => bit string constant
+      DELETE FROM t WHERE CURRENT OF c => WHERE CURRENT OF
+      INSERT INTO t VALUES (1) ON CONFLICT (a) WHERE b DO NOTHING => partial index
+      COPY t FROM '/tmp/rows' => COPY with a file or program on the server
+      COPY t FROM STDIN WHERE a => FROM STDIN WHERE
+      COMMIT AND CHAIN => COMMIT AND CHAIN
+      LOCK TABLE t => LOCK TABLE
+      CREATE VIEW v AS SELECT 1 => CREATE VIEW
+      CREATE TABLE t AS SELECT 1 => CREATE TABLE AS
+      CREATE TEMP TABLE t (a int) => TEMP TABLE
+      CREATE TABLE t (a int) PARTITION BY HASH (a) => PARTITION BY HASH
+      CREATE TABLE t (a int) INHERITS (p) => INHERITS
+      CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED) => GENERATED ALWAYS AS
+      CREATE TABLE t (a int UNIQUE NULLS NOT DISTINCT) => NULLS NOT DISTINCT
+      CREATE TABLE t (a int, PRIMARY KEY (a) INCLUDE (b)) => INCLUDE
+      CREATE TABLE t (a int UNIQUE DEFERRABLE) => DEFERRABLE on a constraint other than a foreign key
+      CREATE TABLE t (a int REFERENCES p ON DELETE SET DEFAULT) => the referential action SET DEFAULT
+      CREATE TABLE t (a int REFERENCES p MATCH PARTIAL) => MATCH PARTIAL
+      CREATE INDEX ON t (lower(a)) => an index on an expression
+      CREATE INDEX ON t (a) WHERE b => partial index
+      CREATE INDEX ON t USING gin (a) => index access method "gin"
+      CREATE SEQUENCE s CYCLE => CYCLE
+      ALTER TABLE t DISABLE TRIGGER ALL => DISABLE TRIGGER ALL
+      DROP SCHEMA s => DROP SCHEMA
+      """)
+  void namesUnsupportedFeature(String sql, String expectedFeature) {
+    SqlException error = captureError(sql);
+
+    assertThat(error.getSqlState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);
+    assertThat(error).hasMessage(expectedFeature + " is not supported");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+      SELEC 1 => 1 => syntax error at or near "SELEC"
+      SELECT 1; SELECT '😀' FROM WHERE => 27 => syntax error at or near "WHERE"
+      SELECT 1 + => 11 => syntax error at end of input
+      SELECT 1 +; => 11 => syntax error at or near ";"
+      SELECT a < b < c => 14 => syntax error at or near "<"
+      SELECT 'abc => 8 => unterminated quoted string at or near "'abc"
+      SELECT 1x => 8 => trailing junk after numeric literal at or near "1x"
+      SELECT "" => 8 => zero-length delimited identifier at or near \"\"\"\"
+      SELECT 1 LIMIT 1 LIMIT 2 => 18 => multiple LIMIT clauses not allowed
+      VALUES (1), (1, 2) => 1 => VALUES lists must all be the same length
+      CREATE TABLE t (a int, PRIMARY KEY) => 24 => syntax error at or near "PRIMARY"
+      """)
+  void reportsSyntaxErrorWithPosition(String sql, String expectedPosition, String expectedMessage) {
+    SqlException error = captureError(sql);
+
+    assertThat(error.getSqlState()).isEqualTo(SqlState.SYNTAX_ERROR);
+    assertThat(error).hasMessage(expectedMessage);
+    assertThat(error.getFields()).containsEntry(SqlException.Field.POSITION, expectedPosition);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " | ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+      ( | )
+      (SELECT | )
+      CASE WHEN a THEN | END
+      NOT | ``
+      - | ``
+      `` | + 1
+      `` | ::text
+      `` | [1]
+      `` | UNION SELECT 1
+      """)
+  void refusesDeepNesting(String prefix, String suffix) {
+    String sql = "SELECT " + (prefix + " ").repeat(10_000) + "a" + (" " + suffix).repeat(10_000);
+
+    assertThat(captureError(sql).getSqlState()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX);
+  }
+
+  @Test
+  void refusesTooManyTokens() {
+    String sql = "SELECT a IN (" + "1, ".repeat(StatementScanner.MAX_TOKEN_COUNT) + "1)";
+
+    assertThat(captureError(sql).getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
+  private static SqlException captureError(String sql) {
+    return catchThrowableOfType(SqlException.class, () -> SqlParser.parseStatements(sql));
+  }
+}
