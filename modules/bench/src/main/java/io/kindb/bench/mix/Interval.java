@@ -1,0 +1,124 @@
+package io.kindb.bench.mix;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.HdrHistogram.AtomicHistogram;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The measurements of the requests that were scheduled in one period of a {@link Traffic} run.
+ * Thread-safe.
+ */
+public final class Interval {
+  private static final long MAX_LATENCY_MICROS = TimeUnit.MINUTES.toMicros(10);
+  private static final int SIGNIFICANT_DIGITS = 2;
+
+  private final double offeredRate;
+  private final CpuSample start;
+  private final @Nullable Interval previous;
+  private final Histogram[] latenciesByType = new Histogram[RequestType.values().length];
+  private final Histogram cascadeTimes = createHistogram();
+  private final Map<Counter, LongAdder> counters = new EnumMap<>(Counter.class);
+  private volatile @Nullable CpuSample end;
+
+  enum Counter {
+    DELETED_ROWS,
+    /** Deletes that were acknowledged before their cascade was complete. */
+    BACKGROUND_CASCADES,
+    RETRIES,
+    UNKNOWN_OUTCOMES,
+    /** Requests for which no workspace had a suitable row. */
+    UNPLANNED_REQUESTS,
+    /** Requests that were still queued when the run stopped. */
+    UNSENT_REQUESTS
+  }
+
+  Interval(double offeredRate, CpuSample start, @Nullable Interval previous) {
+    this.offeredRate = offeredRate;
+    this.start = start;
+    this.previous = previous;
+    Arrays.setAll(latenciesByType, _ -> createHistogram());
+    Stream.of(Counter.values()).forEach(counter -> counters.put(counter, new LongAdder()));
+  }
+
+  private static Histogram createHistogram() {
+    return new AtomicHistogram(MAX_LATENCY_MICROS, SIGNIFICANT_DIGITS);
+  }
+
+  /** Returns this interval or the earlier one that contains {@code scheduledNanos}. */
+  Interval findContaining(long scheduledNanos) {
+    return previous == null || scheduledNanos - start.timeNanos() >= 0
+        ? this
+        : previous.findContaining(scheduledNanos);
+  }
+
+  void recordEnd(CpuSample sample) {
+    end = sample;
+  }
+
+  void recordResponse(RequestType type, long scheduledNanos) {
+    recordElapsedTime(latenciesByType[type.ordinal()], scheduledNanos);
+  }
+
+  void recordCascadeCompletion(long scheduledNanos) {
+    recordElapsedTime(cascadeTimes, scheduledNanos);
+  }
+
+  void addToCounter(Counter counter, long amount) {
+    if (amount != 0) {
+      requireNonNull(counters.get(counter)).add(amount);
+    }
+  }
+
+  private static void recordElapsedTime(Histogram histogram, long startNanos) {
+    histogram.recordValue(
+        Math.clamp((System.nanoTime() - startNanos) / 1000, 0, MAX_LATENCY_MICROS));
+  }
+
+  /** Summarizes the interval. Its traffic must have been closed. */
+  public MixReport createReport() {
+    CpuSample last = requireNonNull(end, "the interval has not ended");
+    double seconds = (last.timeNanos() - start.timeNanos()) / 1e9;
+    var latencies = new LinkedHashMap<String, LatencySummary>();
+    Histogram all = createHistogram();
+    long deleteCount = 0;
+    for (RequestType type : RequestType.values()) {
+      Histogram histogram = latenciesByType[type.ordinal()];
+      latencies.put(type.getLabel(), LatencySummary.summarizeMicros(histogram));
+      all.add(histogram);
+      deleteCount += type.isDelete() ? histogram.getTotalCount() : 0;
+    }
+    long requestCount = all.getTotalCount();
+    return new MixReport(
+        seconds,
+        offeredRate,
+        requestCount / seconds,
+        deleteCount / seconds,
+        (double) getCount(Counter.DELETED_ROWS) / Math.max(1, deleteCount),
+        LatencySummary.summarizeMicros(all),
+        latencies,
+        LatencySummary.summarizeMicros(cascadeTimes),
+        new MixReport.Events(
+            getCount(Counter.BACKGROUND_CASCADES),
+            getCount(Counter.RETRIES),
+            getCount(Counter.UNKNOWN_OUTCOMES),
+            getCount(Counter.UNPLANNED_REQUESTS),
+            getCount(Counter.UNSENT_REQUESTS)),
+        MixReport.CpuUse.computeFrom(
+            last.generatorNanos() - start.generatorNanos(), seconds, requestCount),
+        MixReport.CpuUse.computeFrom(
+            last.serverNanos() - start.serverNanos(), seconds, requestCount));
+  }
+
+  private long getCount(Counter counter) {
+    return requireNonNull(counters.get(counter)).sum();
+  }
+}

@@ -1,0 +1,153 @@
+package io.kindb.bench.model;
+
+import io.kindb.bench.jdbc.Database;
+import io.kindb.bench.jdbc.Session;
+import io.kindb.bench.jdbc.SessionPool;
+import io.kindb.bench.schema.Dataset;
+import io.kindb.bench.schema.MalformedRowException;
+import io.kindb.bench.schema.Row;
+import io.kindb.bench.schema.Share;
+import io.kindb.bench.schema.Table;
+import io.kindb.bench.schema.TableMapping;
+import io.kindb.bench.schema.WorkspaceKey;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** All rows of one generator's share, as read from the database while it is quiet. */
+public final class DatabaseContents {
+  private static final int FETCH_SIZE = 20_000;
+
+  private final Dataset dataset;
+  private final Share share;
+  private final ViolationLog violations;
+  private final RowStore[] workspaces;
+
+  private DatabaseContents(Dataset dataset, Share share, ViolationLog violations) {
+    this.dataset = dataset;
+    this.share = share;
+    this.violations = violations;
+    this.workspaces = new RowStore[share.countWorkspaces(dataset)];
+    Arrays.setAll(workspaces, _ -> new RowStore());
+  }
+
+  /** Scans the tables in parallel. Reports malformed rows and orphans to {@code violations}. */
+  public static DatabaseContents readFrom(
+      Database database, Dataset dataset, Share share, ViolationLog violations)
+      throws SQLException, InterruptedException {
+    var contents = new DatabaseContents(dataset, share, violations);
+    List<TableMapping> mappings = List.copyOf(dataset.createMappings().values());
+    new SessionPool(database, mappings.size())
+        .runTasks(
+            mappings.size(), (session, index) -> contents.readTable(session, mappings.get(index)));
+    IntStream.range(0, contents.workspaces.length)
+        .parallel()
+        .forEach(
+            offset -> {
+              contents.workspaces[offset].sortRows();
+              contents.checkReferences(offset);
+            });
+    return contents;
+  }
+
+  /** Returns the rows of each workspace, by offset within the share. */
+  public List<RowStore> listWorkspaces() {
+    return List.of(workspaces);
+  }
+
+  public long countRows() {
+    return Stream.of(workspaces).mapToLong(RowStore::getRowCount).sum();
+  }
+
+  /** Reports every difference between {@code expected} and the workspace at {@code offset}. */
+  public void compareWorkspace(int offset, RowStore expected) {
+    RowStore actual = workspaces[offset];
+    for (int index = 0; index < expected.getRowCount(); index++) {
+      Row expectedRow = expected.getRow(index);
+      Row actualRow = actual.findRow(expectedRow.id());
+      if (actualRow == null) {
+        reportRow("lost row", offset, expectedRow.toString());
+      } else if (!actualRow.equals(expectedRow)) {
+        reportRow("changed row", offset, "expected " + expectedRow + ", actual " + actualRow);
+      }
+    }
+    for (int index = 0; index < actual.getRowCount(); index++) {
+      boolean duplicate = index > 0 && actual.getId(index) == actual.getId(index - 1);
+      if (duplicate || expected.findRow(actual.getId(index)) == null) {
+        reportRow("unexpected row", offset, actual.getRow(index).toString());
+      }
+    }
+  }
+
+  private void readTable(Session session, TableMapping mapping) throws SQLException {
+    session.runWithRetry(
+        _ -> {
+          discardRows(mapping.getTable());
+          // The driver fetches in pages only inside a transaction.
+          return session.runTransaction(connection -> scanTable(connection, mapping));
+        });
+  }
+
+  /** Removes the rows that an interrupted scan of {@code table} added. */
+  private void discardRows(Table table) {
+    for (RowStore rows : workspaces) {
+      synchronized (rows) {
+        rows.removeMatchingRows(index -> rows.getTable(index) == table);
+      }
+    }
+  }
+
+  private boolean scanTable(Connection connection, TableMapping mapping) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(mapping.buildScan(share))) {
+      statement.setFetchSize(FETCH_SIZE);
+      try (ResultSet result = statement.executeQuery()) {
+        while (result.next()) {
+          try {
+            addRow(mapping.decodeRow(result));
+          } catch (MalformedRowException e) {
+            violations.recordViolation("malformed row: " + e.getMessage());
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  private void addRow(TableMapping.LocatedRow located) {
+    int workspaceIndex = located.workspaceIndex();
+    if (workspaceIndex == WorkspaceKey.GIANT_INDEX || !share.containsWorkspace(workspaceIndex)) {
+      return;
+    }
+    if (workspaceIndex < 0 || workspaceIndex >= dataset.workspaceCount()) {
+      violations.recordViolation("unexpected row outside the data set: " + located);
+      return;
+    }
+    RowStore rows = workspaces[share.toOffset(workspaceIndex)];
+    synchronized (rows) {
+      rows.appendRow(located.row());
+    }
+  }
+
+  private void checkReferences(int offset) {
+    RowStore rows = workspaces[offset];
+    for (int index = 0; index < rows.getRowCount(); index++) {
+      Row row = rows.getRow(index);
+      boolean parentMissing =
+          row.table() != Table.WORKSPACES && rows.findRow(row.parentId()) == null;
+      if (parentMissing
+          || (row.referenceId() != Row.NONE && rows.findRow(row.referenceId()) == null)) {
+        reportRow("orphan", offset, row.toString());
+      }
+    }
+  }
+
+  private void reportRow(String problem, int offset, String detail) {
+    violations.recordViolation(
+        "%s in workspace index %d: %s".formatted(problem, share.toWorkspaceIndex(offset), detail));
+  }
+}
