@@ -19,9 +19,16 @@ public sealed interface PartitionRequest {
   /** A request with its destination. */
   record Envelope(int partitionId, PartitionRequest request) {}
 
+  /** A read of rows or entries. */
+  sealed interface Read extends PartitionRequest {
+    FenceTag tag();
+
+    ReadTime time();
+  }
+
   /** Reads rows by key. With no keys, it only confirms the catalog version. Yields {@code Rows}. */
   @Tag(1)
-  record GetRows(FenceTag tag, ReadTime time, List<byte[]> keys) implements PartitionRequest {}
+  record GetRows(FenceTag tag, ReadTime time, List<byte[]> keys) implements Read {}
 
   /**
    * Reads up to {@code limit} rows, and about 1 MB, of {@code [startKey, endKey)}. Yields {@code
@@ -30,7 +37,7 @@ public sealed interface PartitionRequest {
   @Tag(2)
   record ScanRows(
       FenceTag tag, ReadTime time, byte[] startKey, byte[] endKey, boolean descending, int limit)
-      implements PartitionRequest {}
+      implements Read {}
 
   /**
    * Reads up to {@code limit} index entries. The result includes every entry that is valid at the
@@ -47,7 +54,7 @@ public sealed interface PartitionRequest {
       boolean descending,
       int limit,
       int rowTableId)
-      implements PartitionRequest {}
+      implements Read {}
 
   /**
    * Keeps the state at {@code timestamp}, which must follow every commit that the reader needs,

@@ -25,6 +25,10 @@ public record Tombstone(
   /** The entries that reference the deleted row through one foreign key. */
   public record ChildRange(int foreignKeyId, byte[] prefix) {}
 
+  public boolean hasChildren() {
+    return !childRanges.isEmpty();
+  }
+
   /** Returns this tombstone after all its steps are done. */
   public Tombstone withoutChildren() {
     return new Tombstone(

@@ -1,0 +1,165 @@
+package io.kindb.partition;
+
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.partition.leader.LoopContext;
+import io.kindb.partition.leader.OutcomeHorizon;
+import io.kindb.partition.leader.PartitionLeader;
+import io.kindb.partition.leader.StepScheduler;
+import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.leader.TransactionResolver;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.read.HistoryBudget;
+import io.kindb.partition.read.PinRegistry;
+import io.kindb.partition.state.PartitionState;
+import io.kindb.replication.Replica;
+import io.kindb.replication.StateMachine;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partition replicas of one event loop. It receives their requests and drives their timeouts.
+ */
+public final class PartitionHost implements StateMachine.Factory {
+  /**
+   * The work that partitions hand to the layers above them.
+   *
+   * @param catalogRefresher asks the node to fetch the given catalog version
+   * @param tombstoneDriver does the work of a tombstone, starting after the call has returned
+   */
+  public record Services(
+      LongConsumer catalogRefresher,
+      TransactionResolver resolver,
+      Consumer<TombstoneHandle> tombstoneDriver) {}
+
+  /** The unfinished work that the replicas hold. All counts return to 0 in an idle cluster. */
+  public record Backlog(int preparedCount, int tombstoneCount, int outcomeCount) {}
+
+  private static final long TICK_MILLIS = 100;
+  private static final long HISTORY_RETENTION_MILLIS = 60_000;
+
+  private final LoopContext context;
+  private final long startTimestamp;
+  private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** Must be called on {@code loop}. {@code historyBytes} bounds the loop's before-images. */
+  public PartitionHost(
+      NodeRuntime runtime,
+      EventLoop loop,
+      SchemaRegistry schemas,
+      Services services,
+      long historyBytes) {
+    context =
+        new LoopContext(
+            loop,
+            runtime,
+            schemas,
+            services.catalogRefresher,
+            services.resolver,
+            services.tombstoneDriver,
+            new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
+            new PinRegistry(loop),
+            new StepScheduler(loop),
+            new OutcomeHorizon());
+    startTimestamp = runtime.getClock().nextTimestamp();
+    loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
+    loop.getMessenger()
+        .addDisconnectListener(nodeId -> visitLeaders(leader -> leader.handleNodeLoss(nodeId)));
+    loop.schedule(TICK_MILLIS, this::handleTick);
+  }
+
+  @Override
+  public StateMachine createStateMachine(Replica replica, byte @Nullable [] state) {
+    var partitionReplica = new PartitionReplica(this, replica, state);
+    replicasById.put(replica.getGroupId(), partitionReplica);
+    return partitionReplica;
+  }
+
+  public Backlog computeBacklog() {
+    List<PartitionState> states =
+        replicasById.values().stream().map(PartitionReplica::getState).toList();
+    return new Backlog(
+        states.stream().mapToInt(state -> state.getPrepared().size()).sum(),
+        states.stream().mapToInt(state -> state.getTombstones().size()).sum(),
+        states.stream().mapToInt(state -> state.getOutcomes().getCount()).sum());
+  }
+
+  LoopContext getContext() {
+    return context;
+  }
+
+  long getStartTimestamp() {
+    return startTimestamp;
+  }
+
+  void removeReplica(int partitionId, PartitionReplica replica) {
+    replicasById.remove(partitionId, replica);
+  }
+
+  private Promise<PartitionResponse> handleRequest(
+      int sourceNodeId, PartitionRequest.Envelope envelope) {
+    int partitionId = envelope.partitionId();
+    PartitionRequest request = envelope.request();
+    PartitionResponse pinnedResponse = answerFromPin(partitionId, request);
+    if (pinnedResponse != null) {
+      return Promise.of(pinnedResponse);
+    }
+    PartitionReplica replica = replicasById.get(partitionId);
+    if (request instanceof PartitionRequest.GetChecksum(long checksumId)) {
+      return replica == null
+          ? Promise.of(new PartitionResponse.SnapshotUnavailable())
+          : replica.getChecksum(checksumId);
+    }
+    PartitionLeader leader = replica == null ? null : replica.findLeader();
+    if (leader == null) {
+      return Promise.of(
+          new PartitionResponse.NotLeader(
+              replica == null ? Network.NO_NODE : replica.getLeaderNodeId()));
+    }
+    return leader.handleRequest(sourceNodeId, request);
+  }
+
+  /** Returns null unless {@code request} is about a pin, which needs no replica. */
+  private @Nullable PartitionResponse answerFromPin(int partitionId, PartitionRequest request) {
+    return switch (request) {
+      case PartitionRequest.Read read when read.time() instanceof ReadTime.Pinned(long pinId) ->
+          context.pins().answerRead(pinId, partitionId, read);
+      case PartitionRequest.ListTombstones(ReadTime.Pinned(long pinId)) ->
+          context.pins().listTombstones(pinId, partitionId);
+      case PartitionRequest.Unpin(long pinId) -> {
+        context.pins().removePin(pinId, partitionId);
+        yield PartitionResponse.DONE;
+      }
+      default -> null;
+    };
+  }
+
+  private void handleTick() {
+    EventLoop loop = context.loop();
+    context
+        .outcomeHorizon()
+        .sampleClock(loop.getMonotonicMillis(), context.runtime().getClock().nextTimestamp());
+    context.historyBudget().advanceTick();
+    context.pins().removeIdlePins();
+    visitLeaders(PartitionLeader::handleTick);
+    loop.schedule(TICK_MILLIS, this::handleTick);
+  }
+
+  private void visitLeaders(Consumer<PartitionLeader> visitor) {
+    for (PartitionReplica replica : replicasById.values()) {
+      PartitionLeader leader = replica.findLeader();
+      if (leader != null) {
+        visitor.accept(leader);
+      }
+    }
+  }
+}

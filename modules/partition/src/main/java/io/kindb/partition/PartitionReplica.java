@@ -1,0 +1,85 @@
+package io.kindb.partition;
+
+import io.kindb.partition.leader.PartitionLeader;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.PartitionFormat;
+import io.kindb.partition.state.PartitionState;
+import io.kindb.replication.Replica;
+import io.kindb.replication.StateMachine;
+import io.kindb.runtime.Promise;
+import org.jspecify.annotations.Nullable;
+
+/** One replica of a partition: its state, and its request handlers while it leads. */
+final class PartitionReplica implements StateMachine {
+  private final PartitionHost host;
+  private final Replica replica;
+  private final PartitionState state;
+  private @Nullable PartitionLeader leader;
+  private @Nullable ReplicaChecksum checksum;
+
+  PartitionReplica(PartitionHost host, Replica replica, byte @Nullable [] serializedState) {
+    this.host = host;
+    this.replica = replica;
+    state = new PartitionState(replica.getStorage(), serializedState);
+  }
+
+  @Nullable PartitionLeader findLeader() {
+    return leader;
+  }
+
+  PartitionState getState() {
+    return state;
+  }
+
+  int getLeaderNodeId() {
+    return replica.getLeaderNodeId();
+  }
+
+  Promise<PartitionResponse> getChecksum(long checksumId) {
+    return checksum != null && checksum.id() == checksumId
+        ? checksum.value().map(PartitionResponse.Checksum::new)
+        : Promise.of(new PartitionResponse.SnapshotUnavailable());
+  }
+
+  @Override
+  public void apply(long index, byte[] command) {
+    Effect effect;
+    if (leader != null) {
+      effect = leader.applyProposal(index);
+    } else {
+      effect = PartitionFormat.EFFECT_CODEC.decode(command);
+      state.apply(effect);
+    }
+    // While the log is replayed after a restart, storage may be ahead of the entry.
+    if (effect instanceof Effect.ComputeChecksum(long checksumId)
+        && checksumId > host.getStartTimestamp()) {
+      checksum = ReplicaChecksum.start(checksumId, replica, state);
+    }
+  }
+
+  @Override
+  public byte[] serializeState() {
+    return state.serialize();
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    leader = new PartitionLeader(host.getContext(), replica, state);
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    PartitionLeader previous = leader;
+    leader = null;
+    if (previous != null) {
+      previous.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    onLeadershipLost();
+    host.removeReplica(replica.getGroupId(), this);
+  }
+}

@@ -1,0 +1,39 @@
+package io.kindb.partition;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.kindb.catalog.Keys;
+import io.kindb.partition.state.PartitionState;
+import io.kindb.replication.Replica;
+import io.kindb.runtime.Promise;
+import io.kindb.storage.StorageSnapshot;
+
+/** The hash of a replica's whole state at one log index, for the comparison of replicas. */
+record ReplicaChecksum(long id, Promise<Long> value) {
+  /** Captures the state now, and hashes it on a worker thread. */
+  static ReplicaChecksum start(long id, Replica replica, PartitionState state) {
+    byte[] serializedState = state.serialize();
+    StorageSnapshot snapshot = replica.getStorage().createSnapshot();
+    int partitionId = replica.getGroupId();
+    Promise<Long> value =
+        replica
+            .getEventLoop()
+            .executeBlocking(() -> computeHash(partitionId, serializedState, snapshot));
+    return new ReplicaChecksum(id, value.andFinally(snapshot::close));
+  }
+
+  private static long computeHash(
+      int partitionId, byte[] serializedState, StorageSnapshot snapshot) {
+    HashStream64 hash = Hashing.komihash5_0().hashStream().putByteArray(serializedState);
+    // Relation 0 belongs to the replication layer.
+    snapshot.scan(
+        Keys.createRelationPrefix(partitionId, 1),
+        Keys.createRelationPrefix(partitionId + 1, 0),
+        false,
+        (key, value) -> {
+          hash.putByteArray(key).putByteArray(value);
+          return true;
+        });
+    return hash.getAsLong();
+  }
+}

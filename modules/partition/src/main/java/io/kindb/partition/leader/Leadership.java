@@ -1,0 +1,115 @@
+package io.kindb.partition.leader;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.lock.LockTable;
+import io.kindb.partition.lock.PendingWrites;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.read.VersionHistory;
+import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.PartitionFormat;
+import io.kindb.partition.state.PartitionState;
+import io.kindb.replication.Replica;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.storage.StorageSession;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One period in which this node leads a partition: its log, and the state that all request handlers
+ * share. After it ends, nothing is proposed and no callback runs.
+ */
+final class Leadership {
+  private record Proposal(long index, Effect effect, Runnable onApplied) {}
+
+  final LoopContext context;
+  final PartitionState state;
+  final StorageSession storage;
+  final LockTable locks = new LockTable();
+  final PendingWrites pendingWrites = new PendingWrites();
+  final VersionHistory history;
+
+  private final Replica replica;
+  private final ArrayDeque<Proposal> proposals = new ArrayDeque<>(2);
+  private boolean active = true;
+
+  Leadership(LoopContext context, Replica replica, PartitionState state) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    storage = replica.getStorage();
+    history = new VersionHistory(context.historyBudget(), nextTimestamp());
+  }
+
+  int getPartitionId() {
+    return replica.getGroupId();
+  }
+
+  long nextTimestamp() {
+    return context.runtime().getClock().nextTimestamp();
+  }
+
+  long getMonotonicMillis() {
+    return context.loop().getMonotonicMillis();
+  }
+
+  boolean isActive() {
+    return active;
+  }
+
+  void end() {
+    active = false;
+  }
+
+  /** Replicates {@code effect}, and runs {@code onApplied} right after it changes the state. */
+  void propose(Effect effect, Runnable onApplied) {
+    if (active) {
+      proposals.add(
+          new Proposal(
+              replica.propose(PartitionFormat.EFFECT_CODEC.encode(effect)), effect, onApplied));
+    }
+  }
+
+  /** Applies the oldest proposal, which needs no decoding, and returns its effect. */
+  Effect applyProposal(long index) {
+    Proposal proposal = proposals.remove();
+    checkInvariant(
+        proposal.index == index,
+        "partitionId=%d applies index=%d, but its oldest proposal has index=%d",
+        getPartitionId(),
+        index,
+        proposal.index);
+    state.apply(proposal.effect);
+    proposal.onApplied.run();
+    return proposal.effect;
+  }
+
+  /**
+   * Yields a response that was derived from local state, once that state is known to be current.
+   */
+  Promise<PartitionResponse> confirmResponse(PartitionResponse response) {
+    return confirmLeadership().map(confirmed -> confirmed ? response : createNotLeader());
+  }
+
+  Promise<Boolean> confirmLeadership() {
+    return active ? replica.confirmLeadership() : Promise.of(false);
+  }
+
+  PartitionResponse createNotLeader() {
+    return new PartitionResponse.NotLeader(replica.getLeaderNodeId());
+  }
+
+  /** Returns up to {@code limit} stored keys of {@code [startKey, endKey)}. */
+  List<byte[]> scanKeys(byte[] startKey, byte[] endKey, int limit) {
+    var keys = new ArrayList<byte[]>();
+    storage.scan(startKey, endKey, false, (key, _) -> keys.add(key) && keys.size() < limit);
+    return keys;
+  }
+
+  static Promise<List<Unit>> awaitReleases(List<LockOwner> owners) {
+    return Promise.all(owners.stream().distinct().map(LockOwner::awaitRelease).toList());
+  }
+}

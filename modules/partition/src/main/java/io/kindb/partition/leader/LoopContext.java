@@ -1,0 +1,27 @@
+package io.kindb.partition.leader;
+
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.partition.read.HistoryBudget;
+import io.kindb.partition.read.PinRegistry;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeRuntime;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * What the partitions of one event loop share.
+ *
+ * @param catalogRefresher asks the node to fetch the given catalog version
+ * @param tombstoneDriver starts the work of a tombstone; it is called once per leader
+ */
+public record LoopContext(
+    EventLoop loop,
+    NodeRuntime runtime,
+    SchemaRegistry schemas,
+    LongConsumer catalogRefresher,
+    TransactionResolver resolver,
+    Consumer<TombstoneHandle> tombstoneDriver,
+    HistoryBudget historyBudget,
+    PinRegistry pins,
+    StepScheduler stepScheduler,
+    OutcomeHorizon outcomeHorizon) {}

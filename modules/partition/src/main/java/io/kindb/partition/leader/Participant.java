@@ -1,0 +1,326 @@
+package io.kindb.partition.leader;
+
+import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.partition.state.Mutation;
+import io.kindb.partition.state.OutcomeTable;
+import io.kindb.partition.state.RowLock;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This partition's side of the commit protocol (I5).
+ *
+ * <p>Invariant: an attempt gets one vote, and the vote is replicated before it is announced. That
+ * includes a no vote; otherwise a duplicate request could vote yes after the client saw an abort.
+ */
+final class Participant {
+  private static final long LOCK_TIMEOUT_MILLIS = 5_000;
+  private static final long RECOVERY_DELAY_MILLIS = 1_000;
+  private static final long RECOVERY_DELAY_MILLIS_PER_PARTICIPANT = 5;
+  private static final int RECOVERY_WRITES_PER_MILLI = 40;
+  private static final PartitionResponse.Aborted ALREADY_ABORTED =
+      new PartitionResponse.Aborted(AbortReason.ALREADY_ABORTED, -1);
+
+  private final Leadership leadership;
+  private final PrepareEvaluator evaluator;
+  private final IntentTable intents;
+  private final TombstoneTracker tombstones;
+  private final OutcomeSweeper sweeper;
+  private final Map<TransactionId, Attempt> attemptsById = new LinkedHashMap<>();
+
+  Participant(
+      Leadership leadership,
+      FenceKeeper fence,
+      IntentTable intents,
+      TombstoneTracker tombstones,
+      OutcomeSweeper sweeper) {
+    this.leadership = leadership;
+    this.evaluator = new PrepareEvaluator(leadership, fence);
+    this.intents = intents;
+    this.tombstones = tombstones;
+    this.sweeper = sweeper;
+    leadership.state.getPrepared().forEach(this::inheritPrepared);
+  }
+
+  Promise<PartitionResponse> prepare(int gatewayNodeId, PartitionRequest.Prepare request) {
+    leadership.context.outcomeHorizon().recordResolved(request.id().origin(), request.resolved());
+    Promise<PartitionResponse> earlierVote = findVote(request.id());
+    if (earlierVote != null) {
+      return earlierVote;
+    }
+    var locks = new ArrayList<RowLock>(request.conditions().size());
+    for (Condition condition : request.conditions()) {
+      locks.add(new RowLock(condition.key(), condition.mode()));
+    }
+    Attempt attempt =
+        addAttempt(
+            request.id(),
+            new LockOwner(request.age(), locks),
+            Mutation.createEmpty(),
+            request.participantIds(),
+            gatewayNodeId);
+    var blockers = new ArrayList<LockOwner>(0);
+    PartitionResponse.Aborted refusal = collectBlockers(request, locks, attempt, blockers);
+    if (refusal != null) {
+      voteNo(attempt, refusal);
+      return attempt.vote;
+    }
+    attempt.deadlineMillis = leadership.getMonotonicMillis() + LOCK_TIMEOUT_MILLIS;
+    leadership.locks.enqueue(attempt.owner, blockers);
+    if (blockers.isEmpty()) {
+      castVote(attempt, request, locks);
+    } else {
+      attempt
+          .owner
+          .awaitGrant()
+          .onValue(_ -> leadership.context.loop().execute(() -> castVote(attempt, request, locks)));
+    }
+    return attempt.vote;
+  }
+
+  Promise<PartitionResponse> recoverVote(TransactionId id) {
+    Attempt attempt = attemptsById.get(id);
+    if (attempt == null) {
+      Promise<PartitionResponse> earlierVote = findVote(id);
+      if (earlierVote != null) {
+        return earlierVote;
+      }
+      attempt =
+          addAttempt(
+              id,
+              new LockOwner(id, List.of()),
+              Mutation.createEmpty(),
+              new int[0],
+              Network.NO_NODE);
+    }
+    if (attempt.phase == Attempt.Phase.WAITING) {
+      voteNo(attempt, ALREADY_ABORTED);
+    }
+    return attempt.vote;
+  }
+
+  Promise<PartitionResponse> resolve(PartitionRequest.Resolve request) {
+    Attempt attempt = attemptsById.get(request.id());
+    if (attempt != null && attempt.phase == Attempt.Phase.PREPARED) {
+      proposeOutcome(attempt, request.commitTimestamp());
+    } else if (request.commitTimestamp() == PartitionRequest.Resolve.ABORT) {
+      return recoverVote(request.id()).map(_ -> PartitionResponse.DONE);
+    } else if (attempt == null || attempt.phase == Attempt.Phase.WAITING) {
+      // The outcome is applied already, unless this leader is deposed and missed the vote.
+      return leadership.confirmResponse(PartitionResponse.DONE);
+    }
+    return attempt.owner.awaitRelease().map(_ -> PartitionResponse.DONE);
+  }
+
+  /**
+   * Aborts overdue waiters, and recovers the prepared attempts that are overdue or from a lost
+   * node.
+   */
+  void handleTimeouts(int lostNodeId) {
+    if (attemptsById.isEmpty()) {
+      return;
+    }
+    for (Attempt attempt : List.copyOf(attemptsById.values())) {
+      boolean overdue = attempt.deadlineMillis < leadership.getMonotonicMillis();
+      boolean orphaned = lostNodeId != Network.NO_NODE && attempt.gatewayNodeId == lostNodeId;
+      if (attempt.phase == Attempt.Phase.WAITING && overdue) {
+        voteNo(attempt, new PartitionResponse.Aborted(AbortReason.LOCK_CONFLICT, -1));
+      } else if (attempt.phase == Attempt.Phase.PREPARED && (overdue || orphaned)) {
+        attempt.deadlineMillis = Long.MAX_VALUE;
+        leadership
+            .context
+            .resolver()
+            .recoverTransaction(attempt.id, attempt.participantIds)
+            .onComplete((_, _) -> scheduleRecovery(attempt));
+      }
+    }
+  }
+
+  /**
+   * Returns the vote that {@code id} has or will get, or null if the attempt may still be executed.
+   */
+  private @Nullable Promise<PartitionResponse> findVote(TransactionId id) {
+    Attempt attempt = attemptsById.get(id);
+    if (attempt != null) {
+      return attempt.vote;
+    }
+    OutcomeTable outcomes = leadership.state.getOutcomes();
+    int index = outcomes.findIndex(id);
+    if (index >= 0) {
+      long timestamp = outcomes.getCommitTimestamp(index);
+      boolean aborted = timestamp == PartitionRequest.Resolve.ABORT;
+      return Promise.of(
+          aborted ? ALREADY_ABORTED : new PartitionResponse.Committed(timestamp, true));
+    }
+    Promise<Unit> expiry = sweeper.findExpiry(id);
+    return expiry == null ? null : expiry.map(_ -> new PartitionResponse.OutcomeUnknown());
+  }
+
+  /**
+   * Consumes the attempt's own intents and finds whom it must wait for. Returns a refusal or null.
+   */
+  private PartitionResponse.@Nullable Aborted collectBlockers(
+      PartitionRequest.Prepare request,
+      List<RowLock> locks,
+      Attempt attempt,
+      List<LockOwner> blockers) {
+    Map<byte[], LockOwner> consumedIntents = null;
+    for (int index = 0; index < locks.size(); index++) {
+      long heldToken = intents.getHeldToken(locks.get(index).key(), request.age());
+      if (request.conditions().get(index) instanceof Condition.RowLive live
+          && live.intentToken() != Condition.ANY
+          && live.intentToken() != heldToken) {
+        return new PartitionResponse.Aborted(AbortReason.INTENT_LOST, index);
+      }
+    }
+    for (int index = 0; index < locks.size(); index++) {
+      byte[] key = locks.get(index).key();
+      if (intents.getHeldToken(key, request.age()) != 0) {
+        LockOwner intent = intents.consumeIntent(key, request.age());
+        attempt.owner.awaitRelease().onValue(_ -> leadership.locks.release(intent));
+        consumedIntents = consumedIntents == null ? KeyMap.createMap() : consumedIntents;
+        consumedIntents.put(key, intent);
+      }
+      LockOwner ownIntent = consumedIntents == null ? null : consumedIntents.get(key);
+      for (LockOwner conflict : leadership.locks.findConflicts(locks.get(index))) {
+        if (conflict == ownIntent || (ownIntent != null && conflict.isIntent())) {
+          continue; // The other intents on the row are queued behind this attempt's own.
+        }
+        if (conflict.isIntent()) {
+          return new PartitionResponse.Aborted(AbortReason.INTENT_CONFLICT, index);
+        }
+        if (request.participantIds().length > 1 && !conflict.canBeAwaitedBy(request.age())) {
+          return new PartitionResponse.Aborted(AbortReason.LOCK_CONFLICT, index);
+        }
+        blockers.add(conflict);
+      }
+    }
+    return null;
+  }
+
+  private void castVote(Attempt attempt, PartitionRequest.Prepare request, List<RowLock> locks) {
+    if (attempt.phase != Attempt.Phase.WAITING || !leadership.isActive()) {
+      return;
+    }
+    PartitionResponse.Aborted refusal = evaluator.evaluatePrepare(request, attempt.pending);
+    if (refusal != null) {
+      voteNo(attempt, refusal);
+      return;
+    }
+    long timestamp = leadership.nextTimestamp();
+    Mutation mutation = attempt.pending.getMutation();
+    attempt.pending.publish(timestamp);
+    if (request.participantIds().length == 1) {
+      markDecided(attempt);
+      leadership.propose(
+          new Effect.Commit(attempt.id, timestamp, mutation),
+          () -> {
+            finishAttempt(attempt, timestamp);
+            attempt.vote.complete(
+                new PartitionResponse.Committed(timestamp, mutation.startsCascade()));
+          });
+    } else {
+      attempt.phase = Attempt.Phase.PREPARED;
+      scheduleRecovery(attempt);
+      leadership.propose(
+          new Effect.Prepare(
+              attempt.id,
+              request.age(),
+              request.tag().version(),
+              timestamp,
+              attempt.participantIds,
+              locks,
+              mutation),
+          () -> attempt.vote.complete(new PartitionResponse.Prepared(timestamp)));
+    }
+  }
+
+  private void voteNo(Attempt attempt, PartitionResponse.Aborted vote) {
+    markDecided(attempt);
+    leadership.propose(
+        new Effect.Resolve(attempt.id, PartitionRequest.Resolve.ABORT),
+        () -> {
+          finishAttempt(attempt, PartitionRequest.Resolve.ABORT);
+          attempt.vote.complete(vote);
+        });
+  }
+
+  private void proposeOutcome(Attempt attempt, long commitTimestamp) {
+    markDecided(attempt);
+    leadership.context.runtime().getClock().observeTimestamp(commitTimestamp);
+    leadership.propose(
+        new Effect.Resolve(attempt.id, commitTimestamp),
+        () -> finishAttempt(attempt, commitTimestamp));
+  }
+
+  private void finishAttempt(Attempt attempt, long commitTimestamp) {
+    attemptsById.remove(attempt.id);
+    if (commitTimestamp == PartitionRequest.Resolve.ABORT) {
+      attempt.pending.release();
+    } else {
+      attempt.pending.commit(commitTimestamp, tombstones);
+    }
+  }
+
+  private static void markDecided(Attempt attempt) {
+    attempt.phase = Attempt.Phase.DECIDED;
+    attempt.owner.markDecided();
+  }
+
+  /** Recovery aborts a transaction whose votes are incomplete, so a large one gets more time. */
+  private void scheduleRecovery(Attempt attempt) {
+    attempt.deadlineMillis =
+        leadership.getMonotonicMillis()
+            + RECOVERY_DELAY_MILLIS
+            + RECOVERY_DELAY_MILLIS_PER_PARTICIPANT * attempt.participantIds.length
+            + (long) attempt.pending.getMutation().writes().size()
+                * attempt.participantIds.length
+                / RECOVERY_WRITES_PER_MILLI;
+  }
+
+  /**
+   * Takes over a transaction that an earlier leader prepared. Its gateway may have died with it.
+   */
+  private void inheritPrepared(Effect.Prepare prepare) {
+    var owner = new LockOwner(prepare.age(), prepare.locks());
+    Attempt attempt =
+        addAttempt(
+            prepare.id(), owner, prepare.mutation(), prepare.participantIds(), Network.NO_NODE);
+    leadership.locks.enqueue(owner, List.of());
+    attempt.pending.publish(prepare.voteTimestamp());
+    attempt.phase = Attempt.Phase.PREPARED;
+    attempt.vote.complete(new PartitionResponse.Prepared(prepare.voteTimestamp()));
+    scheduleRecovery(attempt);
+    attempt.deadlineMillis -= RECOVERY_DELAY_MILLIS;
+  }
+
+  private Attempt addAttempt(
+      TransactionId id,
+      LockOwner owner,
+      Mutation mutation,
+      int[] participantIds,
+      int gatewayNodeId) {
+    var attempt =
+        new Attempt(
+            id,
+            owner,
+            new PendingMutation(leadership, owner, mutation),
+            participantIds,
+            gatewayNodeId);
+    attemptsById.put(id, attempt);
+    return attempt;
+  }
+}

@@ -1,0 +1,122 @@
+package io.kindb.partition.leader;
+
+import io.kindb.catalog.Keys;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.PartitionState;
+import io.kindb.replication.Replica;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Answers a partition's requests for one period of leadership. */
+public final class PartitionLeader {
+  /** A larger relation is dropped as a range, which slows reads for a while. */
+  private static final int MAX_POINT_DELETE_COUNT = 1_000;
+
+  private final Leadership leadership;
+  private final FenceKeeper fence;
+  private final ReadHandler reads;
+  private final IntentTable intents;
+  private final TombstoneTracker tombstones;
+  private final OutcomeSweeper sweeper;
+  private final Participant participant;
+  private final StepHandler steps;
+  private final Set<Promise<PartitionResponse>> openResponses = new LinkedHashSet<>();
+
+  /** {@code state} must include every entry of earlier leaders. */
+  public PartitionLeader(LoopContext context, Replica replica, PartitionState state) {
+    leadership = new Leadership(context, replica, state);
+    fence = new FenceKeeper(leadership);
+    reads = new ReadHandler(leadership, fence);
+    intents = new IntentTable(leadership, fence);
+    tombstones = new TombstoneTracker(leadership);
+    sweeper = new OutcomeSweeper(leadership);
+    participant = new Participant(leadership, fence, intents, tombstones, sweeper);
+    steps = new StepHandler(leadership, fence, intents, tombstones);
+    state.getTombstones().forEach(tombstones::startTombstone);
+  }
+
+  /** The response completes with {@code NotLeader} if leadership ends first. */
+  public Promise<PartitionResponse> handleRequest(int sourceNodeId, PartitionRequest request) {
+    Promise<PartitionResponse> response = dispatchRequest(sourceNodeId, request);
+    if (!response.isDone() && openResponses.add(response)) {
+      response.onValue(_ -> openResponses.remove(response));
+    }
+    return response;
+  }
+
+  /** Applies this leader's proposal at {@code index} and returns it. */
+  public Effect applyProposal(long index) {
+    return leadership.applyProposal(index);
+  }
+
+  public void handleTick() {
+    intents.dropExpiredIntents();
+    participant.handleTimeouts(Network.NO_NODE);
+    sweeper.sweepIfDue();
+  }
+
+  public void handleNodeLoss(int nodeId) {
+    participant.handleTimeouts(nodeId);
+  }
+
+  public void close() {
+    leadership.end();
+    tombstones.close();
+    List.copyOf(openResponses).forEach(response -> response.complete(leadership.createNotLeader()));
+  }
+
+  private Promise<PartitionResponse> dispatchRequest(int sourceNodeId, PartitionRequest request) {
+    return switch (request) {
+      case PartitionRequest.Read read -> reads.read(read);
+      case PartitionRequest.Prepare prepare -> participant.prepare(sourceNodeId, prepare);
+      case PartitionRequest.Resolve resolve -> participant.resolve(resolve);
+      case PartitionRequest.RecoverVote(TransactionId id) -> participant.recoverVote(id);
+      case PartitionRequest.ApplySteps apply -> steps.applySteps(apply);
+      case PartitionRequest.RemoveEntries remove -> steps.removeEntries(remove);
+      case PartitionRequest.AwaitRows await -> tombstones.awaitRows(await);
+      case PartitionRequest.ListTombstones _ -> tombstones.listRunningRoots();
+      case PartitionRequest.AcquireIntent acquire -> intents.acquireIntent(acquire);
+      case PartitionRequest.ReleaseIntent release -> {
+        intents.releaseIntent(release);
+        yield Promise.of(PartitionResponse.DONE);
+      }
+      case PartitionRequest.Pin pin -> reads.pin(pin);
+      case PartitionRequest.AdvanceFence advance -> fence.advanceFence(advance);
+      case PartitionRequest.DropRelations(int[] relationIds) -> dropRelations(relationIds);
+      case PartitionRequest.ComputeChecksum(long checksumId) ->
+          replicate(new Effect.ComputeChecksum(checksumId));
+      case PartitionRequest.Unpin _, PartitionRequest.GetChecksum _ ->
+          throw new AssertionError("request=%s needs no leader".formatted(request));
+    };
+  }
+
+  private Promise<PartitionResponse> dropRelations(int[] relationIds) {
+    var drop = new Effect.DropKeys(new ArrayList<>(), new ArrayList<>());
+    for (int relationId : relationIds) {
+      byte[] prefix = Keys.createRelationPrefix(leadership.getPartitionId(), relationId);
+      List<byte[]> keys =
+          leadership.scanKeys(prefix, Bytes.computePrefixEnd(prefix), MAX_POINT_DELETE_COUNT);
+      if (keys.size() < MAX_POINT_DELETE_COUNT) {
+        drop.keys().addAll(keys);
+      } else {
+        drop.prefixes().add(prefix);
+      }
+    }
+    boolean empty = drop.keys().isEmpty() && drop.prefixes().isEmpty();
+    return empty ? leadership.confirmResponse(PartitionResponse.DONE) : replicate(drop);
+  }
+
+  private Promise<PartitionResponse> replicate(Effect effect) {
+    var response = new Promise<PartitionResponse>();
+    leadership.propose(effect, () -> response.complete(PartitionResponse.DONE));
+    return response;
+  }
+}

@@ -1,0 +1,71 @@
+package io.kindb.partition.leader;
+
+import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.partition.state.Mutation;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A mutation on the leader, from its evaluation under locks until it is applied or aborted. */
+final class PendingMutation {
+  private final Leadership leadership;
+  private final LockOwner owner;
+  private final Mutation mutation;
+  private final Map<byte[], byte @Nullable []> rowsByKey = KeyMap.createMap();
+  private long voteTimestamp;
+
+  PendingMutation(Leadership leadership, LockOwner owner, Mutation mutation) {
+    this.leadership = leadership;
+    this.owner = owner;
+    this.mutation = mutation;
+  }
+
+  Mutation getMutation() {
+    return mutation;
+  }
+
+  long getVoteTimestamp() {
+    return voteTimestamp;
+  }
+
+  /** Returns a locked row's stored value, which is kept as its before-image. */
+  byte @Nullable [] readRow(byte[] key) {
+    byte[] value = rowsByKey.get(key);
+    if (value == null && !rowsByKey.containsKey(key)) {
+      value = leadership.storage.get(key);
+      rowsByKey.put(key, value);
+    }
+    return value;
+  }
+
+  /** Makes reads at or after {@code timestamp} wait for this mutation. */
+  void publish(long timestamp) {
+    voteTimestamp = timestamp;
+    for (Write write : mutation.writes()) {
+      if (write instanceof Write.PutRow || write instanceof Write.RemoveRow) {
+        readRow(write.key());
+      }
+    }
+    leadership.pendingWrites.addWrites(mutation, voteTimestamp, owner);
+  }
+
+  /** Records the applied mutation, starts its cascades and releases its locks. */
+  void commit(long commitTimestamp, TombstoneTracker tombstones) {
+    for (Write write : mutation.writes()) {
+      if (write instanceof Write.RemoveEntry) {
+        leadership.history.recordEntryRemoval(write.key(), commitTimestamp);
+      } else if (!(write instanceof Write.PutEntry)) {
+        leadership.history.recordRowChange(
+            write.key(), rowsByKey.get(write.key()), commitTimestamp, voteTimestamp);
+      }
+    }
+    mutation.tombstones().forEach(tombstones::startTombstone);
+    release();
+  }
+
+  void release() {
+    leadership.pendingWrites.removeWrites(mutation, voteTimestamp);
+    leadership.locks.release(owner);
+  }
+}

@@ -1,0 +1,109 @@
+package io.kindb.partition.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowCodec;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.Bytes;
+import java.util.ArrayList;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the conditions of a prepare that holds its locks, and turns its writes into a mutation.
+ */
+final class PrepareEvaluator {
+  private final Leadership leadership;
+  private final FenceKeeper fence;
+
+  PrepareEvaluator(Leadership leadership, FenceKeeper fence) {
+    this.leadership = leadership;
+    this.fence = fence;
+  }
+
+  /** Returns the no vote, or null after filling in {@code pending}. */
+  PartitionResponse.@Nullable Aborted evaluatePrepare(
+      PartitionRequest.Prepare request, PendingMutation pending) {
+    PartitionResponse refusal = fence.findRefusal(request.tag());
+    Schema schema = leadership.context.schemas().findSchema(request.tag().version());
+    if (refusal != null || schema == null) {
+      boolean behind = refusal instanceof PartitionResponse.PartitionBehind;
+      return new PartitionResponse.Aborted(
+          behind ? AbortReason.PARTITION_BEHIND : AbortReason.SENDER_BEHIND, -1);
+    }
+    for (int index = 0; index < request.conditions().size(); index++) {
+      AbortReason reason = findViolation(request.conditions().get(index), pending);
+      if (reason != null) {
+        return new PartitionResponse.Aborted(reason, index);
+      }
+    }
+    addWrites(request, schema, pending);
+    boolean overloaded =
+        pending.getMutation().startsCascade() && leadership.context.stepScheduler().isOverloaded();
+    return overloaded ? new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1) : null;
+  }
+
+  private @Nullable AbortReason findViolation(Condition condition, PendingMutation pending) {
+    if (condition instanceof Condition.NoEntries noEntries) {
+      return findEntryViolation(noEntries);
+    }
+    if (leadership.state.findTombstone(condition.key()) != null) {
+      return AbortReason.TOMBSTONE;
+    }
+    byte[] storedValue = pending.readRow(condition.key());
+    if (!(condition instanceof Condition.RowLive live)) {
+      return storedValue == null ? null : AbortReason.ROW_EXISTS;
+    }
+    if (storedValue == null) {
+      return AbortReason.ROW_ABSENT;
+    }
+    boolean unchanged =
+        (live.version() == Condition.ANY || live.version() == RowCodec.getVersion(storedValue))
+            && (live.keyStamp() == Condition.ANY
+                || live.keyStamp() == RowCodec.getKeyStamp(storedValue));
+    return unchanged ? null : AbortReason.ROW_CHANGED;
+  }
+
+  private @Nullable AbortReason findEntryViolation(Condition.NoEntries condition) {
+    byte[] endKey = Bytes.computePrefixEnd(condition.key());
+    var ignoredKeys = new TreeSet<byte[]>(Bytes.ORDER);
+    ignoredKeys.addAll(condition.ignoredEntryKeys());
+    if (!ignoredKeys.containsAll(
+        leadership.scanKeys(condition.key(), endKey, ignoredKeys.size() + 1))) {
+      return AbortReason.ENTRIES_EXIST;
+    }
+    var pendingWriters = new ArrayList<LockOwner>(0);
+    leadership.pendingWrites.collectOwners(condition.key(), endKey, Long.MAX_VALUE, pendingWriters);
+    return pendingWriters.isEmpty() ? null : AbortReason.LOCK_CONFLICT;
+  }
+
+  private void addWrites(PartitionRequest.Prepare request, Schema schema, PendingMutation pending) {
+    RowDeleter deleter = null;
+    for (Write write : request.writes()) {
+      if (write instanceof Write.DeleteRow(byte[] key)) {
+        if (deleter == null) {
+          boolean addsEntries =
+              request.writes().stream().anyMatch(Write.PutEntry.class::isInstance);
+          deleter =
+              new RowDeleter(
+                  leadership, schema, request.id(), 0, addsEntries, pending.getMutation());
+        }
+        TableSchema table = schema.getTable(Keys.getRelationId(key));
+        byte[] storedValue =
+            requireNonNull(pending.readRow(key), "DeleteRow without a RowLive condition");
+        deleter.deleteRow(
+            table, table.getRowCodec().decodeRow(key, storedValue), RowDeleter.NO_CREATOR);
+      } else {
+        pending.getMutation().writes().add(write);
+      }
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.kindb.partition.leader;
+
+import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.partition.state.RowLock;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** Hands the leader's tombstones to the cascade driver, and follows their progress. */
+final class TombstoneTracker {
+  private final Leadership leadership;
+  private final Map<byte[], ActiveTombstone> tombstonesByRowKey = KeyMap.createMap();
+  private int cleanupCount;
+
+  TombstoneTracker(Leadership leadership) {
+    this.leadership = leadership;
+  }
+
+  /** Starts the work of a tombstone that has been applied. */
+  void startTombstone(Tombstone tombstone) {
+    var active = new ActiveTombstone(tombstone);
+    tombstonesByRowKey.put(tombstone.rowKey(), active);
+    leadership.context.tombstoneDriver().accept(active);
+  }
+
+  /**
+   * Yields the rows changed by the cascade that the step for {@code entryKey} started here, if any.
+   */
+  Promise<Long> awaitCascadeOfStep(byte[] rowKey, byte[] entryKey) {
+    ActiveTombstone active = tombstonesByRowKey.get(rowKey);
+    return active != null && Arrays.equals(active.tombstone.creatorEntryKey(), entryKey)
+        ? active.childrenDone.map(_ -> active.rowCount)
+        : Promise.of(0L);
+  }
+
+  Promise<PartitionResponse> awaitRows(PartitionRequest.AwaitRows request) {
+    var writers = new ArrayList<LockOwner>();
+    for (byte[] key : request.keys()) {
+      writers.addAll(leadership.locks.findConflicts(new RowLock(key, LockMode.UPDATE)));
+    }
+    var response = new Promise<PartitionResponse>();
+    Leadership.awaitReleases(writers).then(_ -> awaitTombstones(request)).forwardTo(response);
+    EventLoop.Timer timer =
+        leadership
+            .context
+            .loop()
+            .schedule(
+                request.timeoutMillis(), () -> response.complete(new PartitionResponse.TimedOut()));
+    return response.andFinally(timer::cancel);
+  }
+
+  Promise<PartitionResponse> listRunningRoots() {
+    return leadership.confirmResponse(
+        new PartitionResponse.Tombstones(
+            tombstonesByRowKey.values().stream()
+                .filter(active -> active.tombstone.depth() == 0 && !active.childrenDone.isDone())
+                .map(
+                    active ->
+                        new PartitionResponse.TombstoneStatus(active.tombstone, active.rowCount))
+                .toList()));
+  }
+
+  void close() {
+    addCleanupCount(-cleanupCount);
+  }
+
+  private Promise<PartitionResponse> awaitTombstones(PartitionRequest.AwaitRows request) {
+    var conditions = new ArrayList<Promise<Unit>>();
+    for (byte[] key : request.keys()) {
+      ActiveTombstone active = tombstonesByRowKey.get(key);
+      if (active != null) {
+        conditions.add(request.childrenOnly() ? active.childrenDone : active.removed);
+      }
+    }
+    // A deposed leader may never have seen the tombstones that it does not have.
+    boolean foundAll = conditions.size() == request.keys().size();
+    return Promise.all(conditions)
+        .then(
+            _ ->
+                foundAll
+                    ? Promise.of(PartitionResponse.DONE)
+                    : leadership.confirmResponse(PartitionResponse.DONE));
+  }
+
+  private void addCleanupCount(int delta) {
+    cleanupCount += delta;
+    leadership.context.stepScheduler().addCleanupCount(delta);
+  }
+
+  private final class ActiveTombstone implements TombstoneHandle {
+    private final Tombstone tombstone;
+    private final Promise<Unit> childrenDone = new Promise<>();
+    private final Promise<Unit> removed = new Promise<>();
+    private long rowCount;
+
+    ActiveTombstone(Tombstone tombstone) {
+      this.tombstone = tombstone;
+    }
+
+    @Override
+    public Tombstone getTombstone() {
+      return tombstone;
+    }
+
+    @Override
+    public boolean isActive() {
+      return leadership.isActive();
+    }
+
+    @Override
+    public List<byte[]> scanEntries(byte[] startKey, byte[] endKey, int limit) {
+      return leadership.scanKeys(startKey, endKey, limit);
+    }
+
+    @Override
+    public Promise<Boolean> confirmLeadership() {
+      return leadership.confirmLeadership();
+    }
+
+    @Override
+    public void addRowCount(long addedCount) {
+      rowCount += addedCount;
+    }
+
+    @Override
+    public void reportChildrenDone() {
+      if (isActive()) {
+        addCleanupCount(1);
+        childrenDone.complete(Unit.VALUE);
+      }
+    }
+
+    @Override
+    public Promise<Unit> persistChildrenDone() {
+      var applied = new Promise<Unit>();
+      leadership.propose(
+          new Effect.FinishChildren(tombstone.rowKey()), () -> applied.complete(Unit.VALUE));
+      return applied;
+    }
+
+    @Override
+    public void removeTombstone(List<byte[]> entryKeys) {
+      leadership.propose(
+          new Effect.RemoveTombstone(tombstone.rowKey(), entryKeys),
+          () -> finishRemoval(entryKeys));
+    }
+
+    private void finishRemoval(List<byte[]> entryKeys) {
+      long timestamp = leadership.nextTimestamp();
+      if (tombstone.hasChildren()) {
+        leadership.history.recordTombstoneRemoval(tombstone, timestamp);
+      }
+      entryKeys.forEach(entryKey -> leadership.history.recordEntryRemoval(entryKey, timestamp));
+      tombstonesByRowKey.remove(tombstone.rowKey());
+      addCleanupCount(-1);
+      removed.complete(Unit.VALUE);
+    }
+  }
+}

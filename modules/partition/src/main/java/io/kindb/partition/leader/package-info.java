@@ -1,0 +1,2 @@
+/** Request evaluation on a partition's leader. All state here is lost with leadership. */
+package io.kindb.partition.leader;

@@ -1,0 +1,66 @@
+package io.kindb.partition.lock;
+
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.RowLock;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.List;
+
+/**
+ * One transaction, intent or batch of cascade steps in a {@link LockTable}. It waits until the
+ * conflicting owners that arrived before it are released, and then holds all its locks.
+ */
+public final class LockOwner {
+  final List<RowLock> locks;
+  final Promise<Unit> granted = new Promise<>();
+  final Promise<Unit> released = new Promise<>();
+
+  /** The oldest age among this owner and the owners that it waits for, directly or not. */
+  TransactionId effectiveAge;
+
+  boolean intent;
+  boolean decided;
+  int blockerCount;
+
+  public LockOwner(TransactionId age, List<RowLock> locks) {
+    this.effectiveAge = age;
+    this.locks = locks;
+  }
+
+  public static LockOwner createIntent(TransactionId age, RowLock lock) {
+    var owner = new LockOwner(age, List.of(lock));
+    owner.intent = true;
+    return owner;
+  }
+
+  /** Completes when the owner holds its locks, unless it is released first. */
+  public Promise<Unit> awaitGrant() {
+    return granted;
+  }
+
+  public Promise<Unit> awaitRelease() {
+    return released;
+  }
+
+  public boolean isIntent() {
+    return intent;
+  }
+
+  /** Notes that only this partition's log stands between the owner and its release. */
+  public void markDecided() {
+    decided = true;
+  }
+
+  /** Turns a held intent into an ordinary lock, which others may wait for and nobody drops. */
+  public void convertIntentToLock() {
+    intent = false;
+  }
+
+  /**
+   * Applies wait-die for a requester that holds locks elsewhere. Effective ages never decrease
+   * along a chain of waits and increase wherever it crosses partitions, so there is no cycle.
+   */
+  public boolean canBeAwaitedBy(TransactionId requesterAge) {
+    return decided || requesterAge.compareTo(effectiveAge) < 0;
+  }
+}

@@ -1,0 +1,41 @@
+package io.kindb.partition.protocol;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Computes what a SET NULL step writes, whether a partition applies it alone or in a transaction.
+ */
+public final class SetNullWrites {
+  private SetNullWrites() {}
+
+  /**
+   * Returns the writes that clear the reference of {@code row}. The step's sender removes its
+   * entry.
+   */
+  public static List<Write> computeWrites(Edge edge, Row row, byte[] stepEntryKey, long stamp) {
+    TableSchema table = edge.getChild();
+    Row updated = table.updateRow(row, edge.clearReference(row.values()), stamp);
+    var writes = new ArrayList<Write>();
+    writes.add(new Write.PutRow(row.key(), table.getRowCodec().encodePayload(updated)));
+    for (IndexSchema index : table.getIndexes()) {
+      byte[] oldEntryKey = index.computeEntryKey(row);
+      byte[] newEntryKey = index.computeEntryKey(updated);
+      if (Arrays.equals(oldEntryKey, newEntryKey)) {
+        continue;
+      }
+      if (oldEntryKey != null && !Arrays.equals(oldEntryKey, stepEntryKey)) {
+        writes.add(new Write.RemoveEntry(oldEntryKey));
+      }
+      if (newEntryKey != null && index.getIndex().state().isWritable()) {
+        writes.add(new Write.PutEntry(newEntryKey));
+      }
+    }
+    return writes;
+  }
+}

@@ -1,0 +1,35 @@
+package io.kindb.partition.read;
+
+import org.jspecify.annotations.Nullable;
+
+/** One committed change of a key, with the value that it replaced. */
+final class Change {
+  /** The vote timestamp of a change that never makes a read uncertain. */
+  static final long NEVER_UNCERTAIN = Long.MAX_VALUE;
+
+  final byte[] key;
+  final byte @Nullable [] previousValue;
+  final long commitTimestamp;
+  final long voteTimestamp;
+
+  /** The adjacent changes of the same key. */
+  @Nullable Change older;
+
+  @Nullable Change newer;
+
+  Change(byte[] key, byte @Nullable [] previousValue, long commitTimestamp, long voteTimestamp) {
+    this.key = key;
+    this.previousValue = previousValue;
+    this.commitTimestamp = commitTimestamp;
+    this.voteTimestamp = voteTimestamp;
+  }
+
+  /** Returns the first change of this key after {@code timestamp}, which this one must be after. */
+  Change findFirstAfter(long timestamp) {
+    Change first = this;
+    while (first.older != null && first.older.commitTimestamp > timestamp) {
+      first = first.older;
+    }
+    return first;
+  }
+}

@@ -1,0 +1,210 @@
+package io.kindb.partition.read;
+
+import io.kindb.catalog.Keys;
+import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.lock.PendingWrites;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.Bytes;
+import io.kindb.storage.StorageReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to read a partition at a timestamp. While it reads, it notes the pending writers that
+ * it should have waited for and the versions that make it uncertain. Its results are valid only if
+ * there are neither.
+ */
+public final class SnapshotView {
+  static final NavigableMap<byte[], Change> NO_CHANGES =
+      Collections.unmodifiableNavigableMap(new TreeMap<>(Bytes.ORDER));
+
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /** Keys with their values, in scan order. */
+  private static final class Batch {
+    final List<byte[]> keys = new ArrayList<>();
+    final List<byte @Nullable []> values = new ArrayList<>();
+    int sizeBytes;
+    boolean hasMore;
+
+    boolean add(byte[] key, byte[] value, int limit) {
+      keys.add(key);
+      values.add(value);
+      sizeBytes += key.length + value.length;
+      hasMore = keys.size() >= limit || sizeBytes >= MAX_PAGE_BYTES;
+      return !hasMore;
+    }
+  }
+
+  private final StorageReader storage;
+  private final NavigableMap<byte[], Change> changes;
+  private final PendingWrites pendingWrites;
+  private final long timestamp;
+  private final long observedClock;
+  private final List<LockOwner> blockers = new ArrayList<>(0);
+  private long restartTimestamp;
+
+  SnapshotView(
+      StorageReader storage,
+      NavigableMap<byte[], Change> changes,
+      PendingWrites pendingWrites,
+      long timestamp,
+      long observedClock) {
+    this.storage = storage;
+    this.changes = changes;
+    this.pendingWrites = pendingWrites;
+    this.timestamp = timestamp;
+    this.observedClock = observedClock;
+  }
+
+  public static SnapshotView createView(
+      StorageReader storage,
+      VersionHistory history,
+      PendingWrites pendingWrites,
+      long timestamp,
+      long observedClock) {
+    return new SnapshotView(
+        storage, history.getChangesAfter(timestamp), pendingWrites, timestamp, observedClock);
+  }
+
+  public long getTimestamp() {
+    return timestamp;
+  }
+
+  public List<LockOwner> getBlockers() {
+    return blockers;
+  }
+
+  /** Returns the newest uncertain version that was met, or 0. */
+  public long getRestartTimestamp() {
+    return restartTimestamp;
+  }
+
+  public PartitionResponse.Rows getRows(List<byte[]> keys, Predicate<byte[]> hasTombstone) {
+    var values = new ArrayList<byte @Nullable []>(keys.size());
+    var tombstoneIndexes = new IntArrayList();
+    for (byte[] key : keys) {
+      byte[] value = getValue(key);
+      if (value == null && hasTombstone.test(key)) {
+        tombstoneIndexes.add(values.size());
+      }
+      values.add(value);
+    }
+    return new PartitionResponse.Rows(
+        timestamp, observedClock, values, tombstoneIndexes.toIntArray());
+  }
+
+  public PartitionResponse.Page scanRows(PartitionRequest.ScanRows request) {
+    Batch batch =
+        scanRange(request.startKey(), request.endKey(), request.descending(), request.limit());
+    return new PartitionResponse.Page(
+        timestamp, observedClock, batch.keys, batch.values, batch.hasMore);
+  }
+
+  public PartitionResponse.Page scanEntries(PartitionRequest.ScanEntries request) {
+    Batch batch =
+        scanRange(request.startKey(), request.endKey(), request.descending(), request.limit());
+    var page = new Batch();
+    for (int index = 0; request.rowTableId() != 0 && index < batch.keys.size(); index++) {
+      byte[] entryKey = batch.keys.get(index);
+      boolean local = Keys.getRowPartitionId(entryKey) == Keys.getPartitionId(entryKey);
+      byte[] row = local ? getValue(Keys.getRowKey(entryKey, request.rowTableId())) : null;
+      page.values.add(row);
+      page.sizeBytes += row == null ? 0 : row.length;
+      if (page.sizeBytes >= MAX_PAGE_BYTES) {
+        return new PartitionResponse.Page(
+            timestamp, observedClock, batch.keys.subList(0, index + 1), page.values, true);
+      }
+    }
+    return new PartitionResponse.Page(
+        timestamp, observedClock, batch.keys, page.values, batch.hasMore);
+  }
+
+  /** Notes the pending writers of {@code [startKey, endKey)} that this read depends on. */
+  public void collectBlockers(byte[] startKey, byte[] endKey) {
+    pendingWrites.collectOwners(startKey, endKey, Math.max(timestamp, observedClock), blockers);
+  }
+
+  private byte @Nullable [] getValue(byte[] key) {
+    if (!pendingWrites.isEmpty()) {
+      collectBlockers(key, Bytes.computeSuccessor(key));
+    }
+    Change newest = changes.get(key);
+    return newest != null && newest.commitTimestamp > timestamp
+        ? undoChanges(newest)
+        : storage.get(key);
+  }
+
+  /** Returns a batch that is empty only if the whole range is. */
+  private Batch scanRange(byte[] startKey, byte[] endKey, boolean descending, int limit) {
+    byte[] start = startKey;
+    byte[] end = endKey;
+    while (Bytes.ORDER.compare(start, end) < 0) {
+      var stored = new Batch();
+      storage.scan(start, end, descending, (key, value) -> stored.add(key, value, limit));
+      byte[] coveredStart = stored.hasMore && descending ? stored.keys.getLast() : start;
+      byte[] coveredEnd =
+          stored.hasMore && !descending ? Bytes.computeSuccessor(stored.keys.getLast()) : end;
+      collectBlockers(coveredStart, coveredEnd);
+      Batch visible =
+          changes.isEmpty()
+              ? stored
+              : undoChanges(stored, coveredStart, coveredEnd, descending, limit);
+      if (!visible.keys.isEmpty() || !stored.hasMore) {
+        return visible;
+      }
+      start = descending ? start : coveredEnd;
+      end = descending ? coveredStart : end;
+    }
+    return new Batch();
+  }
+
+  private Batch undoChanges(
+      Batch stored, byte[] startKey, byte[] endKey, boolean descending, int limit) {
+    var merged =
+        new TreeMap<byte[], byte @Nullable []>(descending ? Bytes.ORDER.reversed() : Bytes.ORDER);
+    for (Change newest : changes.subMap(startKey, endKey).values()) {
+      if (newest.commitTimestamp > timestamp) {
+        merged.put(newest.key, undoChanges(newest));
+      }
+    }
+    if (merged.isEmpty()) {
+      return stored;
+    }
+    for (int index = 0; index < stored.keys.size(); index++) {
+      if (!merged.containsKey(stored.keys.get(index))) {
+        merged.put(stored.keys.get(index), stored.values.get(index));
+      }
+    }
+    var visible = new Batch();
+    for (var entry : merged.entrySet()) {
+      byte[] value = entry.getValue();
+      if (value != null && !visible.add(entry.getKey(), value, limit)) {
+        break;
+      }
+    }
+    visible.hasMore |= stored.hasMore;
+    return visible;
+  }
+
+  /** Returns the value of a key before all its changes that follow the timestamp. */
+  private byte @Nullable [] undoChanges(Change newest) {
+    byte[] value = null;
+    for (Change change = newest;
+        change != null && change.commitTimestamp > timestamp;
+        change = change.older) {
+      if (change.voteTimestamp <= observedClock) {
+        restartTimestamp = Math.max(restartTimestamp, change.commitTimestamp);
+      }
+      value = change.previousValue;
+    }
+    return value;
+  }
+}

@@ -1,0 +1,102 @@
+package io.kindb.partition.read;
+
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.runtime.Bytes;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The recent changes of one partition, as seen by its leader. Together with storage they give the
+ * state at every timestamp from {@link #getOldestReadableTimestamp} on.
+ *
+ * <p>Added entries are not recorded. A reader that sees one too early rejects it at its row.
+ */
+public final class VersionHistory {
+  private record RemovedTombstone(Tombstone tombstone, long timestamp) {}
+
+  private static final byte[] ENTRY_VALUE = {};
+
+  private final HistoryBudget budget;
+  private final TreeMap<byte[], Change> newestChanges = new TreeMap<>(Bytes.ORDER);
+  private final ArrayDeque<RemovedTombstone> removedTombstones = new ArrayDeque<>(0);
+  private long oldestReadableTimestamp;
+  private long newestTimestamp;
+
+  /** {@code startTimestamp} must follow every change that is already in storage. */
+  public VersionHistory(HistoryBudget budget, long startTimestamp) {
+    this.budget = budget;
+    oldestReadableTimestamp = startTimestamp;
+  }
+
+  public long getOldestReadableTimestamp() {
+    return oldestReadableTimestamp;
+  }
+
+  public void recordRowChange(
+      byte[] key, byte @Nullable [] previousValue, long commitTimestamp, long voteTimestamp) {
+    var change = new Change(key, previousValue, commitTimestamp, voteTimestamp);
+    Change older = newestChanges.put(key, change);
+    if (older != null) {
+      change.older = older;
+      older.newer = change;
+    }
+    newestTimestamp = Math.max(newestTimestamp, commitTimestamp);
+    budget.retain(this, change);
+  }
+
+  /** {@code timestamp} must follow the change of the row that held the entry. */
+  public void recordEntryRemoval(byte[] entryKey, long timestamp) {
+    recordRowChange(entryKey, ENTRY_VALUE, timestamp, Change.NEVER_UNCERTAIN);
+  }
+
+  /** Keeps a finished tombstone, because its children are still visible at earlier timestamps. */
+  public void recordTombstoneRemoval(Tombstone tombstone, long timestamp) {
+    removedTombstones.add(new RemovedTombstone(tombstone, timestamp));
+  }
+
+  public List<Tombstone> listTombstonesRemovedAfter(long timestamp) {
+    return removedTombstones.stream()
+        .filter(removed -> removed.timestamp > timestamp)
+        .map(RemovedTombstone::tombstone)
+        .toList();
+  }
+
+  /**
+   * Returns the newest change of each key; the map may omit those at or before {@code timestamp}.
+   */
+  NavigableMap<byte[], Change> getChangesAfter(long timestamp) {
+    return timestamp >= newestTimestamp ? SnapshotView.NO_CHANGES : newestChanges;
+  }
+
+  /** Returns the first change of each key after {@code timestamp}, in a map that never changes. */
+  NavigableMap<byte[], Change> copyChangesAfter(long timestamp) {
+    var copy = new TreeMap<byte[], Change>(Bytes.ORDER);
+    for (Change newest : getChangesAfter(timestamp).values()) {
+      if (newest.commitTimestamp > timestamp) {
+        Change first = newest.findFirstAfter(timestamp);
+        copy.put(
+            first.key,
+            new Change(
+                first.key, first.previousValue, first.commitTimestamp, Change.NEVER_UNCERTAIN));
+      }
+    }
+    return copy;
+  }
+
+  /** Forgets {@code change}, which is the oldest one of its key. */
+  void evict(Change change) {
+    oldestReadableTimestamp = Math.max(oldestReadableTimestamp, change.commitTimestamp);
+    if (change.newer == null) {
+      newestChanges.remove(change.key);
+    } else {
+      change.newer.older = null;
+    }
+    while (!removedTombstones.isEmpty()
+        && removedTombstones.getFirst().timestamp <= oldestReadableTimestamp) {
+      removedTombstones.remove();
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.kindb.partition.state;
+
+import io.kindb.partition.protocol.Fence;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Tag;
+import java.util.List;
+
+/** One log entry of a partition: the result of a request that the leader has evaluated. */
+public sealed interface Effect {
+  /** Commits a transaction that has no other participant. */
+  @Tag(1)
+  record Commit(TransactionId id, long timestamp, Mutation mutation) implements Effect {}
+
+  /** Votes yes. The record stays in the state, with its locks, until it is resolved. */
+  @Tag(2)
+  record Prepare(
+      TransactionId id,
+      TransactionId age,
+      long catalogVersion,
+      long voteTimestamp,
+      int[] participantIds,
+      List<RowLock> locks,
+      Mutation mutation)
+      implements Effect {}
+
+  /** Records an outcome, and applies it if the transaction is prepared. An abort is a no vote. */
+  @Tag(3)
+  record Resolve(TransactionId id, long commitTimestamp) implements Effect {}
+
+  /** Applies idempotent cascade work, which needs no outcome record. */
+  @Tag(4)
+  record Mutate(long timestamp, Mutation mutation) implements Effect {}
+
+  /** Records that all steps of a tombstone are done. */
+  @Tag(5)
+  record FinishChildren(byte[] rowKey) implements Effect {}
+
+  /** Removes a tombstone together with its last entries in this partition. */
+  @Tag(6)
+  record RemoveTombstone(byte[] rowKey, List<byte[]> entryKeys) implements Effect {}
+
+  @Tag(7)
+  record AdvanceFence(Fence fence) implements Effect {}
+
+  /**
+   * Raises the watermark and forgets the outcomes below it, among the first {@code examinedCount},
+   * except those at the ascending {@code retainedIndexes}.
+   */
+  @Tag(8)
+  record ForgetOutcomes(long watermark, int examinedCount, int[] retainedIndexes)
+      implements Effect {}
+
+  /** Deletes {@code keys} one by one, and each of the large {@code prefixes} as a range. */
+  @Tag(9)
+  record DropKeys(List<byte[]> keys, List<byte[]> prefixes) implements Effect {}
+
+  @Tag(10)
+  record ComputeChecksum(long checksumId) implements Effect {}
+}

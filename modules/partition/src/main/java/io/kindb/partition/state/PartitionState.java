@@ -1,0 +1,149 @@
+package io.kindb.partition.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.RowCodec;
+import io.kindb.partition.protocol.Fence;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.Bytes;
+import io.kindb.storage.StorageSession;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of one partition (I3). Rows and entries are in storage. The rest is
+ * short-lived, so it is kept in memory and reaches the disk only through the log and checkpoints.
+ *
+ * <p>Invariant: {@link #apply} never reads storage, so replaying the log over newer storage
+ * converges.
+ */
+public final class PartitionState {
+  /** The in-memory part, as stored in a checkpoint or sent in a snapshot. */
+  record Image(
+      Fence fence,
+      List<Effect.Prepare> prepared,
+      OutcomeTable.Image outcomes,
+      List<Tombstone> tombstones) {}
+
+  private static final Image INITIAL_IMAGE =
+      new Image(Fence.INITIAL, List.of(), OutcomeTable.Image.EMPTY, List.of());
+  private static final byte[] ENTRY_VALUE = {};
+
+  private final StorageSession storage;
+  private final Map<TransactionId, Effect.Prepare> preparedById = new LinkedHashMap<>();
+  private final Map<byte[], Tombstone> tombstonesByRowKey = KeyMap.createMap();
+  private final OutcomeTable outcomes;
+  private Fence fence;
+
+  /** {@code serializedState} is a value of {@link #serialize}, or null for a new partition. */
+  public PartitionState(StorageSession storage, byte @Nullable [] serializedState) {
+    this.storage = storage;
+    Image image =
+        serializedState == null
+            ? INITIAL_IMAGE
+            : PartitionFormat.IMAGE_CODEC.decode(serializedState);
+    fence = image.fence;
+    outcomes = new OutcomeTable(image.outcomes);
+    image.prepared.forEach(prepare -> preparedById.put(prepare.id(), prepare));
+    image.tombstones.forEach(this::putTombstone);
+  }
+
+  public byte[] serialize() {
+    return PartitionFormat.IMAGE_CODEC.encode(
+        new Image(
+            fence,
+            List.copyOf(getPrepared()),
+            outcomes.createImage(),
+            List.copyOf(getTombstones())));
+  }
+
+  public Fence getFence() {
+    return fence;
+  }
+
+  public OutcomeTable getOutcomes() {
+    return outcomes;
+  }
+
+  public Collection<Effect.Prepare> getPrepared() {
+    return preparedById.values();
+  }
+
+  public Collection<Tombstone> getTombstones() {
+    return tombstonesByRowKey.values();
+  }
+
+  public @Nullable Tombstone findTombstone(byte[] rowKey) {
+    return tombstonesByRowKey.isEmpty() ? null : tombstonesByRowKey.get(rowKey);
+  }
+
+  /** Returns whether a prepared transaction or a cascade is tagged below {@code catalogVersion}. */
+  public boolean hasWorkBelow(long catalogVersion) {
+    return getPrepared().stream().anyMatch(prepare -> prepare.catalogVersion() < catalogVersion)
+        || getTombstones().stream()
+            .anyMatch(
+                tombstone ->
+                    tombstone.hasChildren() && tombstone.catalogVersion() < catalogVersion);
+  }
+
+  public void apply(Effect effect) {
+    switch (effect) {
+      case Effect.Commit commit -> {
+        applyMutation(commit.mutation(), commit.timestamp());
+        outcomes.addOutcome(commit.id(), commit.timestamp(), OutcomeTable.NO_PARTICIPANTS);
+      }
+      case Effect.Prepare prepare -> preparedById.put(prepare.id(), prepare);
+      case Effect.Resolve resolve -> applyOutcome(resolve);
+      case Effect.Mutate mutate -> applyMutation(mutate.mutation(), mutate.timestamp());
+      case Effect.FinishChildren finish ->
+          putTombstone(requireNonNull(findTombstone(finish.rowKey())).withoutChildren());
+      case Effect.RemoveTombstone remove -> {
+        tombstonesByRowKey.remove(remove.rowKey());
+        remove.entryKeys().forEach(storage::delete);
+      }
+      case Effect.AdvanceFence advance -> fence = fence.advanceTo(advance.fence());
+      case Effect.ForgetOutcomes forget -> outcomes.forgetOutcomes(forget);
+      case Effect.DropKeys drop -> {
+        drop.keys().forEach(storage::delete);
+        drop.prefixes()
+            .forEach(prefix -> storage.deleteRange(prefix, Bytes.computePrefixEnd(prefix)));
+      }
+      case Effect.ComputeChecksum _ -> {}
+    }
+  }
+
+  private void applyOutcome(Effect.Resolve resolve) {
+    Effect.Prepare prepare = preparedById.remove(resolve.id());
+    int[] participantIds = OutcomeTable.NO_PARTICIPANTS;
+    if (resolve.commitTimestamp() != PartitionRequest.Resolve.ABORT) {
+      requireNonNull(prepare, "a transaction commits that is not prepared");
+      applyMutation(prepare.mutation(), resolve.commitTimestamp());
+      participantIds = prepare.participantIds();
+    }
+    outcomes.addOutcome(resolve.id(), resolve.commitTimestamp(), participantIds);
+  }
+
+  private void applyMutation(Mutation mutation, long timestamp) {
+    for (Write write : mutation.writes()) {
+      switch (write) {
+        case Write.PutRow(byte[] key, byte[] payload) ->
+            storage.put(key, RowCodec.createStoredValue(timestamp, payload));
+        case Write.PutEntry(byte[] key) -> storage.put(key, ENTRY_VALUE);
+        case Write.RemoveRow _, Write.RemoveEntry _ -> storage.delete(write.key());
+        case Write.DeleteRow _ ->
+            throw new AssertionError("DeleteRow was replicated without its tombstone");
+      }
+    }
+    mutation.tombstones().forEach(this::putTombstone);
+  }
+
+  private void putTombstone(Tombstone tombstone) {
+    tombstonesByRowKey.put(tombstone.rowKey(), tombstone);
+  }
+}
