@@ -1,0 +1,176 @@
+package io.kindb.runtime.netty;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.runtime.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A data directory, locked against other processes until {@link #close}. */
+public final class FileSystemDisk implements Disk, AutoCloseable {
+  /** The name of the file that carries the lock. */
+  public static final String LOCK_FILE_NAME = "lock";
+
+  private static final String TEMPORARY_DIRECTORY_NAME = "tmp";
+
+  private final Path root;
+  private final FileChannel lockChannel;
+  private final AtomicLong temporaryFileCount = new AtomicLong();
+
+  private FileSystemDisk(Path root, FileChannel lockChannel) {
+    this.root = root;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Opens {@code directory}, creating it if it is absent. */
+  public static FileSystemDisk open(Path directory) {
+    Path root = directory.toAbsolutePath();
+    try {
+      createDirectories(root.resolve(TEMPORARY_DIRECTORY_NAME));
+      var disk = new FileSystemDisk(root, acquireLock(root.resolve(LOCK_FILE_NAME)));
+      disk.listFiles(TEMPORARY_DIRECTORY_NAME).forEach(disk::deleteFile);
+      return disk;
+    } catch (IOException exception) {
+      throw createFailure("open the data directory", root, exception);
+    }
+  }
+
+  @Override
+  public DiskFile openFile(String name) {
+    Path path = root.resolve(name);
+    try {
+      createDirectories(path.getParent());
+      var file = new FileSystemFile(path, FileChannel.open(path, CREATE, READ, WRITE));
+      syncDirectory(path.getParent());
+      return file;
+    } catch (IOException exception) {
+      throw createFailure("open", path, exception);
+    }
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    Path path = root.resolve(name);
+    try {
+      if (Files.deleteIfExists(path)) {
+        syncDirectory(path.getParent());
+      }
+    } catch (IOException exception) {
+      throw createFailure("delete", path, exception);
+    }
+  }
+
+  @Override
+  public List<String> listFiles(String directory) {
+    try (Stream<Path> paths = Files.list(root.resolve(directory))) {
+      return paths
+          .filter(Files::isRegularFile)
+          .map(path -> root.relativize(path).toString())
+          .sorted()
+          .toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    } catch (IOException exception) {
+      throw createFailure("list", root.resolve(directory), exception);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] readFile(String name) {
+    try {
+      return Files.readAllBytes(root.resolve(name));
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (IOException exception) {
+      throw createFailure("read", root.resolve(name), exception);
+    }
+  }
+
+  @Override
+  public void replaceFile(String name, byte[] content) {
+    Path path = root.resolve(name);
+    Path temporary =
+        root.resolve(TEMPORARY_DIRECTORY_NAME, Long.toString(temporaryFileCount.incrementAndGet()));
+    try {
+      try (var file = new FileSystemFile(temporary, FileChannel.open(temporary, CREATE, WRITE))) {
+        file.write(0, content, 0, content.length);
+        file.sync();
+      }
+      createDirectories(path.getParent());
+      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+      syncDirectory(path.getParent());
+    } catch (IOException exception) {
+      throw createFailure("replace", path, exception);
+    }
+  }
+
+  /** Combines the inode and the change time, neither of which a copying tool can preserve. */
+  @Override
+  public long getFileFingerprint(String name) {
+    try {
+      Map<String, Object> attributes = Files.readAttributes(root.resolve(name), "unix:ino,ctime");
+      long inode = (Long) requireNonNull(attributes.get("ino"));
+      var changeTime = (FileTime) requireNonNull(attributes.get("ctime"));
+      return Long.rotateLeft(inode, 32) ^ changeTime.to(TimeUnit.NANOSECONDS);
+    } catch (IOException exception) {
+      throw createFailure("read the attributes of", root.resolve(name), exception);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      lockChannel.close();
+    } catch (IOException exception) {
+      throw createFailure("unlock", root, exception);
+    }
+  }
+
+  static UncheckedIOException createFailure(String operation, Path path, IOException cause) {
+    String reason = cause.getClass() == IOException.class ? cause.getMessage() : cause.toString();
+    return new UncheckedIOException("cannot %s %s: %s".formatted(operation, path, reason), cause);
+  }
+
+  private static FileChannel acquireLock(Path path) throws IOException {
+    FileChannel channel = FileChannel.open(path, CREATE, WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+    } catch (OverlappingFileLockException _) {
+      channel.close();
+      throw new IOException("another node is using it");
+    }
+    return channel;
+  }
+
+  private static void createDirectories(@Nullable Path directory) throws IOException {
+    if (directory != null && !Files.isDirectory(directory)) {
+      createDirectories(directory.getParent());
+      Files.createDirectories(directory);
+      syncDirectory(directory.getParent());
+    }
+  }
+
+  private static void syncDirectory(@Nullable Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(requireNonNull(directory), READ)) {
+      channel.force(true);
+    }
+  }
+}

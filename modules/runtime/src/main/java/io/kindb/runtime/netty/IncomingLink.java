@@ -1,0 +1,81 @@
+package io.kindb.runtime.netty;
+
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.core.Connection;
+import io.kindb.runtime.core.Hello;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+
+/**
+ * The end that accepted a connection. Once the peer has authenticated, the channel moves to the
+ * loop that corresponds to the peer's loop. The peer sends nothing until the move is complete.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class IncomingLink extends TcpLink {
+  private final NettyRuntime runtime;
+  private final LoopGroup group;
+  private boolean requestReceived;
+
+  IncomingLink(TcpTransport transport, NettyRuntime runtime, LoopGroup group) {
+    super(transport);
+    this.runtime = runtime;
+    this.group = group;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    sendHandshakeFrame(handshake.createChallenge());
+  }
+
+  @Override
+  protected void handleHandshakeFrame(byte[] frame) {
+    if (requestReceived) {
+      throw new IllegalArgumentException("the peer sent a frame before the handshake ended");
+    }
+    requestReceived = true;
+    Hello hello;
+    try {
+      hello = handshake.verifyRequest(frame);
+    } catch (Handshake.RefusedException exception) {
+      sendHandshakeFrame(Handshake.createRefusal(String.valueOf(exception.getMessage())));
+      throw exception;
+    }
+    if (runtime.getNetwork().admitPeer(hello)) {
+      moveToLoop(hello);
+    } else {
+      sendHandshakeFrame(
+          Handshake.createRefusal(
+              "the node is not nodeId=%d of clusterId=%d"
+                  .formatted(hello.destinationNodeId(), hello.clusterId())));
+      getChannel().close();
+    }
+  }
+
+  private void moveToLoop(Hello hello) {
+    EventLoop loop = runtime.getEventLoop(hello.sourceLoopIndex());
+    Channel channel = getChannel();
+    Runnable register =
+        () ->
+            group
+                .getLoop(loop.getIndex())
+                .register(channel)
+                .addListener(
+                    registration -> {
+                      if (registration.isSuccess()) {
+                        loop.execute(() -> completeHandshake(loop, hello));
+                      }
+                    });
+    channel.deregister().addListener(_ -> register.run());
+  }
+
+  private void completeHandshake(EventLoop loop, Hello hello) {
+    sendHandshakeFrame(handshake.createAcceptance());
+    Connection connection = runtime.getMessenger(loop.getIndex()).acceptLink(hello, this);
+    establish(connection);
+    getChannel().closeFuture().addListener(_ -> loop.execute(connection::handleClose));
+  }
+
+  private void sendHandshakeFrame(byte[] frame) {
+    sendFrame(frame, frame.length);
+  }
+}

@@ -1,0 +1,137 @@
+package io.kindb.runtime.netty;
+
+import io.kindb.runtime.Disk;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HybridClock;
+import io.kindb.runtime.core.AddressBook;
+import io.kindb.runtime.core.BoundedHybridClock;
+import io.kindb.runtime.core.NodeContext;
+import io.kindb.runtime.core.Transport;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannel;
+import java.net.InetAddress;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+
+/**
+ * The environment of a real node. The loops do not run until {@link #start}, so the constructing
+ * thread may first register handlers on all of them.
+ */
+public final class NettyRuntime implements NodeContext, AutoCloseable {
+  private static final int MAX_WORKER_COUNT = 32;
+
+  private final Disk disk;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final AddressBook addressBook;
+  private final HybridClock clock;
+  private final LoopGroup group;
+  private final TcpTransport transport;
+  private final List<EventLoop> loops;
+
+  /** Chosen because it wakes the most recently used thread, whose caches are warm. */
+  private final ForkJoinPool workers =
+      new ForkJoinPool(
+          MAX_WORKER_COUNT,
+          ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+          null,
+          /* asyncMode= */ true);
+
+  public NettyRuntime(RuntimeOptions options, Disk disk) {
+    this.disk = disk;
+    this.fatalErrorHandler = options.fatalErrorHandler();
+    this.addressBook = new AddressBook(options.advertisedAddress());
+    this.clock =
+        new BoundedHybridClock(disk, NettyRuntime::readWallClockMicros, this::executeOnWorker);
+    this.group = new LoopGroup(options.loopCount());
+    this.transport = new TcpTransport(this, group, options);
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    var createdLoops = new ArrayList<EventLoop>();
+    for (int index = 0; index < options.loopCount(); index++) {
+      createdLoops.add(new NettyLoop(index, random.split(), this, group));
+    }
+    this.loops = List.copyOf(createdLoops);
+  }
+
+  /** Starts the loops. */
+  public void start() {
+    group.start();
+  }
+
+  /** Accepts peers on the advertised peer port. Called after {@link #start}, outside the loops. */
+  public void listen(InetAddress listenAddress) {
+    transport.listen(listenAddress, addressBook.getLocalAddress().getPeerPort());
+  }
+
+  public EventLoopGroup getEventLoopGroup() {
+    return group;
+  }
+
+  public Class<? extends ServerChannel> getServerChannelClass() {
+    return LoopGroup.getServerChannelClass();
+  }
+
+  /** Returns the loop on whose thread {@code channel}, a channel of this runtime's group, runs. */
+  public EventLoop getEventLoop(Channel channel) {
+    return loops.get(group.getIndex(channel.eventLoop()));
+  }
+
+  @Override
+  public List<EventLoop> getEventLoops() {
+    return loops;
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    return readWallClockMicros();
+  }
+
+  @Override
+  public HybridClock getClock() {
+    return clock;
+  }
+
+  @Override
+  public AddressBook getNetwork() {
+    return addressBook;
+  }
+
+  @Override
+  public Disk getDisk() {
+    return disk;
+  }
+
+  @Override
+  public Transport getTransport() {
+    return transport;
+  }
+
+  /** Closes all connections, and waits until the loops and blocking work have ended. */
+  @Override
+  public void close() {
+    group.stop();
+    workers.close();
+  }
+
+  void executeOnWorker(Runnable work) {
+    workers.execute(() -> runGuarded(work));
+  }
+
+  void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      fatalErrorHandler.accept(failure);
+    }
+  }
+
+  private static long readWallClockMicros() {
+    Instant now = Instant.now();
+    return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+  }
+}

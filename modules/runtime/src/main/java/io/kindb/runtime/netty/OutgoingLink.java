@@ -1,0 +1,54 @@
+package io.kindb.runtime.netty;
+
+import io.kindb.runtime.core.Connection;
+import io.kindb.runtime.core.Hello;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+
+/** The end that opened a connection. It holds frames back until the peer has authenticated. */
+final class OutgoingLink extends TcpLink {
+  private final Hello hello;
+  private final Connection connection;
+  private final ArrayDeque<byte[]> queuedFrames = new ArrayDeque<>();
+  private long queuedBytes;
+  private boolean challengeAnswered;
+
+  OutgoingLink(TcpTransport transport, Hello hello, Connection connection) {
+    super(transport);
+    this.hello = hello;
+    this.connection = connection;
+  }
+
+  @Override
+  public void sendFrame(byte[] frame, int length) {
+    if (isEstablished()) {
+      super.sendFrame(frame, length);
+    } else {
+      queuedFrames.add(Arrays.copyOf(frame, length));
+      queuedBytes += length;
+    }
+  }
+
+  @Override
+  public boolean hasCapacity(int byteCount) {
+    return isEstablished()
+        ? super.hasCapacity(byteCount)
+        : queuedBytes + byteCount < transport.getSendBufferLimitBytes();
+  }
+
+  @Override
+  protected void handleHandshakeFrame(byte[] frame) {
+    if (!challengeAnswered) {
+      challengeAnswered = true;
+      byte[] request = handshake.answerChallenge(frame, hello);
+      super.sendFrame(request, request.length);
+      return;
+    }
+    handshake.verifyVerdict(frame);
+    establish(connection);
+    while (!queuedFrames.isEmpty()) {
+      byte[] queuedFrame = queuedFrames.remove();
+      super.sendFrame(queuedFrame, queuedFrame.length);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.kindb.runtime.netty;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.runtime.core.Connection;
+import io.kindb.runtime.core.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a TCP connection between nodes. A subclass performs its side of the handshake. */
+abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport.Link {
+  private static final int MAX_HANDSHAKE_FRAME_BYTES = 1 << 10;
+  private static final int MAX_FRAME_BYTES = 2 * Connection.MAX_MESSAGE_SIZE_BYTES;
+  private static final long HANDSHAKE_TIMEOUT_SECONDS = 5;
+
+  protected final TcpTransport transport;
+  protected final Handshake handshake;
+  private final FrameDecoder decoder = new FrameDecoder();
+  private @Nullable Channel channel;
+  private volatile @Nullable Connection establishedConnection;
+
+  TcpLink(TcpTransport transport) {
+    this.transport = transport;
+    this.handshake = transport.createHandshake();
+  }
+
+  protected abstract void handleHandshakeFrame(byte[] frame);
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+    Runnable closeUnlessEstablished =
+        () -> {
+          if (!isEstablished()) {
+            getChannel().close();
+          }
+        };
+    context
+        .executor()
+        .schedule(closeUnlessEstablished, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) {
+    var input = (ByteBuf) message;
+    try {
+      while (input.isReadable() && context.channel().isOpen()) {
+        Connection connection = establishedConnection;
+        byte[] frame =
+            decoder.decodeFrame(
+                input, connection == null ? MAX_HANDSHAKE_FRAME_BYTES : MAX_FRAME_BYTES);
+        if (frame == null) {
+          return;
+        } else if (connection == null) {
+          handleHandshakeFrame(frame);
+        } else {
+          transport.runGuarded(() -> connection.handleFrame(frame));
+        }
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    transport.reportConnectionFailure(context.channel(), cause);
+    context.close();
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void sendFrame(byte[] frame, int length) {
+    Channel target = getChannel();
+    target.writeAndFlush(
+        FrameDecoder.encodeFrame(target.alloc(), frame, length), target.voidPromise());
+  }
+
+  @Override
+  public boolean hasCapacity(int byteCount) {
+    return byteCount < getChannel().bytesBeforeUnwritable();
+  }
+
+  protected final Channel getChannel() {
+    return requireNonNull(channel);
+  }
+
+  protected final boolean isEstablished() {
+    return establishedConnection != null;
+  }
+
+  /** Ends the handshake: all further frames go to {@code connection}. */
+  protected final void establish(Connection connection) {
+    establishedConnection = connection;
+  }
+}

@@ -1,0 +1,182 @@
+package io.kindb.simulator.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.Bytes;
+import io.kindb.storage.Storage;
+import io.kindb.storage.StorageReader;
+import io.kindb.storage.StorageSession;
+import io.kindb.storage.StorageSnapshot;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The behavior that the simulated store shares with the real one. */
+abstract class StorageContractTest {
+  private static final byte[] FIRST_KEY = {};
+  private static final byte[] LAST_KEY = {-1, -1, -1};
+
+  protected final Simulation simulation = new Simulation(1);
+  protected final SimulatedNode node = simulation.addNode(2);
+  protected Storage storage;
+  protected StorageSession session;
+
+  /** Opens the store of {@code process}, with the content that its predecessor left. */
+  protected abstract Storage openStorage(SimulatedProcess process);
+
+  @BeforeEach
+  void startNode() {
+    SimulatedProcess process = node.start();
+    storage = openStorage(process);
+    session = storage.getSession(process.getEventLoop(0));
+  }
+
+  @AfterEach
+  void stopNode() {
+    node.crash();
+    storage.close();
+  }
+
+  @Test
+  void endOfTurnSubmitsTheBatchAndFlushMakesItDurable() {
+    session.put(parseHex("000101"), parseHex("aa"));
+    simulation.runFor(1);
+    storage.flush();
+    session.put(parseHex("000102"), parseHex("bb"));
+    stopNode();
+    startNode();
+    assertThat(scan(session, FIRST_KEY, LAST_KEY, false, 10)).containsExactly("000101=aa");
+  }
+
+  @Test
+  void snapshotIncludesPendingWritesAndExcludesLaterOnes() {
+    session.put(parseHex("000101"), parseHex("aa"));
+    try (StorageSnapshot snapshot = session.createSnapshot()) {
+      session.deleteRange(parseHex("0001"), parseHex("0002"));
+      session.put(parseHex("000102"), parseHex("bb"));
+      session.submit();
+      storage.flush();
+      assertThat(snapshot.get(parseHex("000101"))).isEqualTo(parseHex("aa"));
+      assertThat(scan(snapshot, FIRST_KEY, LAST_KEY, true, 10)).containsExactly("000101=aa");
+    }
+  }
+
+  @Test
+  void prefixScanFindsAKeyThatEndsInManyMaximalBytes() {
+    String prefix = "01".repeat(Storage.FILTER_PREFIX_LENGTH);
+    String key = prefix + "ff".repeat(500);
+    session.put(parseHex(key), parseHex("aa"));
+    session.submit();
+    storage.flush();
+    stopNode();
+    startNode();
+    assertThat(scan(session, parseHex(prefix), Bytes.computePrefixEnd(parseHex(prefix)), true, 10))
+        .containsExactly(key + "=aa");
+    assertThat(scan(session, FIRST_KEY, LAST_KEY, false, 10)).containsExactly(key + "=aa");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void randomOperationsMatchASortedMap(long seed) {
+    var random = new SplittableRandom(seed);
+    var expected = new TreeMap<byte[], byte[]>(Bytes.ORDER);
+    for (int step = 1; step <= 20_000; step++) {
+      applyRandomWrite(random, expected);
+      assertRandomRead(random, session, expected);
+      if (step % 50 == 0) {
+        try (StorageSnapshot snapshot = session.createSnapshot()) {
+          assertRandomRead(random, snapshot, expected);
+        }
+        simulation.runFor(10);
+      }
+      if (step % 1_500 == 0) {
+        storage.flush();
+      }
+    }
+  }
+
+  private void applyRandomWrite(RandomGenerator random, NavigableMap<byte[], byte[]> expected) {
+    byte[] key = drawKey(random);
+    int choice = random.nextInt(200);
+    if (choice == 0) {
+      session.deleteRange(key, Bytes.computePrefixEnd(key));
+      expected.subMap(key, Bytes.computePrefixEnd(key)).clear();
+    } else if (choice < 70) {
+      session.delete(key);
+      expected.remove(key);
+    } else {
+      byte[] value = new byte[random.nextInt(300)];
+      random.nextBytes(value);
+      session.put(key, value);
+      expected.put(key, value);
+    }
+  }
+
+  private static void assertRandomRead(
+      RandomGenerator random, StorageReader reader, NavigableMap<byte[], byte[]> expected) {
+    byte[] key = drawKey(random);
+    assertThat(reader.get(key)).isEqualTo(expected.get(key));
+    byte[] prefix = Arrays.copyOf(key, Math.min(key.length, Storage.FILTER_PREFIX_LENGTH));
+    byte[] startKey = random.nextBoolean() ? key : prefix;
+    byte[] endKey =
+        switch (random.nextInt(3)) {
+          case 0 -> drawKey(random);
+          case 1 -> Bytes.computePrefixEnd(key);
+          default -> Bytes.computePrefixEnd(prefix);
+        };
+    boolean descending = random.nextBoolean();
+    NavigableMap<byte[], byte[]> range =
+        Bytes.ORDER.compare(startKey, endKey) < 0
+            ? expected.subMap(startKey, true, endKey, false)
+            : Collections.emptyNavigableMap();
+    List<String> expectedPairs =
+        (descending ? range.reversed() : range)
+            .entrySet().stream()
+                .limit(20)
+                .map(entry -> formatPair(entry.getKey(), entry.getValue()))
+                .toList();
+    assertThat(scan(reader, startKey, endKey, descending, 20)).isEqualTo(expectedPairs);
+  }
+
+  /** Draws from few distinct keys, whose lengths lie on both sides of the filter prefix length. */
+  private static byte[] drawKey(RandomGenerator random) {
+    byte[] key =
+        new byte
+            [random.nextInt(Storage.FILTER_PREFIX_LENGTH - 1, Storage.FILTER_PREFIX_LENGTH + 4)];
+    key[1] = (byte) random.nextInt(3);
+    for (int i = Storage.FILTER_PREFIX_LENGTH - 3; i < key.length; i++) {
+      key[i] = (byte) random.nextInt(-1, 3);
+    }
+    return key;
+  }
+
+  protected static List<String> scan(
+      StorageReader reader, byte[] startKey, byte[] endKey, boolean descending, int limit) {
+    var pairs = new ArrayList<String>();
+    reader.scan(
+        startKey,
+        endKey,
+        descending,
+        (key, value) -> pairs.add(formatPair(key, value)) && pairs.size() < limit);
+    return pairs;
+  }
+
+  private static String formatPair(byte[] key, byte[] value) {
+    return Bytes.formatHex(key) + "=" + Bytes.formatHex(value);
+  }
+
+  private static byte[] parseHex(String text) {
+    return HexFormat.of().parseHex(text);
+  }
+}

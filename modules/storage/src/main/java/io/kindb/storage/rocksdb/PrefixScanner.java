@@ -1,0 +1,83 @@
+package io.kindb.storage.rocksdb;
+
+import io.kindb.runtime.EventLoop;
+import io.kindb.storage.StorageReader;
+import java.io.IOError;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.DirectSlice;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/**
+ * Scans within one filter prefix, reusing one iterator whose bounds are overwritten in place. An
+ * iterator keeps flushed memtables and compacted files alive, so it is closed after a short time.
+ */
+final class PrefixScanner implements AutoCloseable {
+  static final int MAX_BOUND_LENGTH = 256;
+
+  private static final long ITERATOR_LIFETIME_MILLIS = 500;
+
+  private final EventLoop loop;
+  private final RocksDB database;
+  private final Bound lowerBound = new Bound();
+  private final Bound upperBound = new Bound();
+  private final ReadOptions options =
+      new ReadOptions()
+          .setPrefixSameAsStart(true)
+          .setIterateLowerBound(lowerBound.slice)
+          .setIterateUpperBound(upperBound.slice);
+  private @Nullable RocksIterator iterator;
+
+  PrefixScanner(EventLoop loop, RocksDB database) {
+    this.loop = loop;
+    this.database = database;
+  }
+
+  void scan(byte[] startKey, byte[] endKey, boolean descending, StorageReader.Visitor visitor) {
+    lowerBound.setKey(startKey);
+    upperBound.setKey(endKey);
+    Scans.visitRange(getCurrentIterator(), startKey, endKey, descending, visitor);
+  }
+
+  @Override
+  public void close() {
+    closeIterator();
+    options.close();
+    lowerBound.slice.close();
+    upperBound.slice.close();
+  }
+
+  private RocksIterator getCurrentIterator() {
+    if (iterator == null) {
+      loop.schedule(ITERATOR_LIFETIME_MILLIS, this::closeIterator);
+      iterator = database.newIterator(options);
+      return iterator;
+    }
+    try {
+      iterator.refresh();
+      return iterator;
+    } catch (RocksDBException exception) {
+      throw new IOError(exception);
+    }
+  }
+
+  private void closeIterator() {
+    if (iterator != null) {
+      iterator.close();
+      iterator = null;
+    }
+  }
+
+  private static final class Bound {
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_BOUND_LENGTH);
+    private final DirectSlice slice = new DirectSlice(buffer, 0);
+
+    void setKey(byte[] key) {
+      buffer.put(0, key);
+      slice.setLength(key.length);
+    }
+  }
+}

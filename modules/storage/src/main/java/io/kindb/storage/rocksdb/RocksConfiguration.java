@@ -1,0 +1,92 @@
+package io.kindb.storage.rocksdb;
+
+import io.kindb.storage.Storage;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DataBlockIndexType;
+import org.rocksdb.Filter;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
+import org.rocksdb.Options;
+
+/** RocksDB's options for a memory budget, with the native objects that they refer to. */
+final class RocksConfiguration implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+  private static final int MEMTABLE_COUNT = 4;
+
+  /** Below this cache size, whole filters and indexes of large files would evict each other. */
+  private static final long MIN_CACHE_BYTES_FOR_WHOLE_FILTERS = 512 * MIB;
+
+  /** The first read after a range deletion costs time linear in the memtable's ranges. */
+  private static final int MAX_RANGE_DELETIONS_PER_MEMTABLE = 256;
+
+  private final Filter filter = new BloomFilter(10);
+  private final Cache cache;
+  private final Options options;
+
+  RocksConfiguration(long memoryBudgetBytes, int backgroundThreadCount) {
+    long memtableBytes = Math.clamp(memoryBudgetBytes / 12, 4 * MIB, 64 * MIB);
+    long cacheBytes = Math.max(8 * MIB, memoryBudgetBytes - MEMTABLE_COUNT * memtableBytes);
+    cache =
+        new HyperClockCache(
+            cacheBytes,
+            /* estimatedEntryCharge= */ 0,
+            /* numShardBits= */ -1,
+            /* strictCapacityLimit= */ false);
+    options = new Options();
+    options
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(createTableConfiguration(cacheBytes))
+        .useFixedLengthPrefixExtractor(Storage.FILTER_PREFIX_LENGTH)
+        .setWriteBufferSize(memtableBytes)
+        .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+        .setMemtablePrefixBloomSizeRatio(0.05)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtableMaxRangeDeletions(MAX_RANGE_DELETIONS_PER_MEMTABLE)
+        .setMaxBytesForLevelBase(Math.max(64 * MIB, 4 * memtableBytes))
+        .setCompressionPerLevel(
+            List.of(
+                CompressionType.NO_COMPRESSION,
+                CompressionType.NO_COMPRESSION,
+                CompressionType.LZ4_COMPRESSION))
+        .setMaxBackgroundJobs(backgroundThreadCount)
+        .setBytesPerSync(MIB)
+        .setMaxLogFileSize(8 * MIB)
+        .setKeepLogFileNum(3);
+    // A stall blocks an event loop, and with it the node's heartbeats, so it is a last resort.
+    options
+        .setLevel0SlowdownWritesTrigger(48)
+        .setLevel0StopWritesTrigger(96)
+        .setAvoidUnnecessaryBlockingIO(true);
+    // Each key is written by one loop, so no order is needed between the batches of two loops.
+    options.setUnorderedWrite(true);
+  }
+
+  Options getOptions() {
+    return options;
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    cache.close();
+    filter.close();
+  }
+
+  private BlockBasedTableConfig createTableConfiguration(long cacheBytes) {
+    var table =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setFilterPolicy(filter)
+            .setWholeKeyFiltering(true)
+            .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
+            .setCacheIndexAndFilterBlocks(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    return cacheBytes >= MIN_CACHE_BYTES_FOR_WHOLE_FILTERS
+        ? table
+        : table.setIndexType(IndexType.kTwoLevelIndexSearch).setPartitionFilters(true);
+  }
+}

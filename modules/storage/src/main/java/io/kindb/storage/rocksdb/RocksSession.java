@@ -1,0 +1,127 @@
+package io.kindb.storage.rocksdb;
+
+import io.kindb.runtime.EventLoop;
+import io.kindb.storage.StorageSession;
+import io.kindb.storage.StorageSnapshot;
+import java.io.IOError;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** One loop's session. A read that may depend on the pending batch submits the batch first. */
+final class RocksSession implements StorageSession {
+  private static final int MAX_BATCH_BYTES = 128 << 10;
+
+  private final EventLoop loop;
+  private final RocksDB database;
+  private final PrefixLimit prefixLimit;
+  private final PrefixScanner prefixScanner;
+  private final PendingBatch batch = new PendingBatch();
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final Runnable endOfTurnTask = this::submitAtEndOfTurn;
+  private boolean submitScheduled;
+
+  RocksSession(EventLoop loop, RocksDB database, PrefixLimit prefixLimit) {
+    this.loop = loop;
+    this.database = database;
+    this.prefixLimit = prefixLimit;
+    this.prefixScanner = new PrefixScanner(loop, database);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    if (batch.mayAffectPrefix(key)) {
+      submit();
+    }
+    try {
+      return database.get(key);
+    } catch (RocksDBException exception) {
+      throw new IOError(exception);
+    }
+  }
+
+  @Override
+  public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+    if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
+      return;
+    }
+    byte[] limit = prefixLimit.findEndWithinPrefix(startKey, endKey);
+    if (limit == null || Math.max(startKey.length, limit.length) > PrefixScanner.MAX_BOUND_LENGTH) {
+      submit();
+      Scans.scanOnce(
+          database,
+          new ReadOptions().setTotalOrderSeek(true),
+          PrefixLimit.excludeMarker(startKey),
+          endKey,
+          descending,
+          visitor);
+      return;
+    }
+    if (batch.mayAffectPrefix(startKey)) {
+      submit();
+    }
+    prefixScanner.scan(startKey, limit, descending, visitor);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    prefixLimit.observeKey(key);
+    batch.addPut(key, value);
+    scheduleSubmit();
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    batch.addDelete(key);
+    scheduleSubmit();
+  }
+
+  @Override
+  public void deleteRange(byte[] startKey, byte[] endKey) {
+    if (Arrays.compareUnsigned(startKey, endKey) < 0) {
+      batch.addDeleteRange(PrefixLimit.excludeMarker(startKey), endKey);
+      scheduleSubmit();
+    }
+  }
+
+  @Override
+  public void submit() {
+    if (batch.isEmpty()) {
+      return;
+    }
+    try (var nativeBatch = new WriteBatch(batch.drain())) {
+      database.write(writeOptions, nativeBatch);
+    } catch (RocksDBException exception) {
+      throw new IOError(exception);
+    }
+  }
+
+  @Override
+  public StorageSnapshot createSnapshot() {
+    submit();
+    return new RocksSnapshot(database, prefixLimit);
+  }
+
+  void close() {
+    prefixScanner.close();
+    writeOptions.close();
+  }
+
+  private void scheduleSubmit() {
+    if (batch.getSizeBytes() >= MAX_BATCH_BYTES) {
+      submit();
+    } else if (!submitScheduled) {
+      submitScheduled = true;
+      loop.executeAtEndOfTurn(endOfTurnTask);
+    }
+  }
+
+  private void submitAtEndOfTurn() {
+    submitScheduled = false;
+    submit();
+  }
+}

@@ -1,0 +1,74 @@
+package io.kindb.storage.rocksdb;
+
+import io.kindb.storage.StorageSnapshot;
+import java.io.IOError;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+
+/**
+ * A RocksDB snapshot. Its methods exclude each other, so that closing it during a read on a worker
+ * thread cannot free memory that the read is using.
+ */
+final class RocksSnapshot implements StorageSnapshot {
+  private final RocksDB database;
+  private final PrefixLimit prefixLimit;
+  private final Snapshot snapshot;
+  private final ReadOptions getOptions;
+  private boolean closed;
+
+  RocksSnapshot(RocksDB database, PrefixLimit prefixLimit) {
+    this.database = database;
+    this.prefixLimit = prefixLimit;
+    this.snapshot = database.getSnapshot();
+    this.getOptions = new ReadOptions().setSnapshot(snapshot);
+  }
+
+  @Override
+  public synchronized byte @Nullable [] get(byte[] key) {
+    checkOpen();
+    try {
+      return database.get(getOptions, key);
+    } catch (RocksDBException exception) {
+      throw new IOError(exception);
+    }
+  }
+
+  @Override
+  public synchronized void scan(
+      byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+    checkOpen();
+    if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
+      return;
+    }
+    byte[] limit = prefixLimit.findEndWithinPrefix(startKey, endKey);
+    ReadOptions options = new ReadOptions().setSnapshot(snapshot);
+    if (limit == null) {
+      // A long scan would evict the blocks that point reads use.
+      options.setTotalOrderSeek(true).setFillCache(false);
+      Scans.scanOnce(
+          database, options, PrefixLimit.excludeMarker(startKey), endKey, descending, visitor);
+    } else {
+      Scans.scanOnce(
+          database, options.setPrefixSameAsStart(true), startKey, limit, descending, visitor);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      getOptions.close();
+      database.releaseSnapshot(snapshot);
+    }
+  }
+
+  private void checkOpen() {
+    if (closed) {
+      throw new IllegalStateException("the snapshot is closed");
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.kindb.storage.rocksdb;
+
+import io.kindb.runtime.EventLoop;
+import io.kindb.storage.Storage;
+import io.kindb.storage.StorageSession;
+import java.io.IOError;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * A {@link Storage} on RocksDB. A failed read or write is thrown as an {@link IOError}, which no
+ * promise absorbs, so the node stops instead of continuing with an incomplete state.
+ */
+public final class RocksStorage implements Storage {
+  private final RocksConfiguration configuration;
+  private final RocksDB database;
+  private final PrefixLimit prefixLimit;
+  private final Map<Integer, RocksSession> sessionsByLoopIndex = new ConcurrentHashMap<>();
+
+  private RocksStorage(RocksConfiguration configuration, RocksDB database) throws RocksDBException {
+    this.configuration = configuration;
+    this.database = database;
+    this.prefixLimit = new PrefixLimit(database);
+  }
+
+  /**
+   * Opens the store in {@code directory}, creating it if it is absent.
+   *
+   * @param memoryBudgetBytes the total size of the memtables and the block cache
+   */
+  public static RocksStorage open(
+      Path directory, long memoryBudgetBytes, int backgroundThreadCount) {
+    loadNativeLibrary(directory);
+    var configuration = new RocksConfiguration(memoryBudgetBytes, backgroundThreadCount);
+    try {
+      return new RocksStorage(
+          configuration, RocksDB.open(configuration.getOptions(), directory.toString()));
+    } catch (RocksDBException exception) {
+      configuration.close();
+      String message = "cannot open the store in " + directory + ": " + exception.getMessage();
+      throw new UncheckedIOException(message, new IOException(exception));
+    }
+  }
+
+  @Override
+  public StorageSession getSession(EventLoop loop) {
+    return sessionsByLoopIndex.computeIfAbsent(
+        loop.getIndex(), _ -> new RocksSession(loop, database, prefixLimit));
+  }
+
+  @Override
+  public void flush() {
+    try (var options = new FlushOptions().setWaitForFlush(true)) {
+      database.flush(options);
+    } catch (RocksDBException exception) {
+      throw new IOError(exception);
+    }
+  }
+
+  /** Closes the store. No other thread may be using it. */
+  @Override
+  public void close() {
+    sessionsByLoopIndex.values().forEach(RocksSession::close);
+    database.close();
+    configuration.close();
+  }
+
+  /**
+   * Loads the library from {@code java.library.path}, or else extracts it under a fixed name. The
+   * default, a new temporary file, would be left behind whenever the process is killed.
+   */
+  private static void loadNativeLibrary(Path directory) {
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot extract RocksDB's library to " + directory, exception);
+    }
+    RocksDB.loadLibrary();
+  }
+}
