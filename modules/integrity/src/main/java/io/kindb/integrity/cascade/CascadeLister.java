@@ -1,0 +1,72 @@
+package io.kindb.integrity.cascade;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.ValueCodec;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.HybridClock;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.Gateway;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Lists the cluster's running cascades. It asks every partition, so that none can be missed. */
+public final class CascadeLister {
+  private CascadeLister() {}
+
+  public static Promise<List<RunningCascade>> listCascades(Gateway gateway) {
+    Schema schema = requireNonNull(gateway.cluster().getSchemas().findLatestSchema());
+    var request = new PartitionRequest.ListTombstones(ReadTime.LATEST);
+    List<Promise<PartitionResponse>> responses =
+        IntStream.rangeClosed(1, schema.getPartitionCount())
+            .mapToObj(partitionId -> gateway.router().send(partitionId, request))
+            .toList();
+    return Promise.all(responses)
+        .recover(
+            failure ->
+                Promise.failed(
+                    new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, String.valueOf(failure.getMessage()))))
+        .map(
+            pages ->
+                pages.stream()
+                    .flatMap(page -> ((PartitionResponse.Tombstones) page).tombstones().stream())
+                    .filter(status -> status.tombstone().hasChildren())
+                    .map(status -> describeCascade(gateway, status))
+                    .toList());
+  }
+
+  private static RunningCascade describeCascade(
+      Gateway gateway, PartitionResponse.TombstoneStatus status) {
+    Tombstone tombstone = status.tombstone();
+    Schema schema = gateway.cluster().getSchemas().findSchema(tombstone.catalogVersion());
+    if (schema == null) {
+      gateway.cluster().requestRefresh();
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "this node does not hold catalog version " + tombstone.catalogVersion());
+    }
+    Table table = schema.getTable(Keys.getRelationId(tombstone.rowKey())).getTable();
+    var reader = new ByteReader(tombstone.primaryKeyValues());
+    List<Object> keyValues =
+        table.primaryKeyColumnIds().stream()
+            .map(
+                columnId ->
+                    ValueCodec.readValue(reader, table.columns().get(columnId).type().dataType()))
+            .toList();
+    long ageMicros =
+        (gateway.clock().nextTimestamp() - tombstone.cascadeId().timestamp())
+            >> HybridClock.LOGICAL_BITS;
+    return new RunningCascade(
+        table, keyValues, tombstone.catalogVersion(), ageMicros / 1000, status.rowCount());
+  }
+}

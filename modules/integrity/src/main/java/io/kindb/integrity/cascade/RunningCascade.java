@@ -1,0 +1,13 @@
+package io.kindb.integrity.cascade;
+
+import io.kindb.catalog.Table;
+import java.util.List;
+
+/**
+ * A deleted row whose descendants are not all deleted or nulled yet.
+ *
+ * @param keyValues the row's primary key
+ * @param rowCount the descendants that the current leader has seen finished
+ */
+public record RunningCascade(
+    Table table, List<Object> keyValues, long catalogVersion, long ageMillis, long rowCount) {}

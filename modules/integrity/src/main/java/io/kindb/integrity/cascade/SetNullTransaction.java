@@ -1,0 +1,69 @@
+package io.kindb.integrity.cascade;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.SetNullWrites;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.CommitOutcome;
+import io.kindb.txn.CommitRequest;
+import io.kindb.txn.Gateway;
+import java.util.List;
+
+/** A SET NULL step that changes index entries in other partitions, and so needs a transaction. */
+final class SetNullTransaction {
+  private SetNullTransaction() {}
+
+  /** Makes one attempt. Yields true if the row no longer holds the step's reference. */
+  static Promise<Boolean> clearReference(
+      Gateway gateway, CascadeLevel.Id level, PartitionRequest.Step step) {
+    Schema schema = gateway.cluster().getSchemas().findSchema(level.catalogVersion());
+    if (schema == null) {
+      gateway.cluster().requestRefresh();
+      return Promise.of(false);
+    }
+    Edge edge = schema.getEdge(step.foreignKeyId());
+    byte[] rowKey = Keys.getRowKey(step.entryKey(), edge.getChild().getId());
+    var tag = new FenceTag(level.catalogVersion(), true);
+    return gateway
+        .router()
+        .send(
+            Keys.getPartitionId(rowKey),
+            new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of(rowKey)))
+        .then(
+            response -> {
+              if (!(response instanceof PartitionResponse.Rows rows)) {
+                return Promise.of(false);
+              }
+              byte[] storedValue = rows.values().getFirst();
+              Row row =
+                  storedValue == null
+                      ? null
+                      : edge.getChild().getRowCodec().decodeRow(rowKey, storedValue);
+              return row == null || !edge.getReverseIndex().confirmEntry(step.entryKey(), row)
+                  ? Promise.of(true)
+                  : commitUpdate(gateway, level, edge, row, step.entryKey());
+            });
+  }
+
+  private static Promise<Boolean> commitUpdate(
+      Gateway gateway, CascadeLevel.Id level, Edge edge, Row row, byte[] entryKey) {
+    var request = new CommitRequest(new FenceTag(level.catalogVersion(), true));
+    request.addCondition(
+        new Condition.RowLive(
+            row.key(), LockMode.EXCLUSIVE, row.version(), Condition.ANY, Condition.ANY));
+    SetNullWrites.computeWrites(edge, row, entryKey, Row.generateStamp(gateway.loop().getRandom()))
+        .forEach(request::addWrite);
+    return gateway
+        .committer()
+        .commit(request, level.cascadeId())
+        .map(CommitOutcome.Committed.class::isInstance);
+  }
+}

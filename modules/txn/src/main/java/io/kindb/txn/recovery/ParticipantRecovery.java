@@ -1,0 +1,70 @@
+package io.kindb.txn.recovery;
+
+import io.kindb.partition.leader.TransactionResolver;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Gateway;
+import io.kindb.txn.PartitionRouter;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Decides a transaction on behalf of a participant that is still prepared (I5). The transaction is
+ * committed exactly if all participants voted yes. Asking for a vote makes a participant that has
+ * not voted vote no, so concurrent recoveries and the gateway all reach the same outcome.
+ */
+public final class ParticipantRecovery implements TransactionResolver {
+  private final PartitionRouter router;
+
+  public ParticipantRecovery(Gateway gateway) {
+    router = gateway.router();
+  }
+
+  @Override
+  public Promise<Unit> recoverTransaction(TransactionId id, int[] participantIds) {
+    var outcome = new Promise<Long>();
+    List<Promise<PartitionResponse>> votes =
+        sendToAll(participantIds, new PartitionRequest.RecoverVote(id));
+    // One answer can settle the outcome while other participants are unreachable.
+    for (Promise<PartitionResponse> vote : votes) {
+      vote.onComplete(
+          (response, _) -> {
+            if (response instanceof PartitionResponse.Committed committed) {
+              outcome.complete(committed.commitTimestamp());
+            } else if (response instanceof PartitionResponse.Aborted
+                || response instanceof PartitionResponse.OutcomeUnknown) {
+              // A commit is forgotten only when no participant is prepared any more.
+              outcome.complete(PartitionRequest.Resolve.ABORT);
+            }
+          });
+    }
+    Promise.all(votes).map(ParticipantRecovery::computeCommitTimestamp).forwardTo(outcome);
+    return outcome.then(timestamp -> deliverOutcome(id, timestamp, participantIds));
+  }
+
+  @Override
+  public Promise<Unit> deliverOutcome(
+      TransactionId id, long commitTimestamp, int[] participantIds) {
+    return Promise.all(sendToAll(participantIds, new PartitionRequest.Resolve(id, commitTimestamp)))
+        .map(_ -> Unit.VALUE);
+  }
+
+  private List<Promise<PartitionResponse>> sendToAll(int[] partitionIds, PartitionRequest request) {
+    return Arrays.stream(partitionIds)
+        .mapToObj(partitionId -> router.send(partitionId, request))
+        .toList();
+  }
+
+  private static long computeCommitTimestamp(List<PartitionResponse> votes) {
+    long timestamp = 0;
+    for (PartitionResponse vote : votes) {
+      if (vote instanceof PartitionResponse.Prepared(long voteTimestamp)) {
+        timestamp = Math.max(timestamp, voteTimestamp);
+      }
+    }
+    return timestamp;
+  }
+}
