@@ -1,5 +1,7 @@
 package io.kindb.txn;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.EventLoop;
@@ -60,6 +62,16 @@ public final class PartitionRouter {
     scheduleSweep();
     delivery.callNode(getLeaderNodeId(partitionId));
     return delivery.result;
+  }
+
+  /** Sends a request that changes no data. An unreachable partition gives SQLSTATE 40001. */
+  public Promise<PartitionResponse> sendOrRefuse(int partitionId, PartitionRequest request) {
+    return send(partitionId, request).recover(failure -> Promise.failed(createRefusal(failure)));
+  }
+
+  /** Converts the failure of a request that changed no data into the client's error. */
+  public static SqlException createRefusal(RuntimeException failure) {
+    return new SqlException(SqlState.SERIALIZATION_FAILURE, String.valueOf(failure.getMessage()));
   }
 
   /** Sends {@code request} once, to one node. */

@@ -1,4 +1,4 @@
-package io.kindb.control;
+package io.kindb.integrity;
 
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ColumnType;
@@ -6,7 +6,7 @@ import io.kindb.catalog.Table;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The SQL semantics that constraint validation needs. Implementations are thread-safe. */
+/** The SQL semantics that constraint checks need. Implementations are thread-safe. */
 public interface RowEvaluator {
   /**
    * Returns a test of a row's values, by column id, that is false if they violate {@code check}.

@@ -1,0 +1,95 @@
+package io.kindb.txn;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.PartitionResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Ends an attempt that changed nothing and may succeed if it is repeated. */
+public final class RetryException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** Why the attempt ended, with the time after which retries stop. */
+  public enum Reason {
+    /** The snapshot has moved to a later timestamp. */
+    READ_RESTART(30_000, "could not obtain a consistent snapshot"),
+    /** A row that the attempt read has changed. */
+    WRITE_CONFLICT(30_000, "could not serialize access due to concurrent update"),
+    /** A condition of a constraint check failed, or its lock was refused. */
+    CHECK_CONFLICT(30_000, "could not serialize access due to concurrent changes to related rows"),
+    /** The row at the key is under an intent. */
+    ROW_BUSY(70_000, "timed out waiting for a concurrent statement on the same row"),
+    /** The row at the key has a tombstone. */
+    CASCADE_RUNNING(70_000, "timed out waiting for a cascading delete to finish"),
+    STALE_CATALOG(5_000, "this node's catalog is older than the statement requires"),
+    PARTITION_BEHIND(10_000, "a partition has not received the current catalog"),
+    /** A schema change must advance first (I15, I16). */
+    SCHEMA_CHANGING(10_000, "a schema change in progress blocks this statement"),
+    OVERLOADED(10_000, "the cluster is overloaded");
+
+    private final long timeoutMillis;
+    private final String message;
+
+    Reason(long timeoutMillis, String message) {
+      this.timeoutMillis = timeoutMillis;
+      this.message = message;
+    }
+
+    long getTimeoutMillis() {
+      return timeoutMillis;
+    }
+  }
+
+  private final Reason reason;
+  private final byte @Nullable [] key;
+
+  public RetryException(Reason reason) {
+    this(reason, null);
+  }
+
+  public RetryException(Reason reason, byte @Nullable [] key) {
+    super(reason.message, null, false, false);
+    this.reason = reason;
+    this.key = key;
+  }
+
+  /** Returns the retry for a refusal that no particular row read explains. */
+  public static RetryException forAbort(AbortReason abortReason, byte @Nullable [] key) {
+    Reason reason =
+        switch (abortReason) {
+          case ROW_EXISTS, ROW_ABSENT, ROW_CHANGED, TOMBSTONE, ENTRIES_EXIST ->
+              Reason.CHECK_CONFLICT;
+          case LOCK_CONFLICT, INTENT_LOST, ALREADY_ABORTED -> Reason.CHECK_CONFLICT;
+          case INTENT_CONFLICT -> Reason.ROW_BUSY;
+          case PARTITION_BEHIND -> Reason.PARTITION_BEHIND;
+          case SENDER_BEHIND -> Reason.STALE_CATALOG;
+          case OVERLOADED -> Reason.OVERLOADED;
+        };
+    return new RetryException(reason, key);
+  }
+
+  /** Throws if a partition's fence has refused a request (I13). */
+  public static void throwIfFenced(PartitionResponse response) {
+    if (response instanceof PartitionResponse.SenderBehind) {
+      throw new RetryException(Reason.STALE_CATALOG);
+    }
+    if (response instanceof PartitionResponse.PartitionBehind) {
+      throw new RetryException(Reason.PARTITION_BEHIND);
+    }
+  }
+
+  public Reason getReason() {
+    return reason;
+  }
+
+  /** Returns the key of the row to wait for, if there is one. */
+  public byte @Nullable [] getKey() {
+    return key;
+  }
+
+  /** Returns the error for a client whose statement is not retried any more. */
+  public SqlException toSqlException() {
+    return new SqlException(SqlState.SERIALIZATION_FAILURE, reason.message);
+  }
+}

@@ -1,0 +1,80 @@
+package io.kindb.txn;
+
+import io.kindb.catalog.Keys;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.RetryException.Reason;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Delays the retries of one operation, and ends them after each reason's timeout. */
+public final class RetrySchedule {
+  private static final long MAX_BACKOFF_MILLIS = 64;
+  private static final long ROW_WAIT_MILLIS = 150;
+  private static final long CATALOG_WAIT_MILLIS = 250;
+  private static final long CATALOG_POLL_MILLIS = 2;
+
+  private final Gateway gateway;
+  private final Map<Reason, Long> deadlinesMillis = new EnumMap<>(Reason.class);
+  private int backoffCount;
+
+  public RetrySchedule(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  /**
+   * Completes when another attempt is worthwhile, or fails with SQLSTATE 40001. The caller must
+   * hold no intents. One wait lasts well under a second, so that a cancellation is noticed.
+   *
+   * @param catalogVersion the version that planned the failed attempt
+   */
+  public Promise<Unit> awaitRetry(RetryException retry, long catalogVersion) {
+    long nowMillis = gateway.loop().getMonotonicMillis();
+    Reason reason = retry.getReason();
+    if (nowMillis
+        > deadlinesMillis.computeIfAbsent(reason, _ -> nowMillis + reason.getTimeoutMillis())) {
+      return Promise.failed(retry.toSqlException());
+    }
+    return switch (reason) {
+      case READ_RESTART -> Promise.done();
+      case WRITE_CONFLICT, CHECK_CONFLICT, PARTITION_BEHIND, OVERLOADED -> backOff();
+      case ROW_BUSY, CASCADE_RUNNING -> awaitRow(retry.getKey());
+      case STALE_CATALOG, SCHEMA_CHANGING -> awaitNewerCatalog(catalogVersion);
+    };
+  }
+
+  /** The first retry is immediate; later ones wait a random time with a doubling bound. */
+  private Promise<Unit> backOff() {
+    long boundMillis = Math.min(MAX_BACKOFF_MILLIS, 1L << Math.min(backoffCount, Integer.SIZE));
+    return backoffCount++ == 0
+        ? Promise.done()
+        : gateway.loop().sleep(gateway.loop().getRandom().nextLong(boundMillis));
+  }
+
+  private Promise<Unit> awaitRow(byte @Nullable [] key) {
+    if (key == null) {
+      return backOff();
+    }
+    var request = new PartitionRequest.AwaitRows(List.of(key), false, ROW_WAIT_MILLIS);
+    return gateway
+        .router()
+        .send(Keys.getPartitionId(key), request)
+        .handle(_ -> Promise.done(), _ -> Promise.done());
+  }
+
+  private Promise<Unit> awaitNewerCatalog(long catalogVersion) {
+    EventLoop loop = gateway.loop();
+    long deadlineMillis = loop.getMonotonicMillis() + CATALOG_WAIT_MILLIS;
+    gateway.cluster().requestRefresh();
+    return Promise.repeatWhile(
+        () ->
+            gateway.cluster().getSchemas().getLatestVersion() > catalogVersion
+                    || loop.getMonotonicMillis() >= deadlineMillis
+                ? Promise.of(false)
+                : loop.sleep(CATALOG_POLL_MILLIS).map(_ -> true));
+  }
+}

@@ -1,0 +1,29 @@
+package io.kindb.txn.read;
+
+import io.kindb.catalog.KeyCodec;
+import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A scan in progress. Its memory does not depend on the size of the range. */
+public sealed interface KeyCursor permits PartitionCursor, MergingCursor, ParallelCursor {
+  /** The most keys that one request reads. */
+  int MAX_PAGE_SIZE = 1_024;
+
+  /** Yields about {@code expectedCount} further keys, or an empty list at the end. */
+  Promise<List<KeyValue>> fetchKeys(int expectedCount);
+
+  /** Opens a scan. Unless it is {@code ordered}, partitions are not merged. */
+  static KeyCursor open(KeyReader reader, KeyRange range, boolean ordered) {
+    if (range.getPartitionId() != KeyCodec.ANY_PARTITION) {
+      return new PartitionCursor(reader, range);
+    }
+    var cursors = new ArrayList<PartitionCursor>(reader.getPartitionCount());
+    for (int partitionId = 1; partitionId <= reader.getPartitionCount(); partitionId++) {
+      cursors.add(new PartitionCursor(reader, range.withPartition(partitionId)));
+    }
+    return ordered
+        ? new MergingCursor(reader, cursors, range.getScanOrder())
+        : new ParallelCursor(reader, cursors);
+  }
+}

@@ -1,0 +1,261 @@
+package io.kindb.txn.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Schema;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Gateway;
+import io.kindb.txn.KeyBatch;
+import io.kindb.txn.Parallel;
+import io.kindb.txn.PartitionRouter;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.RetryException.Reason;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reads of one attempt. With a {@link Snapshot} they all see one state; without, each sees the
+ * newest state of its partition.
+ *
+ * <p>A read fails with {@link RetryException} if the attempt must be repeated, and with SQLSTATE
+ * 40001 if a partition has no reachable leader. After a restart, the reader refuses further reads.
+ */
+public final class KeyReader {
+  private static final int MAX_KEYS_PER_REQUEST = 512;
+  private static final int CONFIRMATION_CANDIDATE_COUNT = 8;
+  private static final long CONFIRMATION_TIMEOUT_MILLIS = 500;
+
+  private final Gateway gateway;
+  private final FenceTag tag;
+  private final int partitionCount;
+  private final @Nullable Snapshot snapshot;
+  private final Runnable cancellationCheck;
+  private boolean versionConfirmed;
+  private boolean restarted;
+
+  /** {@code cancellationCheck} runs before each request, and throws to prevent it. */
+  public KeyReader(
+      Gateway gateway, Schema schema, @Nullable Snapshot snapshot, Runnable cancellationCheck) {
+    this.gateway = gateway;
+    this.tag = FenceTag.forTransaction(schema.getVersion());
+    this.partitionCount = schema.getPartitionCount();
+    this.snapshot = snapshot;
+    this.cancellationCheck = cancellationCheck;
+  }
+
+  /** Returns whether a partition has accepted the catalog version (I13). */
+  public boolean isVersionConfirmed() {
+    return versionConfirmed;
+  }
+
+  /** Has one partition, any that is available, confirm the catalog version. */
+  public Promise<Unit> confirmVersion() {
+    EventLoop loop = gateway.loop();
+    long deadlineMillis = loop.getMonotonicMillis() + PartitionRouter.REQUEST_TIMEOUT_MILLIS;
+    var request = new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of());
+    return Promise.repeatWhile(
+        () ->
+            gateway
+                .router()
+                .send(
+                    selectNearPartition(),
+                    request,
+                    loop.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS)
+                .handle(
+                    response -> {
+                      checkFence(response);
+                      return Promise.of(false);
+                    },
+                    failure ->
+                        loop.getMonotonicMillis() < deadlineMillis
+                            ? Promise.of(true)
+                            : Promise.failed(PartitionRouter.createRefusal(failure))));
+  }
+
+  /** Makes the snapshot certain, so that no read restarts. Restarts the attempt if it has read. */
+  public Promise<Unit> requireCertainty() {
+    if (snapshot == null || snapshot.getPin() != null) {
+      return Promise.done();
+    }
+    Promise<?> pending = snapshot.getPendingTimestamp();
+    if (pending != null) {
+      return pending.then(_ -> requireCertainty());
+    }
+    if (restarted || snapshot.hasTimestamp()) {
+      return Promise.failed(restart(snapshot::restartWithCertainty));
+    }
+    var request = new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of());
+    Promise<Unit> observation =
+        Parallel.forEachPartition(partitionCount, id -> send(id, request).map(this::checkFence))
+            .map(
+                unit -> {
+                  snapshot.becomeCertain(partitionCount);
+                  return unit;
+                });
+    snapshot.setPendingTimestamp(observation);
+    return observation;
+  }
+
+  /** Makes the snapshot certain and pins it at once. */
+  public Promise<Unit> pinSnapshot() {
+    return requireCertainty()
+        .then(_ -> requireNonNull(requireNonNull(snapshot).getPin()).acquire());
+  }
+
+  /** Reads row keys of any partitions. The result has the order of {@code keys}. */
+  public Promise<List<StoredRow>> getRows(List<byte[]> keys) {
+    var rows = new StoredRow[keys.size()];
+    List<KeyBatch> batches = KeyBatch.groupByPartition(keys, MAX_KEYS_PER_REQUEST);
+    boolean alone = batches.size() == 1;
+    return Parallel.map(
+            batches,
+            batch ->
+                read(
+                        batch.partitionId(),
+                        alone,
+                        time -> new PartitionRequest.GetRows(tag, time, batch.keys()))
+                    .map(response -> storeRows(batch, (PartitionResponse.Rows) response, rows)))
+        .map(_ -> Arrays.asList(rows));
+  }
+
+  /** Reads the first {@code limit} keys of a range that lies in one partition. */
+  public Promise<PartitionResponse.Page> readPage(KeyRange range, int limit) {
+    return read(range.getPartitionId(), true, time -> range.createRequest(tag, time, limit))
+        .map(PartitionResponse.Page.class::cast);
+  }
+
+  /** Lists the tombstones of a partition at a pinned snapshot. */
+  public Promise<PartitionResponse.Tombstones> listTombstones(int partitionId) {
+    return read(partitionId, false, PartitionRequest.ListTombstones::new)
+        .map(PartitionResponse.Tombstones.class::cast);
+  }
+
+  int getPartitionCount() {
+    return partitionCount;
+  }
+
+  private static Unit storeRows(KeyBatch batch, PartitionResponse.Rows response, StoredRow[] rows) {
+    for (int index = 0; index < batch.keys().size(); index++) {
+      rows[batch.positions().get(index)] = new StoredRow(response.values().get(index), false);
+    }
+    for (int index : response.tombstoneIndexes()) {
+      rows[batch.positions().get(index)] = new StoredRow(null, true);
+    }
+    return Unit.VALUE;
+  }
+
+  /** {@code alone} lets the partition choose the timestamp, since no other request is waiting. */
+  private Promise<PartitionResponse> read(
+      int partitionId, boolean alone, Function<ReadTime, PartitionRequest> requestFactory) {
+    if (snapshot == null) {
+      return send(partitionId, requestFactory.apply(ReadTime.LATEST)).map(this::checkFence);
+    }
+    if (!snapshot.hasTimestamp() && !restarted) {
+      Promise<?> pending = snapshot.getPendingTimestamp();
+      if (pending != null || snapshot.isCertaintyRequired()) {
+        return (pending != null ? pending : requireCertainty())
+            .then(_ -> read(partitionId, alone, requestFactory));
+      }
+      if (alone) {
+        var first = readAt(snapshot, partitionId, requestFactory.apply(ReadTime.LATEST));
+        snapshot.setPendingTimestamp(first);
+        return first;
+      }
+      snapshot.useLocalClock();
+    }
+    SnapshotPin pin = snapshot.getPin();
+    return pin != null && pin.getNodeId(partitionId) != Network.NO_NODE && !restarted
+        ? readPinned(pin, partitionId, requestFactory)
+        : readAt(snapshot, partitionId, requestFactory.apply(snapshot.getReadTime(partitionId)));
+  }
+
+  /** If the pin is lost, the leader may still have the timestamp. */
+  private Promise<PartitionResponse> readPinned(
+      SnapshotPin pin, int partitionId, Function<ReadTime, PartitionRequest> requestFactory) {
+    cancellationCheck.run();
+    PartitionRequest request = requestFactory.apply(pin.getReadTime());
+    return gateway
+        .router()
+        .sendToNode(
+            pin.getNodeId(partitionId),
+            partitionId,
+            request,
+            PartitionRouter.REQUEST_TIMEOUT_MILLIS)
+        .recover(_ -> Promise.of(new PartitionResponse.SnapshotUnavailable()))
+        .then(
+            response -> {
+              if (response instanceof PartitionResponse.SnapshotUnavailable
+                  || response instanceof PartitionResponse.NotLeader) {
+                pin.recordLoss(partitionId);
+                return read(partitionId, false, requestFactory);
+              }
+              return Promise.of(response);
+            });
+  }
+
+  private Promise<PartitionResponse> readAt(
+      Snapshot target, int partitionId, PartitionRequest request) {
+    return send(partitionId, request)
+        .map(
+            response -> {
+              switch (checkFence(response)) {
+                case PartitionResponse.Rows rows ->
+                    target.recordResponse(partitionId, rows.timestamp(), rows.observedClock());
+                case PartitionResponse.Page page ->
+                    target.recordResponse(partitionId, page.timestamp(), page.observedClock());
+                case PartitionResponse.Uncertain(long restartTimestamp, long observedClock) -> {
+                  target.recordResponse(partitionId, restartTimestamp, observedClock);
+                  throw restart(() -> target.restartAbove(restartTimestamp));
+                }
+                case PartitionResponse.SnapshotUnavailable _ ->
+                    throw restart(target::restartWithCertainty);
+                default -> {}
+              }
+              return response;
+            });
+  }
+
+  /** Only the first restart of an attempt changes the snapshot, which the next attempt may use. */
+  private RetryException restart(Runnable snapshotChange) {
+    if (!restarted) {
+      restarted = true;
+      snapshotChange.run();
+    }
+    return new RetryException(Reason.READ_RESTART);
+  }
+
+  private Promise<PartitionResponse> send(int partitionId, PartitionRequest request) {
+    cancellationCheck.run();
+    if (restarted) {
+      return Promise.failed(new RetryException(Reason.READ_RESTART));
+    }
+    return gateway.router().sendOrRefuse(partitionId, request);
+  }
+
+  private PartitionResponse checkFence(PartitionResponse response) {
+    RetryException.throwIfFenced(response);
+    versionConfirmed = true;
+    return response;
+  }
+
+  /** Prefers a partition that this node leads. */
+  private int selectNearPartition() {
+    int partitionId = 1;
+    for (int count = 0; count < CONFIRMATION_CANDIDATE_COUNT; count++) {
+      partitionId = 1 + gateway.loop().getRandom().nextInt(partitionCount);
+      if (gateway.router().getLeaderNodeId(partitionId) == gateway.network().getLocalNodeId()) {
+        break;
+      }
+    }
+    return partitionId;
+  }
+}

@@ -1,0 +1,76 @@
+package io.kindb.txn.read;
+
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Parallel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Scans all partitions in key order. A key is returned only while every unfinished partition has a
+ * buffered key. When one has none, all that are running low are refilled in the same round.
+ */
+final class MergingCursor implements KeyCursor {
+  private static final int MAX_BUFFERED_KEYS = 65_536;
+  private static final int MIN_PAGE_SIZE = 4;
+
+  private record Source(PartitionCursor cursor, Deque<KeyValue> buffer) {}
+
+  private final KeyReader reader;
+  private final List<Source> sources;
+  private final PriorityQueue<Source> nonEmptySources;
+  private boolean refillNeeded = true;
+
+  MergingCursor(KeyReader reader, List<PartitionCursor> cursors, Comparator<byte[]> order) {
+    this.reader = reader;
+    sources = cursors.stream().map(cursor -> new Source(cursor, new ArrayDeque<>(0))).toList();
+    nonEmptySources =
+        new PriorityQueue<>(Comparator.comparing(source -> source.buffer.getFirst().key(), order));
+  }
+
+  @Override
+  public Promise<List<KeyValue>> fetchKeys(int expectedCount) {
+    int keyCount = Math.clamp(expectedCount, 1, MAX_BUFFERED_KEYS / 4);
+    Promise<Unit> filled =
+        refillNeeded ? reader.requireCertainty().then(_ -> refill(keyCount)) : Promise.done();
+    return filled.map(_ -> takeKeys(keyCount));
+  }
+
+  private Promise<Unit> refill(int keyCount) {
+    int pageSize = Math.clamp(2L * keyCount / sources.size(), MIN_PAGE_SIZE, MAX_PAGE_SIZE);
+    List<Source> lowSources =
+        sources.stream()
+            .filter(source -> source.cursor.hasMore() && source.buffer.size() < pageSize)
+            .toList();
+    refillNeeded = false;
+    return Parallel.forEach(
+        lowSources, source -> source.cursor.fetchKeys(pageSize).map(keys -> append(source, keys)));
+  }
+
+  private Unit append(Source source, List<KeyValue> keys) {
+    boolean wasEmpty = source.buffer.isEmpty();
+    source.buffer.addAll(keys);
+    if (wasEmpty && !keys.isEmpty()) {
+      nonEmptySources.add(source);
+    }
+    return Unit.VALUE;
+  }
+
+  private List<KeyValue> takeKeys(int keyCount) {
+    var keys = new ArrayList<KeyValue>();
+    while (keys.size() < keyCount && !refillNeeded && !nonEmptySources.isEmpty()) {
+      Source source = nonEmptySources.remove();
+      keys.add(source.buffer.removeFirst());
+      if (source.buffer.isEmpty()) {
+        refillNeeded = source.cursor.hasMore();
+      } else {
+        nonEmptySources.add(source);
+      }
+    }
+    return keys;
+  }
+}

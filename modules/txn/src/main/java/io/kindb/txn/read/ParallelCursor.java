@@ -1,0 +1,55 @@
+package io.kindb.txn.read;
+
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Parallel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** Scans all partitions in no particular order, one page from each of several per round. */
+final class ParallelCursor implements KeyCursor {
+  private static final int PARTITIONS_PER_ROUND = 128;
+  private static final int MAX_KEYS_PER_ROUND = 16_384;
+  private static final int MIN_PAGE_SIZE = 8;
+
+  private final KeyReader reader;
+  private final Deque<PartitionCursor> unfinishedCursors;
+
+  ParallelCursor(KeyReader reader, List<PartitionCursor> cursors) {
+    this.reader = reader;
+    unfinishedCursors = new ArrayDeque<>(cursors);
+  }
+
+  @Override
+  public Promise<List<KeyValue>> fetchKeys(int expectedCount) {
+    var keys = new ArrayList<KeyValue>();
+    return reader
+        .requireCertainty()
+        .then(
+            _ ->
+                Promise.repeatWhile(
+                    () ->
+                        readRound(Math.min(expectedCount, MAX_KEYS_PER_ROUND), keys)
+                            .map(_ -> keys.isEmpty() && !unfinishedCursors.isEmpty())))
+        .map(_ -> keys);
+  }
+
+  private Promise<Unit> readRound(int keyCount, List<KeyValue> keys) {
+    var cursors = new ArrayList<PartitionCursor>();
+    while (cursors.size() < PARTITIONS_PER_ROUND && !unfinishedCursors.isEmpty()) {
+      cursors.add(unfinishedCursors.removeFirst());
+    }
+    return Parallel.map(
+            cursors, cursor -> cursor.fetchKeys(Math.max(MIN_PAGE_SIZE, keyCount / cursors.size())))
+        .map(
+            pages -> {
+              pages.forEach(keys::addAll);
+              cursors.reversed().stream()
+                  .filter(PartitionCursor::hasMore)
+                  .forEach(unfinishedCursors::addFirst);
+              return Unit.VALUE;
+            });
+  }
+}

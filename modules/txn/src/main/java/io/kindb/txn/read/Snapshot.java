@@ -1,0 +1,95 @@
+package io.kindb.txn.read;
+
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.Gateway;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The timestamp at which a statement or transaction reads, and what is known about it (I6).
+ *
+ * <p>A snapshot starts without a timestamp; the first read chooses one. It is <i>uncertain</i>
+ * while a commit that was acknowledged before the statement began may have a later timestamp. A
+ * read that meets such a commit moves the timestamp and restarts the statement. The clock first
+ * observed at each partition is kept across restarts, so each partition causes at most one. A
+ * snapshot is <i>certain</i> if its timestamp was taken after observing the clock of every
+ * partition.
+ */
+public final class Snapshot {
+  private final Gateway gateway;
+  private final Map<Integer, Long> observedClocks = new HashMap<>();
+  private long timestamp;
+  private boolean certaintyRequired;
+  private @Nullable SnapshotPin pin;
+  private @Nullable Promise<?> pendingTimestamp;
+
+  public Snapshot(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  /** Releases the pins that a long read has taken. */
+  public void close() {
+    if (pin != null) {
+      pin.release();
+    }
+  }
+
+  boolean hasTimestamp() {
+    return timestamp != 0;
+  }
+
+  /** Returns the pin of a certain snapshot, or null if the snapshot is uncertain. */
+  @Nullable SnapshotPin getPin() {
+    return pin;
+  }
+
+  boolean isCertaintyRequired() {
+    return certaintyRequired;
+  }
+
+  /** Returns the request in progress that will choose the timestamp, which other reads await. */
+  @Nullable Promise<?> getPendingTimestamp() {
+    return pendingTimestamp == null || pendingTimestamp.isDone() ? null : pendingTimestamp;
+  }
+
+  void setPendingTimestamp(Promise<?> request) {
+    pendingTimestamp = request;
+  }
+
+  ReadTime getReadTime(int partitionId) {
+    long observedClock = pin != null ? timestamp : observedClocks.getOrDefault(partitionId, 0L);
+    return new ReadTime.Snapshot(timestamp, observedClock);
+  }
+
+  void useLocalClock() {
+    timestamp = gateway.clock().nextTimestamp();
+  }
+
+  /** The caller has had a response from every partition, which has raised the local clock. */
+  void becomeCertain(int partitionCount) {
+    useLocalClock();
+    pin = new SnapshotPin(gateway, timestamp, partitionCount);
+  }
+
+  void recordResponse(int partitionId, long readTimestamp, long observedClock) {
+    if (timestamp == 0 && !certaintyRequired) {
+      timestamp = readTimestamp;
+    }
+    observedClocks.putIfAbsent(partitionId, observedClock);
+  }
+
+  void restartAbove(long restartTimestamp) {
+    gateway.clock().observeTimestamp(restartTimestamp);
+    useLocalClock();
+  }
+
+  /** Discards the timestamp. The next read obtains a certain one. */
+  void restartWithCertainty() {
+    close();
+    pin = null;
+    timestamp = 0;
+    certaintyRequired = true;
+  }
+}

@@ -1,0 +1,59 @@
+package io.kindb.txn.sequence;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Sequence;
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored state of a sequence. The payload is {@code keyStamp(8) format(1) value(8) called(1)}.
+ *
+ * @param isCalled whether {@code value} has been handed out already
+ */
+record SequenceCounter(long value, boolean isCalled) {
+  private static final long KEY_STAMP = 1;
+  private static final int FORMAT = 1;
+
+  static byte[] createKey(Sequence sequence, int partitionCount) {
+    return Keys.createRelationPrefix(1 + sequence.id() % partitionCount, sequence.id());
+  }
+
+  static SequenceCounter decode(Sequence sequence, byte @Nullable [] storedValue) {
+    if (storedValue == null) {
+      return new SequenceCounter(sequence.start(), false);
+    }
+    var reader = new ByteReader(storedValue);
+    reader.skip(2 * Long.BYTES);
+    int format = reader.readByte();
+    checkInvariant(format == FORMAT, "unknown sequence format=%d", format);
+    return new SequenceCounter(reader.readLong(), reader.readBoolean());
+  }
+
+  byte[] encodePayload() {
+    var writer = new ByteWriter();
+    writer.writeLong(KEY_STAMP);
+    writer.writeByte(FORMAT);
+    writer.writeLong(value);
+    writer.writeBoolean(isCalled);
+    return writer.toByteArray();
+  }
+
+  long getNextValue(Sequence sequence) {
+    return isCalled ? value + sequence.increment() : value;
+  }
+
+  /** Returns how many values remain, up to {@code maxCount}. */
+  long countRemaining(Sequence sequence, long maxCount) {
+    long limit = sequence.increment() > 0 ? sequence.maximum() : sequence.minimum();
+    BigInteger stepCount =
+        BigInteger.valueOf(limit)
+            .subtract(BigInteger.valueOf(value))
+            .divide(BigInteger.valueOf(sequence.increment()));
+    BigInteger count = isCalled ? stepCount : stepCount.add(BigInteger.ONE);
+    return count.min(BigInteger.valueOf(maxCount)).max(BigInteger.ZERO).longValue();
+  }
+}
