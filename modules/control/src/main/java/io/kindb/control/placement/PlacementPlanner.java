@@ -1,0 +1,109 @@
+package io.kindb.control.placement;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+/**
+ * Computes where the replicas of every group should be.
+ *
+ * <p>Partitions are placed on a fixed number of <i>copysets</i> per node, and each copyset holds an
+ * equal share of them. So replicas are spread evenly, and a node has about {@link #PEER_COUNT}
+ * peers whatever the size of the cluster. The copysets are not stored: they are recovered from the
+ * current placement and edited as little as possible, which keeps the number of moves small.
+ */
+public final class PlacementPlanner {
+  static final int PEER_COUNT = 12;
+
+  /** The cluster size from which the metadata group tolerates two failures. */
+  private static final int LARGE_CLUSTER_NODE_COUNT = 25;
+
+  private final NodeSet nodes;
+  private final int replicaCount;
+
+  private PlacementPlanner(List<Location> locations, int replicaCount) {
+    nodes = new NodeSet(locations);
+    this.replicaCount = Math.min(replicaCount, locations.size());
+  }
+
+  /**
+   * Returns the node ids of each group, preferred leader first.
+   *
+   * @param locations the nodes that may hold replicas; not empty
+   * @param currentVoters the same for the present, by group id; empty lists for a new cluster
+   */
+  public static List<List<Integer>> planPlacement(
+      List<Location> locations, int replicaCount, List<List<Integer>> currentVoters) {
+    var planner = new PlacementPlanner(locations, replicaCount);
+    List<List<Integer>> current = currentVoters.stream().map(planner.nodes::findIndexes).toList();
+    var planned = new ArrayList<List<Integer>>();
+    planned.add(planner.planMetadataGroup(current.getFirst()));
+    planned.addAll(planner.planPartitions(current.subList(1, current.size())));
+    return planned.stream().map(planner.nodes::getNodeIds).toList();
+  }
+
+  private List<Integer> planMetadataGroup(List<Integer> current) {
+    boolean large = nodes.getSize() >= LARGE_CLUSTER_NODE_COUNT || replicaCount >= 5;
+    int voterCount = Math.min(large ? 5 : 3, nodes.getSize());
+    return CopysetBalancer.balanceCopysets(nodes, List.of(current), voterCount).getFirst();
+  }
+
+  private List<List<Integer>> planPartitions(List<List<Integer>> current) {
+    int[] currentSizes = new int[computeCopysetCount(current.size())];
+    List<List<Integer>> copysets =
+        CopysetBalancer.balanceCopysets(nodes, recoverCopysets(current, currentSizes), replicaCount);
+    List<List<Integer>> planned =
+        PartitionDistributor.distributePartitions(nodes.getSize(), copysets, currentSizes, current);
+    return LeaderBalancer.chooseLeaders(nodes.getSize(), isImprovement(planned, current) ? planned : current, current);
+  }
+
+  private int computeCopysetCount(int partitionCount) {
+    int peersPerCopyset = replicaCount * (replicaCount - 1);
+    int copysetsPerNode = peersPerCopyset == 0 ? 1 : Math.max(1, PEER_COUNT / peersPerCopyset);
+    return Math.min(partitionCount, copysetsPerNode * nodes.getSize());
+  }
+
+  /**
+   * Apportions the copysets to the node sets that are in use, by their numbers of partitions, and
+   * stores those numbers in {@code currentSizes}. A node set may yield several copysets, or none.
+   */
+  private static List<List<Integer>> recoverCopysets(List<List<Integer>> current, int[] currentSizes) {
+    var remainingCounts = new LinkedHashMap<List<Integer>, Double>();
+    current.forEach(replicas -> remainingCounts.merge(replicas.stream().sorted().toList(), 1.0, Double::sum));
+    double share = (double) current.size() / currentSizes.length;
+    var copysets = new ArrayList<List<Integer>>();
+    for (int index = 0; index < currentSizes.length; index++) {
+      var largest = Collections.max(remainingCounts.entrySet(), Map.Entry.comparingByValue());
+      copysets.add(largest.getKey());
+      currentSizes[index] = (int) Math.round(Math.min(largest.getValue(), Math.ceil(share)));
+      largest.setValue(largest.getValue() - share);
+    }
+    return copysets;
+  }
+
+  /** Moves must repair something, so planning again on an unchanged cluster moves nothing. */
+  private boolean isImprovement(List<List<Integer>> planned, List<List<Integer>> current) {
+    return current.stream().anyMatch(replicas -> replicas.size() != replicaCount)
+        || sumConflictCosts(planned) < sumConflictCosts(current)
+        || computeImbalance(current) > computeImbalance(planned) + 1
+        || countUsedNodes(current) < countUsedNodes(planned);
+  }
+
+  private long sumConflictCosts(List<List<Integer>> placement) {
+    return placement.stream().mapToLong(nodes::computeConflictCost).sum();
+  }
+
+  private static long countUsedNodes(List<List<Integer>> placement) {
+    return placement.stream().flatMap(List::stream).distinct().count();
+  }
+
+  /** Returns the difference between the greatest and the least replica count of a node. */
+  private int computeImbalance(List<List<Integer>> placement) {
+    int[] loads = new int[nodes.getSize()];
+    placement.forEach(replicas -> replicas.forEach(node -> loads[node]++));
+    var statistics = Arrays.stream(loads).summaryStatistics();
+    return statistics.getMax() - statistics.getMin();
+  }
+}

@@ -1,0 +1,92 @@
+package io.kindb.control.plan;
+
+import java.util.ArrayList;
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.ForeignKey;
+import java.util.List;
+import java.util.Objects;
+import io.kindb.catalog.Sequence;
+import java.util.SortedMap;
+import io.kindb.catalog.Table;
+import java.util.TreeSet;
+import java.util.function.ToIntFunction;
+
+/**
+ * The difference between two catalogs. Its size depends on the change, not on the catalog.
+ *
+ * @param tables the new and the changed tables; likewise {@code foreignKeys} and {@code sequences}
+ * @param removedIds the ids of the removed tables, foreign keys and sequences
+ */
+public record CatalogDelta(
+    int nextId,
+    List<Table> tables,
+    List<ForeignKey> foreignKeys,
+    List<Sequence> sequences,
+    List<Integer> removedIds) {
+
+  /** Returns the delta that turns {@code source} into {@code target}. */
+  public static CatalogDelta compute(Catalog source, Catalog target) {
+    var removedIds = new ArrayList<Integer>();
+    return new CatalogDelta(
+        target.nextId(),
+        findChanges(source.tables(), target.tables(), Table::id, removedIds),
+        findChanges(source.foreignKeys(), target.foreignKeys(), ForeignKey::id, removedIds),
+        findChanges(source.sequences(), target.sequences(), Sequence::id, removedIds),
+        removedIds);
+  }
+
+  public boolean isEmpty() {
+    return tables.isEmpty() && foreignKeys.isEmpty() && sequences.isEmpty() && removedIds.isEmpty();
+  }
+
+  /** Returns the version that follows {@code source}. */
+  public Catalog applyTo(Catalog source) {
+    return new Catalog(
+        source.version() + 1,
+        nextId,
+        merge(source.tables(), tables, Table::id),
+        merge(source.foreignKeys(), foreignKeys, ForeignKey::id),
+        merge(source.sequences(), sequences, Sequence::id));
+  }
+
+  /** Returns the tables, indexes and sequences of {@code source} whose data this delta abandons. */
+  public List<Integer> listDroppedRelationIds(Catalog source) {
+    var droppedIds = new TreeSet<Integer>();
+    SortedMap<Integer, Table> changedTables = Elements.mapById(tables, Table::id);
+    for (Table table : source.tables()) {
+      boolean removed = removedIds.contains(table.id());
+      if (removed) {
+        droppedIds.add(table.id());
+      }
+      if (removed || changedTables.containsKey(table.id())) {
+        table.indexes().forEach(index -> droppedIds.add(index.id()));
+      }
+    }
+    tables.forEach(table -> table.indexes().forEach(index -> droppedIds.remove(index.id())));
+    source.sequences().stream().map(Sequence::id).filter(removedIds::contains).forEach(droppedIds::add);
+    return List.copyOf(droppedIds);
+  }
+
+  private static <T> List<T> findChanges(
+      List<T> source, List<T> target, ToIntFunction<T> idGetter, List<Integer> removedIds) {
+    SortedMap<Integer, T> unmatched = Elements.mapById(source, idGetter);
+    var changes = new ArrayList<T>();
+    for (T element : target) {
+      if (!Objects.equals(element, unmatched.remove(idGetter.applyAsInt(element)))) {
+        changes.add(element);
+      }
+    }
+    removedIds.addAll(unmatched.keySet());
+    return changes;
+  }
+
+  private <T> List<T> merge(List<T> source, List<T> changes, ToIntFunction<T> idGetter) {
+    if (changes.isEmpty() && removedIds.isEmpty()) {
+      return source;
+    }
+    SortedMap<Integer, T> merged = Elements.mapById(source, idGetter);
+    removedIds.forEach(merged::remove);
+    merged.putAll(Elements.mapById(changes, idGetter));
+    return List.copyOf(merged.values());
+  }
+}

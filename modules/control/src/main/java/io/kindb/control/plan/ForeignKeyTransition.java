@@ -1,0 +1,69 @@
+package io.kindb.control.plan;
+
+import static java.util.Objects.requireNonNull;
+import io.kindb.catalog.ForeignKey;
+import org.jspecify.annotations.Nullable;
+import io.kindb.catalog.ForeignKey.State;
+
+/**
+ * The states of one foreign key. At least one of {@code base} and {@code target} is present.
+ *
+ * @param twin for an added key, a twin in the base; for a dropped key, a twin in the target. The
+ *     twin keeps the edge enforced and indexed, so the key appears or disappears in one version.
+ */
+record ForeignKeyTransition(@Nullable ForeignKey base, @Nullable ForeignKey target, @Nullable ForeignKey twin) {
+  /** Returns the key in {@code phase}, or null if it is absent. */
+  @Nullable ForeignKey computeKey(Phase phase) {
+    if (twin == null && base == null) {
+      return computeAddedKey(requireNonNull(target), phase);
+    }
+    if (twin == null && target == null) {
+      return computeDroppedKey(requireNonNull(base), phase);
+    }
+    return phase.isBefore(Phase.PUBLISH) ? base : target;
+  }
+
+  /** Returns the check of existing references, or null if none is requested or needed. */
+  Work.@Nullable ValidateReferences findReferenceValidation() {
+    ForeignKey enforcedKey = findEnforcedKey();
+    if (target == null || !target.validated() || (enforcedKey != null && enforcedKey.validated())) {
+      return null;
+    }
+    return new Work.ValidateReferences(enforcedKey == null ? target.id() : enforcedKey.id(), target.name());
+  }
+
+  /** Returns whether existing rows must be checked for keys that are NULL only in part. */
+  boolean needsMatchFullValidation() {
+    ForeignKey enforcedKey = findEnforcedKey();
+    return target != null
+        && target.validated()
+        && target.matchFull()
+        && target.childColumnIds().size() > 1
+        && !(enforcedKey != null && enforcedKey.validated() && enforcedKey.matchFull());
+  }
+
+  private @Nullable ForeignKey findEnforcedKey() {
+    return base != null ? base : twin;
+  }
+
+  private static ForeignKey computeAddedKey(ForeignKey key, Phase phase) {
+    return switch (phase) {
+      case ADD_DELETE_ONLY -> Elements.withState(key, State.DELETE_ONLY, false);
+      case ADD_WRITE_ONLY -> Elements.withState(key, State.WRITE_ONLY, false);
+      case ADD_GUARDED, SWITCH_STORAGE -> Elements.withState(key, State.GUARDED, false);
+      case PUBLISH -> Elements.withState(key, State.PUBLIC_STRICT);
+      case DROP_GUARDED, DROP_WRITE_ONLY, DROP_DELETE_ONLY, COMPLETE -> key;
+    };
+  }
+
+  private static @Nullable ForeignKey computeDroppedKey(ForeignKey key, Phase phase) {
+    return switch (phase) {
+      case ADD_DELETE_ONLY, ADD_WRITE_ONLY, ADD_GUARDED, SWITCH_STORAGE -> key;
+      case PUBLISH -> Elements.withState(key, State.PUBLIC_STRICT);
+      case DROP_GUARDED -> Elements.withState(key, State.GUARDED);
+      case DROP_WRITE_ONLY -> Elements.withState(key, State.WRITE_ONLY);
+      case DROP_DELETE_ONLY -> Elements.withState(key, State.DELETE_ONLY);
+      case COMPLETE -> null;
+    };
+  }
+}

@@ -1,0 +1,89 @@
+package io.kindb.control.plan;
+
+import java.util.ArrayList;
+import io.kindb.catalog.Catalog;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.SortedMap;
+import io.kindb.catalog.Table;
+/**
+ * Completes a target catalog with reverse indexes. All foreign keys on the same columns share one,
+ * which lives as long as a foreign key uses it or it has a name. A plain index that is created on
+ * exactly those columns only names it.
+ */
+final class ReverseIndexAllocator {
+  private final SortedMap<Integer, Table> baseTables;
+  private final SortedMap<Integer, ForeignKey> foreignKeys;
+  private int nextId;
+
+  private ReverseIndexAllocator(Catalog base, Catalog target) {
+    baseTables = Elements.mapById(base.tables(), Table::id);
+    foreignKeys = Elements.mapById(target.foreignKeys(), ForeignKey::id);
+    nextId = target.nextId();
+  }
+
+  static Catalog allocateIndexes(Catalog base, Catalog target) {
+    var allocator = new ReverseIndexAllocator(base, target);
+    Map<Integer, List<ForeignKey>> keysByChildId =
+        target.foreignKeys().stream().collect(Collectors.groupingBy(ForeignKey::childTableId));
+    var tables = new ArrayList<Table>();
+    for (Table table : target.tables()) {
+      tables.add(allocator.completeTable(table, keysByChildId.getOrDefault(table.id(), List.of())));
+    }
+    return Elements.withContents(target, allocator.nextId, tables, allocator.foreignKeys.values());
+  }
+
+  private Table completeTable(Table table, List<ForeignKey> keys) {
+    SortedMap<Integer, Index> indexes = Elements.mapById(table.indexes(), Index::id);
+    Table baseTable = baseTables.get(table.id());
+    List<Index> baseIndexes = baseTable == null ? List.of() : baseTable.indexes();
+    indexes.values().removeIf(index -> index.kind() == Index.Kind.REVERSE && index.name().isEmpty());
+    for (ForeignKey key : keys) {
+      Index index = findReverseIndex(indexes.values(), key.childColumnIds());
+      if (index == null) {
+        index = reuseOrCreateIndex(baseIndexes, key.childColumnIds());
+        indexes.put(index.id(), index);
+      }
+      if (key.reverseIndexId() != index.id()) {
+        foreignKeys.put(key.id(), Elements.replaceRelationIds(key, Map.of(key.reverseIndexId(), index.id())));
+      }
+    }
+    shareWithNewIndexes(indexes, baseIndexes);
+    List<Index> completedIndexes = List.copyOf(indexes.values());
+    return completedIndexes.equals(table.indexes()) ? table : Elements.withIndexes(table, completedIndexes);
+  }
+
+  private Index reuseOrCreateIndex(List<Index> baseIndexes, List<Integer> columnIds) {
+    Index existing = findReverseIndex(baseIndexes, columnIds);
+    return existing != null
+        ? Elements.withName(existing, "")
+        : new Index(nextId++, "", Index.Kind.REVERSE, columnIds, false, ElementState.PUBLIC);
+  }
+
+  private static void shareWithNewIndexes(SortedMap<Integer, Index> indexes, List<Index> baseIndexes) {
+    for (Index index : List.copyOf(indexes.values())) {
+      if (index.kind() != Index.Kind.SECONDARY
+          || baseIndexes.stream().anyMatch(baseIndex -> baseIndex.id() == index.id())) {
+        continue;
+      }
+      Index reverseIndex = findReverseIndex(indexes.values(), index.columnIds());
+      if (reverseIndex != null && reverseIndex.name().isEmpty()) {
+        indexes.remove(index.id());
+        indexes.put(reverseIndex.id(), Elements.withName(reverseIndex, index.name()));
+      }
+    }
+  }
+
+  private static @Nullable Index findReverseIndex(Collection<Index> indexes, List<Integer> columnIds) {
+    return indexes.stream()
+        .filter(index -> index.kind() == Index.Kind.REVERSE && index.columnIds().equals(columnIds))
+        .findFirst()
+        .orElse(null);
+  }
+}

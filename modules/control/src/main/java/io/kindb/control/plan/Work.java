@@ -1,0 +1,40 @@
+package io.kindb.control.plan;
+
+import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.ForeignKey;
+import java.util.List;
+import io.kindb.runtime.Tag;
+/** A pass over all partitions, which runs once every transaction of earlier versions has drained. */
+public sealed interface Work {
+  /** Adds the entries that existing rows have in the indexes {@code indexIds}. */
+  @Tag(1)
+  record Backfill(int tableId, List<Integer> indexIds) implements Work {}
+
+  /** Checks the conditions that depend on one row alone. */
+  @Tag(2)
+  record ValidateRows(
+      int tableId,
+      List<Integer> notNullColumnIds,
+      List<CheckConstraint> checks,
+      List<ForeignKey> matchFullKeys)
+      implements Work {}
+
+  @Tag(3)
+  record ValidateUnique(int tableId, int indexId) implements Work {}
+
+  /**
+   * Checks that every reference under {@code foreignKeyId} has a parent.
+   *
+   * @param constraintName the name to report, which differs if the key stands in for a new twin
+   */
+  @Tag(4)
+  record ValidateReferences(int foreignKeyId, String constraintName) implements Work {}
+
+  /** Copies a read-only table's rows to a table with another primary key. */
+  @Tag(5)
+  record CopyRows(int sourceTableId, int targetTableId) implements Work {}
+
+  /** Removes the entries that an interrupted backfill added for rows that changed meanwhile. */
+  @Tag(6)
+  record RemoveStaleEntries(int tableId, int indexId) implements Work {}
+}
