@@ -3,6 +3,7 @@ package io.kindb.control;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Tag;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's request, which any node accepts. Every request may be repeated after a timeout. */
@@ -41,5 +42,12 @@ public sealed interface AdminRequest {
       @Nullable Integer replicaCount,
       @Nullable Integer movesPerMinute,
       @Nullable Integer deadNodeTimeoutSeconds)
-      implements AdminRequest {}
+      implements AdminRequest {
+    public ClusterSettings applyTo(ClusterSettings settings) {
+      return new ClusterSettings(
+          Objects.requireNonNullElse(replicaCount, settings.replicaCount()),
+          Objects.requireNonNullElse(movesPerMinute, settings.movesPerMinute()),
+          Objects.requireNonNullElse(deadNodeTimeoutSeconds, settings.deadNodeTimeoutSeconds()));
+    }
+  }
 }

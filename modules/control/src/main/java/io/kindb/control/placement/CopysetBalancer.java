@@ -3,8 +3,9 @@ package io.kindb.control.placement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * Edits a list of copysets, one member at a time, until each has the right size and the best spread
  * over hosts and zones, and the nodes belong to equally many as far as that spread allows.
@@ -16,7 +17,9 @@ final class CopysetBalancer {
   private final List<List<Integer>> copysets = new ArrayList<>();
   private final int[] membershipCounts;
 
-  /** For each pair of nodes, the copysets that hold both. Distinct peers share a failover's load. */
+  /**
+   * For each pair of nodes, the copysets that hold both. Distinct peers share a failover's load.
+   */
   private final int[][] pairCounts;
 
   private CopysetBalancer(NodeSet nodes, List<List<Integer>> initialCopysets) {
@@ -31,7 +34,8 @@ final class CopysetBalancer {
   }
 
   /** Returns the edited copysets, in their original order. */
-  static List<List<Integer>> balanceCopysets(NodeSet nodes, List<List<Integer>> copysets, int replicaCount) {
+  static List<List<Integer>> balanceCopysets(
+      NodeSet nodes, List<List<Integer>> copysets, int replicaCount) {
     var balancer = new CopysetBalancer(nodes, copysets);
     balancer.copysets.forEach(copyset -> balancer.resizeCopyset(copyset, replicaCount));
     balancer.copysets.forEach(balancer::spreadCopyset);
@@ -41,7 +45,10 @@ final class CopysetBalancer {
 
   private void resizeCopyset(List<Integer> copyset, int replicaCount) {
     while (copyset.size() > replicaCount) {
-      removeMember(copyset, Collections.max(copyset, Comparator.comparingLong(node -> computeCost(node, copyset, node))));
+      removeMember(
+          copyset,
+          Collections.max(
+              copyset, Comparator.comparingLong(node -> computeCost(node, copyset, node))));
     }
     while (copyset.size() < replicaCount) {
       addMember(copyset, findBestNode(copyset, NONE));
@@ -55,7 +62,8 @@ final class CopysetBalancer {
       for (int member : List.copyOf(copyset).reversed()) {
         int conflictCost = nodes.computeConflictCost(member, copyset, member);
         int candidate = conflictCost == 0 ? NONE : findBestNode(copyset, member);
-        if (candidate != NONE && nodes.computeConflictCost(candidate, copyset, member) < conflictCost) {
+        if (candidate != NONE
+            && nodes.computeConflictCost(candidate, copyset, member) < conflictCost) {
           removeMember(copyset, member);
           addMember(copyset, candidate);
           changed = true;
@@ -83,19 +91,28 @@ final class CopysetBalancer {
   }
 
   private List<Integer> sortNodesByMembershipCount() {
-    return IntStream.range(0, nodes.getSize()).boxed().sorted(Comparator.comparingInt(node -> membershipCounts[node])).toList();
+    return IntStream.range(0, nodes.getSize())
+        .boxed()
+        .sorted(Comparator.comparingInt(node -> membershipCounts[node]))
+        .toList();
   }
 
-  /** Replaces the most loaded node that {@code receiver} can replace. Returns false if there is none. */
+  /**
+   * Replaces the most loaded node that {@code receiver} can replace. Returns false if there is
+   * none.
+   */
   private boolean takeMembership(int receiver) {
     List<Integer> bestCopyset = null;
     int bestDonor = NONE;
     long bestScore = Long.MIN_VALUE;
     for (List<Integer> copyset : copysets) {
       for (int donor : copyset) {
-        if (membershipCounts[donor] >= membershipCounts[receiver] + 2 && canReplace(copyset, donor, receiver)) {
-          long score = ((long) membershipCounts[donor] << 20)
-              + countPairs(donor, copyset, donor) - countPairs(receiver, copyset, donor);
+        if (membershipCounts[donor] >= membershipCounts[receiver] + 2
+            && canReplace(copyset, donor, receiver)) {
+          long score =
+              ((long) membershipCounts[donor] << 20)
+                  + countPairs(donor, copyset, donor)
+                  - countPairs(receiver, copyset, donor);
           if (score > bestScore) {
             bestScore = score;
             bestCopyset = copyset;
@@ -113,7 +130,8 @@ final class CopysetBalancer {
 
   private boolean canReplace(List<Integer> copyset, int donor, int receiver) {
     return !copyset.contains(receiver)
-        && nodes.computeConflictCost(receiver, copyset, donor) <= nodes.computeConflictCost(donor, copyset, donor);
+        && nodes.computeConflictCost(receiver, copyset, donor)
+            <= nodes.computeConflictCost(donor, copyset, donor);
   }
 
   /** Returns the cheapest non-member to add in exchange for {@code excluded}, or NONE. */

@@ -1,19 +1,21 @@
 package io.kindb.control.placement;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Chooses each partition's preferred leader among its replicas, as evenly as those allow. */
 final class LeaderBalancer {
   /**
@@ -57,14 +59,19 @@ final class LeaderBalancer {
     }
     for (int partition = 0; partition < leaders.length; partition++) {
       if (leaders[partition] < 0) {
-        setLeader(partition, Collections.min(replicas.get(partition), Comparator.comparingInt(node -> getLoad(node) / RUN_LENGTH)));
+        setLeader(
+            partition,
+            Collections.min(
+                replicas.get(partition),
+                Comparator.comparingInt(node -> getLoad(node) / RUN_LENGTH)));
       }
     }
   }
 
   /** Searches breadth-first for a chain of transfers from {@code source} to a less loaded node. */
   private boolean shedLeadership(int source) {
-    if (getLoad(source) <= partitionsByLeader.stream().mapToInt(Set::size).min().orElseThrow() + 1) {
+    if (getLoad(source)
+        <= partitionsByLeader.stream().mapToInt(Set::size).min().orElseThrow() + 1) {
       return false;
     }
     var incomingPartitions = new HashMap<Integer, Integer>();
@@ -85,7 +92,8 @@ final class LeaderBalancer {
     return false;
   }
 
-  private void transferAlongChain(int source, int destination, Map<Integer, Integer> incomingPartitions) {
+  private void transferAlongChain(
+      int source, int destination, Map<Integer, Integer> incomingPartitions) {
     int node = destination;
     while (node != source) {
       int partition = requireNonNull(incomingPartitions.get(node));
@@ -107,6 +115,9 @@ final class LeaderBalancer {
 
   private List<Integer> orderReplicas(int partition) {
     int leader = leaders[partition];
-    return Stream.concat(Stream.of(leader), replicas.get(partition).stream().filter(node -> node != leader).sorted()).toList();
+    return Stream.concat(
+            Stream.of(leader),
+            replicas.get(partition).stream().filter(node -> node != leader).sorted())
+        .toList();
   }
 }

@@ -1,5 +1,4 @@
 package io.kindb.control.placement;
 
-
 /** The failure domains of a node that can hold replicas. */
 public record Location(int nodeId, String host, String zone) {}

@@ -1,10 +1,10 @@
 package io.kindb.control.placement;
 
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+
 /** The nodes of one planning run, numbered from 0, with their failure domains. */
 final class NodeSet {
   /** Sharing a host is worse than sharing a zone with every other replica. */
@@ -37,7 +37,10 @@ final class NodeSet {
     return indexes.stream().map(node -> locations.get(node).nodeId()).toList();
   }
 
-  /** Returns the cost of the domains that {@code node} shares with the members except {@code excluded}. */
+  /**
+   * Returns the cost of the domains that {@code node} shares with the members except {@code
+   * excluded}.
+   */
   int computeConflictCost(int node, List<Integer> members, int excluded) {
     int cost = 0;
     for (int member : members) {

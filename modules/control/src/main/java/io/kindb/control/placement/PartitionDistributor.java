@@ -3,8 +3,9 @@ package io.kindb.control.placement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
+
 /** Gives each copyset an equal share of the partitions, keeping as many replicas as possible. */
 final class PartitionDistributor {
   private final List<List<Integer>> copysets;
@@ -13,7 +14,8 @@ final class PartitionDistributor {
   private final int[] freeCounts;
   private final int[] chosenCopysetIndexes;
 
-  private PartitionDistributor(int nodeCount, List<List<Integer>> copysets, List<List<Integer>> currentReplicas) {
+  private PartitionDistributor(
+      int nodeCount, List<List<Integer>> copysets, List<List<Integer>> currentReplicas) {
     this.copysets = copysets;
     this.currentReplicas = currentReplicas;
     freeCounts = new int[copysets.size()];
@@ -33,7 +35,10 @@ final class PartitionDistributor {
    * @param currentSizes for each copyset, the number of partitions that it was derived from
    */
   static List<List<Integer>> distributePartitions(
-      int nodeCount, List<List<Integer>> copysets, int[] currentSizes, List<List<Integer>> currentReplicas) {
+      int nodeCount,
+      List<List<Integer>> copysets,
+      int[] currentSizes,
+      List<List<Integer>> currentReplicas) {
     var distributor = new PartitionDistributor(nodeCount, copysets, currentReplicas);
     distributor.computeQuotas(nodeCount, currentSizes);
     for (int overlap = copysets.getFirst().size(); overlap > 0; overlap--) {
@@ -99,7 +104,8 @@ final class PartitionDistributor {
         replicas.stream()
             .flatMap(node -> copysetIndexesByNode.get(node).stream())
             .filter(index -> freeCounts[index] > 0)
-            .filter(index -> copysets.get(index).stream().filter(replicas::contains).count() >= overlap)
+            .filter(
+                index -> copysets.get(index).stream().filter(replicas::contains).count() >= overlap)
             .findFirst()
             .ifPresent(index -> assignPartition(assignedPartition, index));
       }

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+
 /**
  * Computes where the replicas of every group should be.
  *
@@ -53,10 +54,12 @@ public final class PlacementPlanner {
   private List<List<Integer>> planPartitions(List<List<Integer>> current) {
     int[] currentSizes = new int[computeCopysetCount(current.size())];
     List<List<Integer>> copysets =
-        CopysetBalancer.balanceCopysets(nodes, recoverCopysets(current, currentSizes), replicaCount);
+        CopysetBalancer.balanceCopysets(
+            nodes, recoverCopysets(current, currentSizes), replicaCount);
     List<List<Integer>> planned =
         PartitionDistributor.distributePartitions(nodes.getSize(), copysets, currentSizes, current);
-    return LeaderBalancer.chooseLeaders(nodes.getSize(), isImprovement(planned, current) ? planned : current, current);
+    return LeaderBalancer.chooseLeaders(
+        nodes.getSize(), isImprovement(planned, current) ? planned : current, current);
   }
 
   private int computeCopysetCount(int partitionCount) {
@@ -69,9 +72,11 @@ public final class PlacementPlanner {
    * Apportions the copysets to the node sets that are in use, by their numbers of partitions, and
    * stores those numbers in {@code currentSizes}. A node set may yield several copysets, or none.
    */
-  private static List<List<Integer>> recoverCopysets(List<List<Integer>> current, int[] currentSizes) {
+  private static List<List<Integer>> recoverCopysets(
+      List<List<Integer>> current, int[] currentSizes) {
     var remainingCounts = new LinkedHashMap<List<Integer>, Double>();
-    current.forEach(replicas -> remainingCounts.merge(replicas.stream().sorted().toList(), 1.0, Double::sum));
+    current.forEach(
+        replicas -> remainingCounts.merge(replicas.stream().sorted().toList(), 1.0, Double::sum));
     double share = (double) current.size() / currentSizes.length;
     var copysets = new ArrayList<List<Integer>>();
     for (int index = 0; index < currentSizes.length; index++) {

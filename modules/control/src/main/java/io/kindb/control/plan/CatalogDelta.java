@@ -1,13 +1,13 @@
 package io.kindb.control.plan;
 
-import java.util.ArrayList;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import io.kindb.catalog.Sequence;
 import java.util.SortedMap;
-import io.kindb.catalog.Table;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 
@@ -63,7 +63,10 @@ public record CatalogDelta(
       }
     }
     tables.forEach(table -> table.indexes().forEach(index -> droppedIds.remove(index.id())));
-    source.sequences().stream().map(Sequence::id).filter(removedIds::contains).forEach(droppedIds::add);
+    source.sequences().stream()
+        .map(Sequence::id)
+        .filter(removedIds::contains)
+        .forEach(droppedIds::add);
     return List.copyOf(droppedIds);
   }
 

@@ -1,23 +1,25 @@
 package io.kindb.control.plan;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.kindb.catalog.Sequence;
+import io.kindb.catalog.Table;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import io.kindb.catalog.Table;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The catalog in each {@link Phase} of a change, and the work that the phase needs.
  *
@@ -43,10 +45,16 @@ final class CatalogTransition {
     targetTables = Elements.mapById(target.tables(), Table::id);
     CatalogDelta delta = CatalogDelta.compute(base, target);
     delta.tables().forEach(this::addChangedTable);
-    delta.removedIds().stream().filter(baseTables::containsKey).map(baseTables::get).forEach(droppedTables::add);
+    delta.removedIds().stream()
+        .filter(baseTables::containsKey)
+        .map(baseTables::get)
+        .forEach(droppedTables::add);
     SortedMap<Integer, ForeignKey> baseKeys = Elements.mapById(base.foreignKeys(), ForeignKey::id);
     delta.foreignKeys().forEach(key -> addChangedKey(baseKeys.get(key.id()), key));
-    delta.removedIds().stream().filter(baseKeys::containsKey).map(baseKeys::get).forEach(this::addDroppedKey);
+    delta.removedIds().stream()
+        .filter(baseKeys::containsKey)
+        .map(baseKeys::get)
+        .forEach(this::addDroppedKey);
   }
 
   Collection<TableTransition> getAlteredTables() {
@@ -70,8 +78,12 @@ final class CatalogTransition {
     if (published && hasSurvivingParent(keysOfDroppedTables)) {
       droppedTables.forEach(table -> tables.put(table.id(), hideTable(table)));
     }
-    return new Catalog(base.version(), target.nextId(), List.copyOf(tables.values()),
-        List.copyOf(keys.values()), computeSequences(published));
+    return new Catalog(
+        base.version(),
+        target.nextId(),
+        List.copyOf(tables.values()),
+        List.copyOf(keys.values()),
+        computeSequences(published));
   }
 
   /** Returns the base, but with the ids that the change has used still reserved. */
@@ -110,8 +122,12 @@ final class CatalogTransition {
       keysOfCreatedTables.add(key);
       return;
     }
+    ForeignKey twin = baseKey == null ? findTwin(base, key) : null;
+    if (twin != null && key.matchFull() && !twin.matchFull()) {
+      twin = null; // Writers must enforce the stricter rule while existing rows are validated.
+    }
     alteredTables.putIfAbsent(child.id(), new TableTransition(child, child));
-    alteredKeys.put(key.id(), new ForeignKeyTransition(baseKey, key, baseKey == null ? findTwin(base, key) : null));
+    alteredKeys.put(key.id(), new ForeignKeyTransition(baseKey, key, twin));
   }
 
   private void addDroppedKey(ForeignKey key) {
@@ -144,7 +160,8 @@ final class CatalogTransition {
   private List<Sequence> computeSequences(boolean published) {
     SortedMap<Integer, Sequence> sequences = Elements.mapById(base.sequences(), Sequence::id);
     if (published) {
-      Set<String> targetNames = target.sequences().stream().map(Sequence::name).collect(Collectors.toSet());
+      Set<String> targetNames =
+          target.sequences().stream().map(Sequence::name).collect(Collectors.toSet());
       sequences.values().removeIf(sequence -> targetNames.contains(sequence.name()));
       sequences.putAll(Elements.mapById(target.sequences(), Sequence::id));
     }

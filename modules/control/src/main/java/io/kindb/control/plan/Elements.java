@@ -2,19 +2,19 @@ package io.kindb.control.plan;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
-import java.util.Collection;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.Table;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import io.kindb.catalog.Table;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 
 /** Copies of catalog elements with some components replaced. */
 final class Elements {
@@ -29,13 +29,24 @@ final class Elements {
   static Catalog withContents(
       Catalog catalog, int nextId, Collection<Table> tables, Collection<ForeignKey> foreignKeys) {
     return new Catalog(
-        catalog.version(), nextId, List.copyOf(tables), List.copyOf(foreignKeys), catalog.sequences());
+        catalog.version(),
+        nextId,
+        List.copyOf(tables),
+        List.copyOf(foreignKeys),
+        catalog.sequences());
   }
 
   static Table withContents(
       Table table, List<Column> columns, List<Index> indexes, List<CheckConstraint> checks) {
-    return new Table(table.id(), table.name(), columns, table.primaryKeyName(),
-        table.primaryKeyColumnIds(), indexes, checks, table.state());
+    return new Table(
+        table.id(),
+        table.name(),
+        columns,
+        table.primaryKeyName(),
+        table.primaryKeyColumnIds(),
+        indexes,
+        checks,
+        table.state());
   }
 
   static Table withColumns(Table table, List<Column> columns) {
@@ -47,8 +58,15 @@ final class Elements {
   }
 
   static Table withIdAndState(Table table, int id, ElementState state) {
-    return new Table(id, table.name(), table.columns(), table.primaryKeyName(),
-        table.primaryKeyColumnIds(), table.indexes(), table.checks(), state);
+    return new Table(
+        id,
+        table.name(),
+        table.columns(),
+        table.primaryKeyName(),
+        table.primaryKeyColumnIds(),
+        table.indexes(),
+        table.checks(),
+        state);
   }
 
   static Table withState(Table table, ElementState state) {
@@ -56,14 +74,32 @@ final class Elements {
   }
 
   static Column withState(Column column, ElementState state, boolean notNull) {
-    return new Column(column.id(), column.name(), column.type(), notNull, column.defaultExpression(),
-        column.missingValue(), column.identity(), column.sequenceId(), column.hidden(), state);
+    return new Column(
+        column.id(),
+        column.name(),
+        column.type(),
+        notNull,
+        column.defaultExpression(),
+        column.missingValue(),
+        column.identity(),
+        column.sequenceId(),
+        column.hidden(),
+        state);
   }
 
   /** Returns what remains of {@code column} once it is dropped: its id and its type. */
   static Column createDroppedColumn(Column column) {
-    return new Column(column.id(), column.name(), column.type(), false, null, null,
-        Column.Identity.NONE, 0, column.hidden(), ElementState.DROPPED);
+    return new Column(
+        column.id(),
+        column.name(),
+        column.type(),
+        false,
+        null,
+        null,
+        Column.Identity.NONE,
+        0,
+        column.hidden(),
+        ElementState.DROPPED);
   }
 
   static Index withIdAndState(Index index, int id, ElementState state) {
@@ -75,14 +111,28 @@ final class Elements {
   }
 
   static Index withName(Index index, String name) {
-    return new Index(index.id(), name, index.kind(), index.columnIds(), index.constraint(), index.state());
+    return new Index(
+        index.id(), name, index.kind(), index.columnIds(), index.constraint(), index.state());
   }
 
   static ForeignKey withState(ForeignKey key, ForeignKey.State state, boolean validated) {
-    return new ForeignKey(key.id(), key.name(), key.childTableId(), key.childColumnIds(),
-        key.parentTableId(), key.parentColumnIds(), key.parentIndexId(), key.reverseIndexId(),
-        key.onDelete(), key.onUpdate(), key.nulledColumnIds(), key.previousBehavior(),
-        key.matchFull(), key.timing(), validated, state);
+    return new ForeignKey(
+        key.id(),
+        key.name(),
+        key.childTableId(),
+        key.childColumnIds(),
+        key.parentTableId(),
+        key.parentColumnIds(),
+        key.parentIndexId(),
+        key.reverseIndexId(),
+        key.onDelete(),
+        key.onUpdate(),
+        key.nulledColumnIds(),
+        key.previousBehavior(),
+        key.matchFull(),
+        key.timing(),
+        validated,
+        state);
   }
 
   static ForeignKey withState(ForeignKey key, ForeignKey.State state) {
@@ -90,19 +140,44 @@ final class Elements {
   }
 
   static ForeignKey withPreviousBehavior(ForeignKey key, DeleteBehavior previousBehavior) {
-    return new ForeignKey(key.id(), key.name(), key.childTableId(), key.childColumnIds(),
-        key.parentTableId(), key.parentColumnIds(), key.parentIndexId(), key.reverseIndexId(),
-        key.onDelete(), key.onUpdate(), key.nulledColumnIds(), previousBehavior,
-        key.matchFull(), key.timing(), key.validated(), key.state());
+    return new ForeignKey(
+        key.id(),
+        key.name(),
+        key.childTableId(),
+        key.childColumnIds(),
+        key.parentTableId(),
+        key.parentColumnIds(),
+        key.parentIndexId(),
+        key.reverseIndexId(),
+        key.onDelete(),
+        key.onUpdate(),
+        key.nulledColumnIds(),
+        previousBehavior,
+        key.matchFull(),
+        key.timing(),
+        key.validated(),
+        key.state());
   }
 
   /** Replaces each table and index id of {@code key} that is a key of {@code newIds}. */
   static ForeignKey replaceRelationIds(ForeignKey key, Map<Integer, Integer> newIds) {
     UnaryOperator<Integer> replacement = id -> newIds.getOrDefault(id, id);
-    return new ForeignKey(key.id(), key.name(), replacement.apply(key.childTableId()), key.childColumnIds(),
-        replacement.apply(key.parentTableId()), key.parentColumnIds(),
-        replacement.apply(key.parentIndexId()), replacement.apply(key.reverseIndexId()),
-        key.onDelete(), key.onUpdate(), key.nulledColumnIds(), key.previousBehavior(),
-        key.matchFull(), key.timing(), key.validated(), key.state());
+    return new ForeignKey(
+        key.id(),
+        key.name(),
+        replacement.apply(key.childTableId()),
+        key.childColumnIds(),
+        replacement.apply(key.parentTableId()),
+        key.parentColumnIds(),
+        replacement.apply(key.parentIndexId()),
+        replacement.apply(key.reverseIndexId()),
+        key.onDelete(),
+        key.onUpdate(),
+        key.nulledColumnIds(),
+        key.previousBehavior(),
+        key.matchFull(),
+        key.timing(),
+        key.validated(),
+        key.state());
   }
 }

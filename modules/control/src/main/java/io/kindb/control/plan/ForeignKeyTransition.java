@@ -1,9 +1,10 @@
 package io.kindb.control.plan;
 
 import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.ForeignKey;
-import org.jspecify.annotations.Nullable;
 import io.kindb.catalog.ForeignKey.State;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The states of one foreign key. At least one of {@code base} and {@code target} is present.
@@ -11,7 +12,8 @@ import io.kindb.catalog.ForeignKey.State;
  * @param twin for an added key, a twin in the base; for a dropped key, a twin in the target. The
  *     twin keeps the edge enforced and indexed, so the key appears or disappears in one version.
  */
-record ForeignKeyTransition(@Nullable ForeignKey base, @Nullable ForeignKey target, @Nullable ForeignKey twin) {
+record ForeignKeyTransition(
+    @Nullable ForeignKey base, @Nullable ForeignKey target, @Nullable ForeignKey twin) {
   /** Returns the key in {@code phase}, or null if it is absent. */
   @Nullable ForeignKey computeKey(Phase phase) {
     if (twin == null && base == null) {
@@ -29,7 +31,8 @@ record ForeignKeyTransition(@Nullable ForeignKey base, @Nullable ForeignKey targ
     if (target == null || !target.validated() || (enforcedKey != null && enforcedKey.validated())) {
       return null;
     }
-    return new Work.ValidateReferences(enforcedKey == null ? target.id() : enforcedKey.id(), target.name());
+    return new Work.ValidateReferences(
+        enforcedKey == null ? target.id() : enforcedKey.id(), target.name());
   }
 
   /** Returns whether existing rows must be checked for keys that are NULL only in part. */

@@ -1,6 +1,5 @@
 package io.kindb.control.plan;
 
-
 /**
  * The phases that every schema change passes through, in order. Each element's state is a function
  * of the phase, and adjacent phases with equal catalogs become one version.

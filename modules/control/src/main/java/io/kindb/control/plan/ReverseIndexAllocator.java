@@ -1,17 +1,18 @@
 package io.kindb.control.plan;
 
-import java.util.ArrayList;
 import io.kindb.catalog.Catalog;
-import java.util.Collection;
-import java.util.stream.Collectors;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.Table;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.SortedMap;
-import io.kindb.catalog.Table;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Completes a target catalog with reverse indexes. All foreign keys on the same columns share one,
  * which lives as long as a foreign key uses it or it has a name. A plain index that is created on
@@ -43,7 +44,9 @@ final class ReverseIndexAllocator {
     SortedMap<Integer, Index> indexes = Elements.mapById(table.indexes(), Index::id);
     Table baseTable = baseTables.get(table.id());
     List<Index> baseIndexes = baseTable == null ? List.of() : baseTable.indexes();
-    indexes.values().removeIf(index -> index.kind() == Index.Kind.REVERSE && index.name().isEmpty());
+    indexes
+        .values()
+        .removeIf(index -> index.kind() == Index.Kind.REVERSE && index.name().isEmpty());
     for (ForeignKey key : keys) {
       Index index = findReverseIndex(indexes.values(), key.childColumnIds());
       if (index == null) {
@@ -51,12 +54,15 @@ final class ReverseIndexAllocator {
         indexes.put(index.id(), index);
       }
       if (key.reverseIndexId() != index.id()) {
-        foreignKeys.put(key.id(), Elements.replaceRelationIds(key, Map.of(key.reverseIndexId(), index.id())));
+        foreignKeys.put(
+            key.id(), Elements.replaceRelationIds(key, Map.of(key.reverseIndexId(), index.id())));
       }
     }
     shareWithNewIndexes(indexes, baseIndexes);
     List<Index> completedIndexes = List.copyOf(indexes.values());
-    return completedIndexes.equals(table.indexes()) ? table : Elements.withIndexes(table, completedIndexes);
+    return completedIndexes.equals(table.indexes())
+        ? table
+        : Elements.withIndexes(table, completedIndexes);
   }
 
   private Index reuseOrCreateIndex(List<Index> baseIndexes, List<Integer> columnIds) {
@@ -66,7 +72,8 @@ final class ReverseIndexAllocator {
         : new Index(nextId++, "", Index.Kind.REVERSE, columnIds, false, ElementState.PUBLIC);
   }
 
-  private static void shareWithNewIndexes(SortedMap<Integer, Index> indexes, List<Index> baseIndexes) {
+  private static void shareWithNewIndexes(
+      SortedMap<Integer, Index> indexes, List<Index> baseIndexes) {
     for (Index index : List.copyOf(indexes.values())) {
       if (index.kind() != Index.Kind.SECONDARY
           || baseIndexes.stream().anyMatch(baseIndex -> baseIndex.id() == index.id())) {
@@ -80,7 +87,8 @@ final class ReverseIndexAllocator {
     }
   }
 
-  private static @Nullable Index findReverseIndex(Collection<Index> indexes, List<Integer> columnIds) {
+  private static @Nullable Index findReverseIndex(
+      Collection<Index> indexes, List<Integer> columnIds) {
     return indexes.stream()
         .filter(index -> index.kind() == Index.Kind.REVERSE && index.columnIds().equals(columnIds))
         .findFirst()

@@ -1,12 +1,15 @@
 package io.kindb.control.plan;
 
+import io.kindb.catalog.Catalog;
+import io.kindb.control.SchemaChange;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import io.kindb.catalog.Catalog;
 import java.util.Collection;
 import java.util.List;
-import io.kindb.control.SchemaChange;
-/** Derives the versions of a schema change, such that every two adjacent ones are compatible (I14). */
+
+/**
+ * Derives the versions of a schema change, such that every two adjacent ones are compatible (I14).
+ */
 public final class SchemaChangePlanner {
   /** The catalog of one or more adjacent phases. */
   private record Stage(Catalog catalog, List<Work> works, boolean reversible) {}
@@ -24,14 +27,19 @@ public final class SchemaChangePlanner {
     var replacement = new StorageReplacement(base, target, transition, change.truncatedTableIds());
     Catalog rolledBack = transition.computeRolledBackCatalog();
     var returnPath = new ArrayDeque<Catalog>();
-    returnPath.push(Elements.withContents(rolledBack, replacement.getNextId(), rolledBack.tables(), rolledBack.foreignKeys()));
+    returnPath.push(
+        Elements.withContents(
+            rolledBack, replacement.getNextId(), rolledBack.tables(), rolledBack.foreignKeys()));
 
     var steps = new ArrayList<Step>();
     Catalog previous = base;
     for (Stage stage : computeStages(base, transition, replacement)) {
       List<CatalogDelta> deltas = computeDeltas(previous, List.of(stage.catalog()));
-      deltas.subList(0, deltas.size() - 1).forEach(delta -> steps.add(new Step(delta, List.of(), List.of())));
-      List<CatalogDelta> rollback = stage.reversible() ? computeDeltas(stage.catalog(), returnPath) : List.of();
+      deltas
+          .subList(0, deltas.size() - 1)
+          .forEach(delta -> steps.add(new Step(delta, List.of(), List.of())));
+      List<CatalogDelta> rollback =
+          stage.reversible() ? computeDeltas(stage.catalog(), returnPath) : List.of();
       steps.add(new Step(deltas.getLast(), stage.works(), rollback));
       previous = stage.catalog();
       returnPath.push(previous);
@@ -39,14 +47,16 @@ public final class SchemaChangePlanner {
     return steps;
   }
 
-  private static List<Stage> computeStages(Catalog base, CatalogTransition transition, StorageReplacement replacement) {
+  private static List<Stage> computeStages(
+      Catalog base, CatalogTransition transition, StorageReplacement replacement) {
     var stages = new ArrayList<Stage>();
     Catalog previous = base;
     for (Phase phase : Phase.values()) {
       Catalog catalog = replacement.applyTo(transition.computeCatalog(phase), phase);
       var works = new ArrayList<>(transition.listWorks(phase));
       works.addAll(replacement.listWorks(catalog, phase));
-      if (!CatalogDelta.compute(previous, catalog).isEmpty() || (stages.isEmpty() && !works.isEmpty())) {
+      if (!CatalogDelta.compute(previous, catalog).isEmpty()
+          || (stages.isEmpty() && !works.isEmpty())) {
         stages.add(new Stage(catalog, works, phase.isReversible()));
       } else if (!stages.isEmpty()) {
         stages.getLast().works().addAll(works);

@@ -1,12 +1,14 @@
 package io.kindb.control.plan;
 
 import java.util.List;
+
 /**
  * One catalog version of a schema change.
  *
  * @param delta the difference from the preceding version
  * @param works what runs, in order, after the version is rolled out
- * @param rollback the versions that lead from this one back to the base; empty if there is no return
+ * @param rollback the versions that lead from this one back to the base; empty if there is no
+ *     return
  */
 public record Step(CatalogDelta delta, List<Work> works, List<CatalogDelta> rollback) {
   /** Returns the steps that undo the change from this version on. */

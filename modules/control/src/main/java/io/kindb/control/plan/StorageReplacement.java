@@ -1,21 +1,23 @@
 package io.kindb.control.plan;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+
 import io.kindb.catalog.Catalog;
-import java.util.Comparator;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import io.kindb.catalog.SqlException;
-import java.util.stream.Stream;
-import io.kindb.catalog.Table;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+
 /**
  * Gives truncated and rewritten tables new storage, by giving them and their indexes new ids.
  *
@@ -29,7 +31,8 @@ final class StorageReplacement {
   private final Map<Integer, Integer> newIds = new TreeMap<>();
   private int nextId;
 
-  StorageReplacement(Catalog base, Catalog target, CatalogTransition transition, List<Integer> truncatedTableIds) {
+  StorageReplacement(
+      Catalog base, Catalog target, CatalogTransition transition, List<Integer> truncatedTableIds) {
     nextId = target.nextId();
     replacedTableIds.addAll(truncatedTableIds);
     for (TableTransition table : transition.getAlteredTables()) {
@@ -55,10 +58,12 @@ final class StorageReplacement {
     }
     var tables = new ArrayList<Table>();
     for (Table table : catalog.tables()) {
-      tables.addAll(replacedTableIds.contains(table.id()) ? computeTables(table, phase) : List.of(table));
+      tables.addAll(
+          replacedTableIds.contains(table.id()) ? computeTables(table, phase) : List.of(table));
     }
     tables.sort(Comparator.comparingInt(Table::id));
-    List<ForeignKey> keys = catalog.foreignKeys().stream().map(key -> computeKey(key, phase)).toList();
+    List<ForeignKey> keys =
+        catalog.foreignKeys().stream().map(key -> computeKey(key, phase)).toList();
     return Elements.withContents(catalog, nextId, tables, keys);
   }
 
@@ -70,7 +75,9 @@ final class StorageReplacement {
         int copyId = getNewId(table.id());
         works.add(new Work.CopyRows(table.id(), copyId));
         if (!table.indexes().isEmpty()) {
-          works.add(new Work.Backfill(copyId, table.indexes().stream().map(index -> getNewId(index.id())).toList()));
+          works.add(
+              new Work.Backfill(
+                  copyId, table.indexes().stream().map(index -> getNewId(index.id())).toList()));
         }
       }
     }
@@ -83,7 +90,8 @@ final class StorageReplacement {
       throw SqlException.createUnsupported("changing or dropping a primary key");
     }
     if (target.foreignKeys().stream().anyMatch(key -> key.parentIndexId() == base.id())) {
-      throw SqlException.createUnsupported("adding a primary key and a reference to it in one statement");
+      throw SqlException.createUnsupported(
+          "adding a primary key and a reference to it in one statement");
     }
   }
 
@@ -117,8 +125,15 @@ final class StorageReplacement {
         table.indexes().stream()
             .map(index -> Elements.withIdAndState(index, getNewId(index.id()), index.state()))
             .toList();
-    return new Table(getNewId(table.id()), table.name(), table.columns(), keySource.primaryKeyName(),
-        keySource.primaryKeyColumnIds(), indexes, table.checks(), state);
+    return new Table(
+        getNewId(table.id()),
+        table.name(),
+        table.columns(),
+        keySource.primaryKeyName(),
+        keySource.primaryKeyColumnIds(),
+        indexes,
+        table.checks(),
+        state);
   }
 
   private ForeignKey computeKey(ForeignKey key, Phase phase) {
@@ -126,6 +141,8 @@ final class StorageReplacement {
         rewriteTargets.containsKey(key.childTableId())
             && (phase == Phase.ADD_GUARDED || phase == Phase.SWITCH_STORAGE);
     ForeignKey guardedKey = guarded ? Elements.withState(key, ForeignKey.State.GUARDED) : key;
-    return phase.isBefore(Phase.SWITCH_STORAGE) ? guardedKey : Elements.replaceRelationIds(guardedKey, newIds);
+    return phase.isBefore(Phase.SWITCH_STORAGE)
+        ? guardedKey
+        : Elements.replaceRelationIds(guardedKey, newIds);
   }
 }

@@ -1,13 +1,14 @@
 package io.kindb.control.plan;
 
-import java.util.ArrayList;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
-import io.kindb.catalog.Table;
+
 /**
  * The states of a table that exists before and after a change, with its columns, indexes and CHECK
  * constraints. The table keeps the base's primary key here; {@link StorageReplacement} changes it.
@@ -25,10 +26,15 @@ record TableTransition(Table base, Table target) {
         computeChecks(phase));
   }
 
-  /** Returns the table after a rollback. Rows may hold the new columns, so their ids stay reserved. */
+  /**
+   * Returns the table after a rollback. Rows may hold the new columns, so their ids stay reserved.
+   */
   Table computeRolledBackTable() {
     var columns = new ArrayList<>(base.columns());
-    target.columns().stream().skip(columns.size()).map(Elements::createDroppedColumn).forEach(columns::add);
+    target.columns().stream()
+        .skip(columns.size())
+        .map(Elements::createDroppedColumn)
+        .forEach(columns::add);
     return Elements.withColumns(base, columns);
   }
 
@@ -41,7 +47,8 @@ record TableTransition(Table base, Table target) {
   List<Integer> listColumnIdsToValidate() {
     return target.columns().stream()
         .filter(column -> column.notNull() && column.state() != ElementState.DROPPED)
-        .filter(column -> isAdded(column) ? column.missingValue() == null : !getBase(column).notNull())
+        .filter(
+            column -> isAdded(column) ? column.missingValue() == null : !getBase(column).notNull())
         .map(Column::id)
         .toList();
   }
@@ -49,7 +56,9 @@ record TableTransition(Table base, Table target) {
   List<CheckConstraint> listChecksToValidate() {
     return target.checks().stream()
         .filter(CheckConstraint::validated)
-        .filter(check -> base.checks().stream().noneMatch(old -> old.id() == check.id() && old.validated()))
+        .filter(
+            check ->
+                base.checks().stream().noneMatch(old -> old.id() == check.id() && old.validated()))
         .toList();
   }
 
@@ -76,7 +85,8 @@ record TableTransition(Table base, Table target) {
       boolean tightened = column.notNull() && !old.notNull() && phase != Phase.ADD_DELETE_ONLY;
       return tightened ? Elements.withState(old, old.state(), true) : old;
     }
-    boolean dropping = column.state() == ElementState.DROPPED && old.state() != ElementState.DROPPED;
+    boolean dropping =
+        column.state() == ElementState.DROPPED && old.state() != ElementState.DROPPED;
     return dropping && phase != Phase.COMPLETE && !old.hidden()
         ? Elements.withState(old, ElementState.WRITE_ONLY, false)
         : column;
@@ -85,13 +95,17 @@ record TableTransition(Table base, Table target) {
   private List<Index> computeIndexes(Phase phase) {
     SortedMap<Integer, Index> indexes = Elements.mapById(base.indexes(), Index::id);
     if (phase.isBefore(Phase.PUBLISH)) {
-      ElementState state = phase == Phase.ADD_DELETE_ONLY ? ElementState.DELETE_ONLY : ElementState.WRITE_ONLY;
-      listAddedIndexes().forEach(index -> indexes.put(index.id(), Elements.withState(index, state)));
+      ElementState state =
+          phase == Phase.ADD_DELETE_ONLY ? ElementState.DELETE_ONLY : ElementState.WRITE_ONLY;
+      listAddedIndexes()
+          .forEach(index -> indexes.put(index.id(), Elements.withState(index, state)));
       return List.copyOf(indexes.values());
     }
     switch (phase) {
-      case DROP_WRITE_ONLY -> indexes.replaceAll((_, index) -> Elements.withState(index, ElementState.WRITE_ONLY));
-      case DROP_DELETE_ONLY -> indexes.replaceAll((_, index) -> Elements.withState(index, ElementState.DELETE_ONLY));
+      case DROP_WRITE_ONLY ->
+          indexes.replaceAll((_, index) -> Elements.withState(index, ElementState.WRITE_ONLY));
+      case DROP_DELETE_ONLY ->
+          indexes.replaceAll((_, index) -> Elements.withState(index, ElementState.DELETE_ONLY));
       case COMPLETE -> indexes.clear();
       default -> {}
     }
@@ -103,11 +117,19 @@ record TableTransition(Table base, Table target) {
     if (!phase.isBefore(Phase.PUBLISH)) {
       return target.checks();
     }
-    SortedMap<Integer, CheckConstraint> checks = Elements.mapById(base.checks(), CheckConstraint::id);
+    SortedMap<Integer, CheckConstraint> checks =
+        Elements.mapById(base.checks(), CheckConstraint::id);
     if (phase != Phase.ADD_DELETE_ONLY) {
       for (CheckConstraint check : target.checks()) {
-        checks.putIfAbsent(check.id(), new CheckConstraint(
-            check.id(), check.name(), check.expression(), check.columnIds(), false, ElementState.WRITE_ONLY));
+        checks.putIfAbsent(
+            check.id(),
+            new CheckConstraint(
+                check.id(),
+                check.name(),
+                check.expression(),
+                check.columnIds(),
+                false,
+                ElementState.WRITE_ONLY));
       }
     }
     return List.copyOf(checks.values());

@@ -2,9 +2,12 @@ package io.kindb.control.plan;
 
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ForeignKey;
-import java.util.List;
 import io.kindb.runtime.Tag;
-/** A pass over all partitions, which runs once every transaction of earlier versions has drained. */
+import java.util.List;
+
+/**
+ * A pass over all partitions, which runs once every transaction of earlier versions has drained.
+ */
 public sealed interface Work {
   /** Adds the entries that existing rows have in the indexes {@code indexIds}. */
   @Tag(1)

@@ -1,0 +1,61 @@
+package io.kindb.control.image;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.control.ClusterSettings;
+import io.kindb.control.placement.PlacementPlanner;
+import io.kindb.control.plan.CatalogDelta;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One revision of everything that a node needs to know about the cluster.
+ *
+ * @param previousCatalog the preceding version, which may still be draining (I14)
+ * @param foundingVoters by group id, the first Raft configuration, with the first leader first
+ */
+public record ClusterImage(
+    long clusterId,
+    long revision,
+    Topology topology,
+    Catalog catalog,
+    @Nullable Catalog previousCatalog,
+    List<List<Integer>> foundingVoters) {
+
+  /** Returns revision 1 of a cluster whose nodes, numbered from 1, are {@code founders}. */
+  public static ClusterImage createFoundingImage(
+      long clusterId, List<NodeDescriptor> founders, int partitionCount, ClusterSettings settings) {
+    var members = new TreeMap<Integer, Member>();
+    for (NodeDescriptor founder : founders) {
+      int nodeId = members.size() + 1;
+      members.put(nodeId, new Member(nodeId, founder, Member.State.ACTIVE));
+    }
+    List<List<Integer>> voters =
+        PlacementPlanner.planPlacement(
+            members.values().stream().map(Member::toLocation).toList(),
+            settings.replicaCount(),
+            Collections.nCopies(1 + partitionCount, List.of()));
+    var topology =
+        new Topology(
+            settings, members.size() + 1, members, voters.stream().map(Assignment::of).toList());
+    return new ClusterImage(clusterId, 1, topology, Catalog.INITIAL, null, voters);
+  }
+
+  /** Returns the next revision. */
+  public ClusterImage applyDelta(ImageDelta delta) {
+    return switch (delta) {
+      case ImageDelta.CatalogChange(CatalogDelta change) ->
+          new ClusterImage(
+              clusterId, revision + 1, topology, change.applyTo(catalog), catalog, foundingVoters);
+      case ImageDelta.TopologyChange change ->
+          new ClusterImage(
+              clusterId,
+              revision + 1,
+              topology.applyChange(change),
+              catalog,
+              previousCatalog,
+              foundingVoters);
+    };
+  }
+}

@@ -1,0 +1,89 @@
+package io.kindb.control.image;
+
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeAddress;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Unit;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The image on disk, with which a restarted node serves while the metadata group is down. It may
+ * lag: the fences refuse an old catalog, and partitions redirect requests. Owned by loop 0.
+ */
+final class ImageCache {
+  private static final int MAX_PEER_ADDRESS_COUNT = 8;
+
+  /** Limits the writes during a burst of changes. The first change is written at once. */
+  private static final long WRITE_INTERVAL_MILLIS = 100;
+
+  /** Addresses through which the node can join again after the rest of its store is discarded. */
+  record PeerList(List<NodeAddress> addresses) {}
+
+  private final EventLoop loop;
+  private final RecordFile<ClusterImage> imageFile;
+  private final RecordFile<PeerList> peerFile;
+  private @Nullable PeerList writtenPeers;
+  private @Nullable ClusterImage unwrittenImage;
+  private boolean writing;
+
+  ImageCache(NodeRuntime runtime) {
+    loop = runtime.getEventLoop(0);
+    imageFile =
+        new RecordFile<>(
+            runtime.getDisk(), "control/image", RecordCodec.create(ClusterImage.class));
+    peerFile =
+        new RecordFile<>(runtime.getDisk(), "control/peers", RecordCodec.create(PeerList.class));
+  }
+
+  @Nullable ClusterImage readImage() {
+    return imageFile.readCachedValue();
+  }
+
+  List<NodeAddress> readPeerAddresses() {
+    PeerList peers = peerFile.readCachedValue();
+    return peers == null ? List.of() : peers.addresses();
+  }
+
+  /** Writes {@code image} now. No other write may be in progress. */
+  Promise<Unit> writeImage(ClusterImage image) {
+    PeerList peers = selectPeers(image.topology());
+    boolean peersChanged = !peers.equals(writtenPeers);
+    writtenPeers = peers;
+    return loop.executeBlocking(
+        () -> {
+          if (peersChanged) {
+            peerFile.writeValue(peers);
+          }
+          return imageFile.writeValue(image);
+        });
+  }
+
+  /** Writes {@code image} soon, unless a later one supersedes it first. */
+  void scheduleWrite(ClusterImage image) {
+    unwrittenImage = image;
+    if (!writing) {
+      writeNextImage();
+    }
+  }
+
+  private void writeNextImage() {
+    ClusterImage image = unwrittenImage;
+    unwrittenImage = null;
+    writing = image != null;
+    if (image != null) {
+      writeImage(image).onValue(_ -> loop.schedule(WRITE_INTERVAL_MILLIS, this::writeNextImage));
+    }
+  }
+
+  private static PeerList selectPeers(Topology topology) {
+    return new PeerList(
+        topology.members().values().stream()
+            .filter(member -> member.state() == Member.State.ACTIVE)
+            .limit(MAX_PEER_ADDRESS_COUNT)
+            .map(member -> member.descriptor().address())
+            .toList());
+  }
+}

@@ -1,0 +1,43 @@
+package io.kindb.control.image;
+
+import io.kindb.control.ClusterSettings;
+import io.kindb.control.plan.CatalogDelta;
+import io.kindb.runtime.Tag;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What turns one revision of the {@link ClusterImage} into the next. */
+public sealed interface ImageDelta {
+  /** Publishes the next catalog version. */
+  @Tag(1)
+  record CatalogChange(CatalogDelta delta) implements ImageDelta {}
+
+  /**
+   * Replaces parts of the topology. The collections are filled in before the change is proposed.
+   *
+   * @param members the new and the changed members
+   * @param assignments the changed assignments, by group id
+   */
+  @Tag(2)
+  record TopologyChange(
+      @Nullable ClusterSettings settings,
+      List<Member> members,
+      List<Integer> removedNodeIds,
+      SortedMap<Integer, Assignment> assignments)
+      implements ImageDelta {
+    /** Returns an empty change, or one that only replaces the settings. */
+    public static TopologyChange create(@Nullable ClusterSettings settings) {
+      return new TopologyChange(settings, new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
+    }
+
+    public boolean isEmpty() {
+      return settings == null
+          && members.isEmpty()
+          && removedNodeIds.isEmpty()
+          && assignments.isEmpty();
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.kindb.control.image;
+
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.ClusterView;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Pulls the image from other nodes on demand. It asks metadata voters and arbitrary members in
+ * turn, so a revision that reached any node spreads even while the metadata group is down.
+ * Thread-safe.
+ */
+public final class ImageFetcher implements ClusterView {
+  private static final long FETCH_TIMEOUT_MILLIS = 5_000;
+  private static final long FETCH_INTERVAL_MILLIS = 25;
+  private static final long POLL_INTERVAL_MILLIS = 1;
+
+  private final EventLoop loop;
+  private final ImageStore store;
+  private final AtomicBoolean fetchSuppressed = new AtomicBoolean();
+  private final Set<Integer> calledNodeIds = new HashSet<>();
+  private boolean askVoter;
+
+  public ImageFetcher(NodeRuntime runtime, ImageStore store) {
+    loop = runtime.getEventLoop(0);
+    this.store = store;
+  }
+
+  /** Answers the fetches of other nodes. Called on loop 0. */
+  public void serveFetches() {
+    loop.getMessenger()
+        .serve(
+            ImageUpdate.FETCH_SERVICE,
+            (_, fetch) -> Promise.of(store.createUpdate(fetch.revision())));
+  }
+
+  @Override
+  public int[] getReplicaNodeIds(int partitionId) {
+    return store.getNodeIds(partitionId);
+  }
+
+  @Override
+  public SchemaRegistry getSchemas() {
+    return store.getSchemas();
+  }
+
+  @Override
+  public void requestRefresh() {
+    if (store.findImage() != null && fetchSuppressed.compareAndSet(false, true)) {
+      loop.execute(this::fetchUpdate);
+    }
+  }
+
+  /** Yields, on {@code caller}, whether the node has reached catalog {@code version} in time. */
+  public Promise<Boolean> waitForCatalog(EventLoop caller, long version, long timeoutMillis) {
+    long deadlineMillis = caller.getMonotonicMillis() + timeoutMillis;
+    BooleanSupplier reached = () -> store.getImage().catalog().version() >= version;
+    return Promise.repeatWhile(
+            () -> {
+              if (reached.getAsBoolean() || caller.getMonotonicMillis() >= deadlineMillis) {
+                return Promise.of(false);
+              }
+              requestRefresh();
+              return caller.sleep(POLL_INTERVAL_MILLIS).map(_ -> true);
+            })
+        .map(_ -> reached.getAsBoolean());
+  }
+
+  /** A silent node does not delay the next fetch, but has at most one call open. */
+  private void fetchUpdate() {
+    loop.schedule(FETCH_INTERVAL_MILLIS, () -> fetchSuppressed.set(false));
+    ClusterImage image = store.getImage();
+    askVoter = !askVoter;
+    List<Integer> nodeIds =
+        askVoter
+            ? image.topology().listMetadataNodeIds()
+            : List.copyOf(image.topology().members().keySet());
+    int nodeId = nodeIds.get(loop.getRandom().nextInt(nodeIds.size()));
+    if (calledNodeIds.add(nodeId)) {
+      loop.getMessenger()
+          .call(
+              ImageUpdate.FETCH_SERVICE,
+              nodeId,
+              0,
+              new ImageUpdate.Fetch(image.revision()),
+              FETCH_TIMEOUT_MILLIS)
+          .onComplete(
+              (update, _) -> {
+                calledNodeIds.remove(nodeId);
+                if (update != null) {
+                  store.applyUpdate(update);
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package io.kindb.control.image;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.NodeAddress;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's copy of the cluster image. Any thread may read it; only loop 0 changes it.
+ *
+ * <p>Invariant (I12): the image only moves forwards, by whole revisions, and its catalog is in the
+ * schema registry before the image is visible.
+ */
+public final class ImageStore {
+  private static final int HISTORY_LENGTH = 256;
+
+  /** An image with its assignments in the form that routing needs. */
+  private record Current(ClusterImage image, int[][] nodeIdsByGroup) {}
+
+  private final Network network;
+  private final SchemaRegistry schemas;
+  private final ImageCache cache;
+  private final ArrayDeque<ImageDelta> history = new ArrayDeque<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private volatile @Nullable Current current;
+
+  /** Loads the cached image, if there is one. Blocks on the disk. */
+  public ImageStore(NodeRuntime runtime, SchemaRegistry schemas) {
+    this.schemas = schemas;
+    network = runtime.getNetwork();
+    cache = new ImageCache(runtime);
+    ClusterImage image = cache.readImage();
+    if (image != null) {
+      publishImage(image);
+    }
+  }
+
+  /** Returns addresses of the cluster that the node last belonged to. Blocks on the disk. */
+  public List<NodeAddress> readPeerAddresses() {
+    return cache.readPeerAddresses();
+  }
+
+  public SchemaRegistry getSchemas() {
+    return schemas;
+  }
+
+  /** Returns the image, or null if the node has not joined a cluster. */
+  public @Nullable ClusterImage findImage() {
+    Current snapshot = current;
+    return snapshot == null ? null : snapshot.image();
+  }
+
+  public ClusterImage getImage() {
+    return requireNonNull(findImage(), "the node has not joined a cluster");
+  }
+
+  public Topology getTopology() {
+    return getImage().topology();
+  }
+
+  /** Returns {@link Assignment#listNodeIds} as a shared array; empty before the node has joined. */
+  public int[] getNodeIds(int groupId) {
+    Current snapshot = current;
+    return snapshot == null ? new int[0] : snapshot.nodeIdsByGroup()[groupId];
+  }
+
+  /** Calls {@code listener} on loop 0 after each change. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Makes the node's first image durable and only then visible. */
+  public Promise<Unit> installFirstImage(ClusterImage image) {
+    return cache
+        .writeImage(image)
+        .map(
+            done -> {
+              publishImage(image);
+              return done;
+            });
+  }
+
+  /** Applies the part of {@code update} that directly follows the current revision. */
+  public void applyUpdate(ImageUpdate update) {
+    ClusterImage oldImage = getImage();
+    ClusterImage image =
+        switch (update) {
+          case ImageUpdate.Deltas deltas -> applyDeltas(oldImage, deltas);
+          case ImageUpdate.Snapshot snapshot -> snapshot.image();
+        };
+    if (image.revision() > oldImage.revision()) {
+      if (update instanceof ImageUpdate.Snapshot) {
+        history.clear();
+      }
+      publishImage(image);
+      cache.scheduleWrite(image);
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Returns what a node at {@code revision} lacks. */
+  public ImageUpdate createUpdate(long revision) {
+    long missingCount = Math.max(0, getImage().revision() - revision);
+    if (missingCount > history.size()) {
+      return new ImageUpdate.Snapshot(getImage());
+    }
+    return new ImageUpdate.Deltas(
+        revision, history.reversed().stream().limit(missingCount).toList().reversed());
+  }
+
+  private ClusterImage applyDeltas(ClusterImage oldImage, ImageUpdate.Deltas update) {
+    ClusterImage image = oldImage;
+    long revision = update.baseRevision();
+    for (ImageDelta delta : update.deltas()) {
+      if (revision++ == image.revision()) {
+        image = image.applyDelta(delta);
+        history.addLast(delta);
+        if (history.size() > HISTORY_LENGTH) {
+          history.removeFirst();
+        }
+      }
+    }
+    return image;
+  }
+
+  private void publishImage(ClusterImage image) {
+    Current previous = current;
+    Topology topology = image.topology();
+    schemas.install(image.catalog(), image.previousCatalog(), topology.getPartitionCount());
+    if (previous != null && previous.image().topology().equals(topology)) {
+      current = new Current(image, previous.nodeIdsByGroup());
+      return;
+    }
+    for (Member member : topology.members().values()) {
+      if (previous == null
+          || !member.equals(previous.image().topology().members().get(member.nodeId()))) {
+        network.setPeerAddress(member.nodeId(), member.descriptor().address());
+      }
+    }
+    current =
+        new Current(
+            image,
+            topology.assignments().stream().map(ImageStore::toNodeIdArray).toArray(int[][]::new));
+  }
+
+  private static int[] toNodeIdArray(Assignment assignment) {
+    return assignment.listNodeIds().stream().mapToInt(Integer::intValue).toArray();
+  }
+}

@@ -1,0 +1,23 @@
+package io.kindb.control.image;
+
+import io.kindb.control.placement.Location;
+
+/** A node that has been admitted to the cluster. */
+public record Member(int nodeId, NodeDescriptor descriptor, State state) {
+  /** Only active nodes are given replicas. */
+  public enum State {
+    ACTIVE,
+    /** Silent for too long, or superseded at its address. A heartbeat makes it active again. */
+    DEAD,
+    /** Being decommissioned. It is removed when no assignment names it. */
+    LEAVING
+  }
+
+  public Member withState(State newState) {
+    return new Member(nodeId, descriptor, newState);
+  }
+
+  public Location toLocation() {
+    return new Location(nodeId, descriptor.address().host(), descriptor.zone());
+  }
+}

@@ -1,0 +1,58 @@
+package io.kindb.control.image;
+
+import io.kindb.control.ClusterSettings;
+import io.kindb.replication.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members of the cluster and the placement of its groups. The collections are never modified.
+ *
+ * @param nextNodeId the id of the next node that joins; ids are not reused
+ * @param assignments by group id: the metadata group, then the partitions
+ */
+public record Topology(
+    ClusterSettings settings,
+    int nextNodeId,
+    SortedMap<Integer, Member> members,
+    List<Assignment> assignments) {
+
+  public int getPartitionCount() {
+    return assignments.size() - 1;
+  }
+
+  public List<Integer> listMetadataNodeIds() {
+    return assignments.get(Replica.METADATA_GROUP_ID).listNodeIds();
+  }
+
+  public @Nullable Member findMemberByStoreId(long storeId) {
+    for (Member member : members.values()) {
+      if (member.descriptor().storeId() == storeId) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the number of groups that have, or may have, a replica on {@code nodeId}. */
+  public int countAssignments(int nodeId) {
+    return (int) assignments.stream().filter(assignment -> assignment.involvesNode(nodeId)).count();
+  }
+
+  public Topology applyChange(ImageDelta.TopologyChange change) {
+    var newMembers = new TreeMap<>(members);
+    change.members().forEach(member -> newMembers.put(member.nodeId(), member));
+    change.removedNodeIds().forEach(newMembers::remove);
+    var newAssignments = new ArrayList<>(assignments);
+    change.assignments().forEach(newAssignments::set);
+    ClusterSettings newSettings = change.settings();
+    return new Topology(
+        newSettings == null ? settings : newSettings,
+        Math.max(nextNodeId, newMembers.lastKey() + 1),
+        newMembers,
+        newAssignments);
+  }
+}

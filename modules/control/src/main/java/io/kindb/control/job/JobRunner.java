@@ -1,0 +1,212 @@
+package io.kindb.control.job;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.control.SchemaChangeStatus;
+import io.kindb.control.async.Tasks;
+import io.kindb.control.metadata.Job;
+import io.kindb.control.metadata.JobError;
+import io.kindb.control.metadata.JobHeader;
+import io.kindb.control.metadata.JobResult;
+import io.kindb.control.metadata.Leadership;
+import io.kindb.control.metadata.MetadataCommand;
+import io.kindb.control.metadata.MetadataState;
+import io.kindb.control.metadata.WorkProgress;
+import io.kindb.control.plan.Step;
+import io.kindb.control.plan.Work;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Gateway;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the running job while this node leads the metadata group.
+ *
+ * <p>For each step: roll out the version, run its work, then record its completion, which publishes
+ * the next version. The last step also retires its predecessor and reclaims dropped data. Work that
+ * stopped early counts as complete only if the job's error is recorded first.
+ */
+public final class JobRunner {
+  private static final long IDLE_WAIT_MILLIS = 60_000;
+  private static final long CHECKPOINT_INTERVAL_MILLIS = 2_000;
+
+  private final Gateway gateway;
+  private final Leadership leadership;
+  private final PartitionBroadcast broadcast;
+  private @Nullable WorkCoordinator runningWork;
+  private int runningWorkIndex;
+
+  /**
+   * Whether a backfill task of the running job may have ended between its write and its recheck.
+   */
+  private boolean backfillInterrupted;
+
+  public JobRunner(Gateway gateway, Leadership leadership) {
+    this.gateway = gateway;
+    this.leadership = leadership;
+    broadcast = new PartitionBroadcast(leadership, gateway.router());
+    backfillInterrupted = leadership.getState().job() != null;
+  }
+
+  public void start() {
+    leadership.repeatWhileActive(
+        () ->
+            leadership
+                .waitUntil(() -> leadership.getState().job() != null, IDLE_WAIT_MILLIS)
+                .then(running -> running ? runStep() : Promise.done()));
+    leadership.repeatWhileActive(
+        () -> leadership.sleep(CHECKPOINT_INTERVAL_MILLIS).then(_ -> recordProgress()));
+  }
+
+  /** Returns the recent jobs and the running one. */
+  public List<SchemaChangeStatus> listJobs() {
+    MetadataState state = leadership.getState();
+    var jobs = new ArrayList<SchemaChangeStatus>();
+    for (JobResult result : state.recentResults()) {
+      jobs.add(
+          createStatus(
+              result.header(), result.error() == null ? "succeeded" : "failed", 1, result.error()));
+    }
+    Job job = state.job();
+    if (job != null) {
+      jobs.add(createStatus(job.header(), describeState(job), computeProgress(job), job.error()));
+    }
+    return jobs;
+  }
+
+  private Job getJob() {
+    return requireNonNull(leadership.getState().job());
+  }
+
+  private Promise<Unit> runStep() {
+    long version = leadership.getState().getCatalogVersion();
+    return broadcast
+        .rollOutVersion(version)
+        .then(_ -> whileLeading(() -> runWorks(getJob().getStep().works(), getJob().progress())))
+        .then(
+            _ -> whileLeading(() -> getJob().isAtLastStep() ? finishJob(version) : Promise.done()))
+        .then(_ -> leadership.propose(new MetadataCommand.CompleteStep(version)));
+  }
+
+  /** Once the leadership has ended, another leader may have changed or finished the job. */
+  private Promise<Unit> whileLeading(Supplier<Promise<Unit>> action) {
+    return leadership.waitUntil(() -> true, 0).then(_ -> action.get());
+  }
+
+  private Promise<Unit> runWorks(List<Work> works, WorkProgress progress) {
+    if (progress.workIndex() >= works.size() || getJob().isRollbackPending()) {
+      return Promise.done();
+    }
+    var coordinator =
+        new WorkCoordinator(
+            gateway,
+            leadership,
+            works.get(progress.workIndex()),
+            BitSet.valueOf(progress.completedPartitions()));
+    runningWork = coordinator;
+    runningWorkIndex = progress.workIndex();
+    return coordinator
+        .runWork()
+        .then(
+            _ ->
+                whileLeading(
+                    () -> {
+                      runningWork = null;
+                      backfillInterrupted |=
+                          coordinator.wasInterrupted()
+                              && coordinator.getWork() instanceof Work.Backfill;
+                      JobError error = coordinator.getError();
+                      return error != null
+                          ? leadership.propose(
+                              new MetadataCommand.FailJob(getJob().header().jobId(), error))
+                          : runWorks(
+                              works, new WorkProgress(progress.workIndex() + 1, new byte[0]));
+                    }));
+  }
+
+  private Promise<Unit> finishJob(long version) {
+    Job job = getJob();
+    List<Work> cleanups = backfillInterrupted ? listCleanups(job) : List.of();
+    backfillInterrupted = false;
+    return Promise.all(
+            List.of(
+                broadcast.retirePredecessor(version),
+                broadcast.dropRelations(job.droppedRelationIds())))
+        .then(
+            _ ->
+                Tasks.runForEach(
+                    cleanups,
+                    1,
+                    work ->
+                        new WorkCoordinator(gateway, leadership, work, new BitSet()).runWork()));
+  }
+
+  /** The backfill's version is closed by now, so no interrupted task can still add an entry. */
+  private static List<Work> listCleanups(Job job) {
+    var cleanups = new ArrayList<Work>();
+    for (Step step : job.steps()) {
+      for (Work work : step.works()) {
+        if (work instanceof Work.Backfill(int tableId, List<Integer> indexIds)
+            && !job.droppedRelationIds().contains(tableId)) {
+          indexIds.forEach(indexId -> cleanups.add(new Work.RemoveStaleEntries(tableId, indexId)));
+        }
+      }
+    }
+    return cleanups;
+  }
+
+  private Promise<Unit> recordProgress() {
+    if (runningWork == null) {
+      return Promise.done();
+    }
+    var progress =
+        new WorkProgress(runningWorkIndex, runningWork.getCompletedPartitionIds().toByteArray());
+    return leadership.propose(
+        new MetadataCommand.RecordProgress(leadership.getState().getCatalogVersion(), progress));
+  }
+
+  private String describeState(Job job) {
+    if (job.error() != null) {
+      return "rolling back";
+    }
+    return switch (runningWork == null ? null : runningWork.getWork()) {
+      case null -> "running";
+      case Work.RemoveStaleEntries _, Work.Backfill _, Work.CopyRows _ -> "backfilling";
+      case Work.ValidateRows _, Work.ValidateUnique _, Work.ValidateReferences _ -> "validating";
+    };
+  }
+
+  /** Weighs a pass over the data as twenty versions. */
+  private double computeProgress(Job job) {
+    double workWeight = 20;
+    double total = 0;
+    double completed = 0;
+    for (int index = 0; index < job.steps().size(); index++) {
+      double weight = 1 + workWeight * job.steps().get(index).works().size();
+      total += weight;
+      completed += index < job.stepIndex() ? weight : 0;
+    }
+    if (runningWork != null) {
+      double partitionCount = leadership.getState().image().topology().getPartitionCount();
+      completed +=
+          workWeight
+              * (runningWorkIndex
+                  + runningWork.getCompletedPartitionIds().cardinality() / partitionCount);
+    }
+    return completed / total;
+  }
+
+  private static SchemaChangeStatus createStatus(
+      JobHeader header, String state, double progress, @Nullable JobError error) {
+    return new SchemaChangeStatus(
+        header.jobId(),
+        header.statement(),
+        state,
+        progress,
+        error == null ? null : error.formatText());
+  }
+}

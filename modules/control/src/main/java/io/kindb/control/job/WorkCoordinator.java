@@ -1,0 +1,140 @@
+package io.kindb.control.job;
+
+import io.kindb.control.async.Tasks;
+import io.kindb.control.image.Member;
+import io.kindb.control.metadata.Job;
+import io.kindb.control.metadata.JobError;
+import io.kindb.control.metadata.Leadership;
+import io.kindb.control.plan.Work;
+import io.kindb.control.scan.ScanTask;
+import io.kindb.control.scan.ScanTask.Cursor;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Gateway;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one {@link Work} on all partitions. Each event loop of each node works through the
+ * partitions that it leads, one task at a time; the cursors stay here. When a task fails, its
+ * partitions go to their current leaders.
+ */
+final class WorkCoordinator {
+  private static final long FIRST_TASK_TIMEOUT_MILLIS = 5_000;
+  private static final long MAX_TASK_TIMEOUT_MILLIS = 60_000;
+  private static final long RETRY_DELAY_MILLIS = 100;
+
+  private record Worker(int nodeId, int loopIndex) {}
+
+  private final Gateway gateway;
+  private final Leadership leadership;
+  private final PartitionBroadcast broadcast;
+  private final long catalogVersion;
+  private final Work work;
+  private final BitSet completedPartitionIds;
+  private @Nullable JobError error;
+  private boolean interrupted;
+
+  WorkCoordinator(Gateway gateway, Leadership leadership, Work work, BitSet completedPartitionIds) {
+    this.gateway = gateway;
+    this.leadership = leadership;
+    this.work = work;
+    this.completedPartitionIds = completedPartitionIds;
+    broadcast = new PartitionBroadcast(leadership, gateway.router());
+    catalogVersion = leadership.getState().getCatalogVersion();
+  }
+
+  /** Completes when the work is done, has found an error, or the job was cancelled. */
+  Promise<Unit> runWork() {
+    List<Cursor> cursors =
+        broadcast.listPartitionIds().stream()
+            .filter(partitionId -> !completedPartitionIds.get(partitionId))
+            .map(partitionId -> new Cursor(partitionId, new byte[0]))
+            .toList();
+    return distributeCursors(cursors, FIRST_TASK_TIMEOUT_MILLIS);
+  }
+
+  Work getWork() {
+    return work;
+  }
+
+  BitSet getCompletedPartitionIds() {
+    return completedPartitionIds;
+  }
+
+  @Nullable JobError getError() {
+    return error;
+  }
+
+  /** Returns whether some task ended without an answer, and so may have been left half done. */
+  boolean wasInterrupted() {
+    return interrupted;
+  }
+
+  private Promise<Unit> distributeCursors(List<Cursor> cursors, long timeoutMillis) {
+    var cursorsByWorker = new LinkedHashMap<Worker, List<Cursor>>();
+    for (Cursor cursor : cursors) {
+      cursorsByWorker
+          .computeIfAbsent(findWorker(cursor.partitionId()), _ -> new ArrayList<>())
+          .add(cursor);
+    }
+    return Tasks.runForEach(
+        cursorsByWorker.entrySet(),
+        cursorsByWorker.size(),
+        entry -> runTasks(entry.getKey(), entry.getValue(), timeoutMillis));
+  }
+
+  private Worker findWorker(int partitionId) {
+    int nodeId = gateway.router().getLeaderNodeId(partitionId);
+    Member member = leadership.getState().image().topology().members().get(nodeId);
+    return new Worker(nodeId, member == null ? 0 : partitionId % member.descriptor().loopCount());
+  }
+
+  private Promise<Unit> runTasks(Worker worker, List<Cursor> initialCursors, long timeoutMillis) {
+    var cursors = new ArrayList<>(initialCursors);
+    return Promise.repeatWhile(
+            () -> {
+              if (cursors.isEmpty() || isStopped()) {
+                return Promise.of(false);
+              }
+              var task = new ScanTask(catalogVersion, work, List.copyOf(cursors));
+              return gateway
+                  .loop()
+                  .getMessenger()
+                  .call(ScanTask.SERVICE, worker.nodeId(), worker.loopIndex(), task, timeoutMillis)
+                  .map(result -> recordResult(result, cursors));
+            })
+        .recover(
+            _ ->
+                redistributeCursors(cursors, Math.min(2 * timeoutMillis, MAX_TASK_TIMEOUT_MILLIS)));
+  }
+
+  /** Replaces {@code cursors} with those that remain. Returns false if the task found an error. */
+  private boolean recordResult(ScanTask.Result result, List<Cursor> cursors) {
+    if (result.error() != null) {
+      error = error == null ? result.error() : error;
+      return false;
+    }
+    cursors.forEach(cursor -> completedPartitionIds.set(cursor.partitionId()));
+    cursors.clear();
+    cursors.addAll(result.remainingCursors());
+    cursors.forEach(cursor -> completedPartitionIds.clear(cursor.partitionId()));
+    return true;
+  }
+
+  private Promise<Unit> redistributeCursors(List<Cursor> cursors, long timeoutMillis) {
+    interrupted = true;
+    return leadership
+        .sleep(RETRY_DELAY_MILLIS)
+        .then(_ -> broadcast.findLeaders(cursors.stream().map(Cursor::partitionId).toList()))
+        .then(_ -> distributeCursors(cursors, timeoutMillis));
+  }
+
+  private boolean isStopped() {
+    Job job = leadership.getState().job();
+    return error != null || !leadership.isActive() || job == null || job.isRollbackPending();
+  }
+}

@@ -1,0 +1,84 @@
+package io.kindb.control.leader;
+
+import io.kindb.control.image.ImageStore;
+import io.kindb.control.image.ImageUpdate;
+import io.kindb.control.image.NodeDescriptor;
+import io.kindb.control.job.JobQueue;
+import io.kindb.control.job.JobRunner;
+import io.kindb.control.metadata.Leadership;
+import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.Gateway;
+
+/** Runs the metadata leader's duties for one {@link Leadership}, and answers its requests. */
+public final class MetadataLeader {
+  private final Leadership leadership;
+  private final ImageStore imageStore;
+  private final TopologyManager topologyManager;
+  private final JobQueue jobQueue;
+  private final JobRunner jobRunner;
+
+  /** {@code gateway} is that of loop 0. */
+  public MetadataLeader(Gateway gateway, Leadership leadership, ImageStore imageStore) {
+    this.leadership = leadership;
+    this.imageStore = imageStore;
+    topologyManager = new TopologyManager(gateway.loop(), leadership);
+    jobQueue = new JobQueue(gateway.loop(), leadership);
+    jobRunner = new JobRunner(gateway, leadership);
+  }
+
+  public void start() {
+    topologyManager.start();
+    jobRunner.start();
+  }
+
+  public boolean isActive() {
+    return leadership.isActive();
+  }
+
+  /** Fails with {@link UnreachableException} if the leadership ends first. */
+  public Promise<MetadataResponse> handleRequest(int sourceNodeId, MetadataRequest request) {
+    return switch (request) {
+      case MetadataRequest.Watch watch -> watchImage(sourceNodeId, watch);
+      case MetadataRequest.AdmitNode(NodeDescriptor node) ->
+          topologyManager
+              .admitNode(node)
+              .map(
+                  _ ->
+                      new MetadataResponse.Update(new ImageUpdate.Snapshot(imageStore.getImage())));
+      case MetadataRequest.ReportMove report -> {
+        topologyManager.recordMove(report.groupId(), report.voters());
+        yield Promise.of(new MetadataResponse.Done());
+      }
+      case MetadataRequest.AcquireTurn(TransactionId requestId) -> jobQueue.acquireTurn(requestId);
+      case MetadataRequest.ReleaseTurn(TransactionId requestId) ->
+          Promise.of(jobQueue.releaseTurn(requestId));
+      case MetadataRequest.StartJob start -> jobQueue.startJob(start.header(), start.steps());
+      case MetadataRequest.AwaitJob(long jobId) -> jobQueue.awaitJob(jobId);
+      case MetadataRequest.CancelJob(long jobId) -> jobQueue.cancelJob(jobId);
+      case MetadataRequest.ListJobs _ ->
+          leadership.confirm().map(_ -> new MetadataResponse.Jobs(jobRunner.listJobs()));
+      case MetadataRequest.Decommission(int nodeId) ->
+          topologyManager.decommissionNode(nodeId).map(MetadataResponse.Administered::new);
+      case MetadataRequest.Configure(var settings) ->
+          topologyManager.configureCluster(settings).map(MetadataResponse.Administered::new);
+      case MetadataRequest.CountPendingMoves _ ->
+          Promise.of(
+              topologyManager
+                  .countPendingMoves()
+                  .<MetadataResponse>map(MetadataResponse.PendingMoves::new)
+                  .orElseGet(MetadataResponse.Pending::new));
+    };
+  }
+
+  private Promise<MetadataResponse> watchImage(int nodeId, MetadataRequest.Watch watch) {
+    topologyManager.recordHeartbeat(nodeId, watch.sender());
+    return leadership
+        .waitUntil(
+            () -> !watch.awaitChange() || imageStore.getImage().revision() > watch.revision(),
+            MetadataRequest.MAX_WAIT_MILLIS)
+        .map(_ -> new MetadataResponse.Update(imageStore.createUpdate(watch.revision())));
+  }
+}

@@ -1,0 +1,95 @@
+package io.kindb.control.leader;
+
+import io.kindb.control.ClusterSettings;
+import io.kindb.control.image.Assignment;
+import io.kindb.control.image.Topology;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
+/**
+ * Turns the difference between the assignments and a planned placement into moves, within the
+ * configured rate and a limit on the concurrent moves to each node. Repairs go first.
+ */
+final class MoveScheduler {
+  static final int MAX_INCOMING_MOVE_COUNT = 8;
+
+  private final IntPredicate liveness;
+  private double tokenCount = 1;
+
+  MoveScheduler(IntPredicate liveness) {
+    this.liveness = liveness;
+  }
+
+  /**
+   * Adds the moves that may be started after {@code elapsedMillis}. At most a second's accumulate.
+   */
+  void addTokens(ClusterSettings settings, long elapsedMillis) {
+    double movesPerSecond = settings.movesPerMinute() / 60.0;
+    double limit = movesPerSecond == 0 ? 0 : Math.max(1, movesPerSecond);
+    tokenCount = Math.min(limit, tokenCount + movesPerSecond * elapsedMillis / 1_000);
+  }
+
+  /**
+   * Returns the assignments to change now, by group id. {@code plan} has the voters of each group.
+   */
+  SortedMap<Integer, Assignment> selectChanges(Topology topology, List<List<Integer>> plan) {
+    var changes = new TreeMap<Integer, Assignment>();
+    var incomingCounts = new HashMap<Integer, Integer>();
+    var candidates = new ArrayDeque<Integer>();
+    var repairs = new ArrayList<Integer>();
+    for (int groupId = 0; groupId < plan.size(); groupId++) {
+      Assignment assignment = topology.assignments().get(groupId);
+      List<Integer> voters = plan.get(groupId);
+      if (assignment.isMoving() && areLive(assignment.voters())) {
+        listAddedNodeIds(assignment)
+            .forEach(nodeId -> incomingCounts.merge(nodeId, 1, Integer::sum));
+      }
+      if (!assignment.hasVoters(voters)) {
+        (needsRepair(assignment, voters) ? repairs : candidates).add(groupId);
+      } else if (assignment.getPreferredLeaderNodeId() != voters.getFirst()) {
+        changes.put(groupId, new Assignment(voters, assignment.previousVoters()));
+      }
+    }
+    repairs.reversed().forEach(candidates::addFirst);
+    while (tokenCount >= 1 && !candidates.isEmpty()) {
+      int groupId = candidates.removeFirst();
+      Assignment assignment = topology.assignments().get(groupId);
+      var move = new Assignment(plan.get(groupId), assignment.listNodeIds());
+      if (canStart(assignment, move, incomingCounts)) {
+        listAddedNodeIds(move).forEach(nodeId -> incomingCounts.merge(nodeId, 1, Integer::sum));
+        changes.put(groupId, move);
+        tokenCount--;
+      }
+    }
+    return changes;
+  }
+
+  /** A running move is redirected only if it has a silent target, and so might never finish. */
+  private boolean canStart(
+      Assignment current, Assignment move, Map<Integer, Integer> incomingCounts) {
+    return !(current.isMoving() && areLive(current.voters()))
+        && areLive(move.voters())
+        && listAddedNodeIds(move).stream()
+            .allMatch(nodeId -> incomingCounts.getOrDefault(nodeId, 0) < MAX_INCOMING_MOVE_COUNT);
+  }
+
+  private boolean needsRepair(Assignment assignment, List<Integer> plannedVoters) {
+    return assignment.voters().size() < plannedVoters.size() || !areLive(assignment.voters());
+  }
+
+  private boolean areLive(List<Integer> nodeIds) {
+    return nodeIds.stream().allMatch(liveness::test);
+  }
+
+  private static List<Integer> listAddedNodeIds(Assignment move) {
+    return move.voters().stream()
+        .filter(nodeId -> !move.previousVoters().contains(nodeId))
+        .toList();
+  }
+}

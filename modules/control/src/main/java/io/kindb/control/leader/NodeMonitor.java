@@ -1,0 +1,87 @@
+package io.kindb.control.leader;
+
+import io.kindb.control.ClusterSettings;
+import io.kindb.control.image.ImageDelta;
+import io.kindb.control.image.Member;
+import io.kindb.control.image.NodeDescriptor;
+import io.kindb.control.image.Topology;
+import io.kindb.control.metadata.MetadataRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/** Tracks heartbeats, and derives the members' states from them. */
+final class NodeMonitor {
+  /** The silence after which no move to a node is started. */
+  private static final long LIVENESS_TIMEOUT_MILLIS = 2 * MetadataRequest.MAX_WAIT_MILLIS + 1_000;
+
+  private record Heartbeat(NodeDescriptor descriptor, long timeMillis) {}
+
+  private final LongSupplier clock;
+  private final long startMillis;
+  private final Map<Integer, Heartbeat> heartbeats = new HashMap<>();
+
+  /** {@code clock} returns monotonic milliseconds. */
+  NodeMonitor(LongSupplier clock) {
+    this.clock = clock;
+    startMillis = clock.getAsLong();
+  }
+
+  void recordHeartbeat(int nodeId, NodeDescriptor descriptor) {
+    heartbeats.put(nodeId, new Heartbeat(descriptor, clock.getAsLong()));
+  }
+
+  /** Disregards a node's past heartbeats, because another node has taken its address. */
+  void forgetNode(int nodeId) {
+    heartbeats.remove(nodeId);
+  }
+
+  boolean isLive(int nodeId) {
+    Heartbeat heartbeat = heartbeats.get(nodeId);
+    return heartbeat != null
+        && clock.getAsLong() - heartbeat.timeMillis() < LIVENESS_TIMEOUT_MILLIS;
+  }
+
+  /** Adds to {@code change} the members that have died, returned, moved or become removable. */
+  void collectChanges(Topology topology, ImageDelta.TopologyChange change) {
+    for (Member member : topology.members().values()) {
+      Member updated = computeMember(member, topology.settings());
+      if (!updated.equals(member)) {
+        change.members().add(updated);
+      } else if (isUnneeded(member, topology) && topology.countAssignments(member.nodeId()) == 0) {
+        change.removedNodeIds().add(member.nodeId());
+        forgetNode(member.nodeId());
+      }
+    }
+  }
+
+  /** Silence is counted from the start of this leadership, so an election makes no node dead. */
+  private Member computeMember(Member member, ClusterSettings settings) {
+    Heartbeat heartbeat = heartbeats.get(member.nodeId());
+    long silenceMillis =
+        clock.getAsLong() - (heartbeat == null ? startMillis : heartbeat.timeMillis());
+    Member.State state =
+        switch (member.state()) {
+          case ACTIVE ->
+              silenceMillis > 1_000L * settings.deadNodeTimeoutSeconds()
+                  ? Member.State.DEAD
+                  : Member.State.ACTIVE;
+          case DEAD -> isLive(member.nodeId()) ? Member.State.ACTIVE : Member.State.DEAD;
+          case LEAVING -> Member.State.LEAVING;
+        };
+    return new Member(
+        member.nodeId(), heartbeat == null ? member.descriptor() : heartbeat.descriptor(), state);
+  }
+
+  /** A dead node stays a member, so that it can return, unless a newer one has its address. */
+  private static boolean isUnneeded(Member member, Topology topology) {
+    return switch (member.state()) {
+      case ACTIVE -> false;
+      case LEAVING -> true;
+      case DEAD ->
+          topology.members().tailMap(member.nodeId() + 1).values().stream()
+              .anyMatch(
+                  newer -> newer.descriptor().address().equals(member.descriptor().address()));
+    };
+  }
+}

@@ -1,0 +1,117 @@
+package io.kindb.control.leader;
+
+import io.kindb.control.image.Assignment;
+import io.kindb.control.image.ImageDelta;
+import io.kindb.control.image.Member;
+import io.kindb.control.image.Topology;
+import io.kindb.control.placement.Location;
+import io.kindb.control.placement.PlacementPlanner;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a planned placement for the current members, and starts and completes moves towards it. */
+final class Rebalancer {
+  /** Nodes are often added in a batch, and planning after each would move replicas twice. */
+  private static final long PLANNING_DELAY_MILLIS = 1_000;
+
+  private record PlanInput(List<Location> locations, int replicaCount) {}
+
+  private final EventLoop loop;
+  private final MoveScheduler scheduler;
+  private final Map<Integer, List<Integer>> reportedVoters = new TreeMap<>();
+  private @Nullable PlanInput input;
+  private long inputChangeMillis;
+  private long lastUpdateMillis;
+
+  /** The plan for {@code input}; null until planning starts. */
+  private @Nullable Promise<List<List<Integer>>> plan;
+
+  Rebalancer(EventLoop loop, NodeMonitor monitor) {
+    this.loop = loop;
+    scheduler = new MoveScheduler(monitor::isLive);
+    lastUpdateMillis = loop.getMonotonicMillis();
+  }
+
+  void recordMove(int groupId, List<Integer> voters) {
+    reportedVoters.put(groupId, voters);
+  }
+
+  /** Returns the number of groups that are not in place, or nothing while there is no plan. */
+  Optional<Integer> countPendingMoves(Topology topology) {
+    if (plan == null || !plan.isDone() || !createInput(topology).equals(input)) {
+      return Optional.empty();
+    }
+    List<List<Integer>> voters = plan.getValue();
+    List<Assignment> assignments = topology.assignments();
+    return Optional.of(
+        (int)
+            IntStream.range(0, voters.size())
+                .filter(
+                    groupId ->
+                        assignments.get(groupId).isMoving()
+                            || !assignments.get(groupId).hasVoters(voters.get(groupId)))
+                .count());
+  }
+
+  /** Adds the moves that have finished, and those that start now, to {@code change}. */
+  void collectChanges(Topology topology, ImageDelta.TopologyChange change) {
+    long nowMillis = loop.getMonotonicMillis();
+    scheduler.addTokens(topology.settings(), nowMillis - lastUpdateMillis);
+    lastUpdateMillis = nowMillis;
+    updatePlan(topology, nowMillis);
+    reportedVoters.forEach(
+        (groupId, voters) -> {
+          Assignment assignment = topology.assignments().get(groupId);
+          if (assignment.isMoving() && assignment.hasVoters(voters)) {
+            change.assignments().put(groupId, Assignment.of(assignment.voters()));
+          }
+        });
+    if (plan != null && plan.isDone()) {
+      change
+          .assignments()
+          .putAll(scheduler.selectChanges(topology.applyChange(change), plan.getValue()));
+    }
+    reportedVoters.clear();
+  }
+
+  private void updatePlan(Topology topology, long nowMillis) {
+    PlanInput newInput = createInput(topology);
+    if (!newInput.equals(input)) {
+      input = newInput;
+      inputChangeMillis = nowMillis;
+      plan = null;
+    } else if (plan == null && nowMillis - inputChangeMillis >= PLANNING_DELAY_MILLIS) {
+      List<List<Integer>> voters = topology.assignments().stream().map(Assignment::voters).toList();
+      plan =
+          loop.executeBlocking(
+              () ->
+                  PlacementPlanner.planPlacement(
+                      newInput.locations(), newInput.replicaCount(), voters));
+    }
+  }
+
+  /**
+   * With too few active nodes, the others keep their replicas: they may be needed for a majority.
+   */
+  private static PlanInput createInput(Topology topology) {
+    int replicaCount = topology.settings().replicaCount();
+    List<Member> members =
+        topology.members().values().stream().sorted(Comparator.comparing(Member::state)).toList();
+    long activeCount =
+        members.stream().filter(member -> member.state() == Member.State.ACTIVE).count();
+    return new PlanInput(
+        members.stream()
+            .limit(Math.max(activeCount, replicaCount))
+            .map(Member::toLocation)
+            .sorted(Comparator.comparingInt(Location::nodeId))
+            .toList(),
+        replicaCount);
+  }
+}

@@ -1,0 +1,161 @@
+package io.kindb.control.leader;
+
+import io.kindb.control.AdminRequest;
+import io.kindb.control.AdminResponse;
+import io.kindb.control.image.ImageDelta.TopologyChange;
+import io.kindb.control.image.Member;
+import io.kindb.control.image.NodeDescriptor;
+import io.kindb.control.image.Topology;
+import io.kindb.control.metadata.Leadership;
+import io.kindb.control.metadata.MetadataCommand;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes every change of the topology. Changes are computed and proposed one at a time, so each is
+ * based on the result of all earlier ones.
+ */
+final class TopologyManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopologyManager.class);
+  private static final long UPDATE_INTERVAL_MILLIS = 200;
+
+  private final Leadership leadership;
+  private final NodeMonitor monitor;
+  private final Rebalancer rebalancer;
+  private Promise<Unit> lastChange = Promise.done();
+
+  TopologyManager(EventLoop loop, Leadership leadership) {
+    this.leadership = leadership;
+    monitor = new NodeMonitor(loop::getMonotonicMillis);
+    rebalancer = new Rebalancer(loop, monitor);
+  }
+
+  void start() {
+    leadership.repeatWhileActive(
+        () ->
+            leadership
+                .sleep(UPDATE_INTERVAL_MILLIS)
+                .then(_ -> changeTopology(this::computePeriodicChange)));
+  }
+
+  void recordHeartbeat(int nodeId, NodeDescriptor descriptor) {
+    if (getTopology().members().containsKey(nodeId)) {
+      monitor.recordHeartbeat(nodeId, descriptor);
+    }
+  }
+
+  void recordMove(int groupId, List<Integer> voters) {
+    rebalancer.recordMove(groupId, voters);
+  }
+
+  Optional<Integer> countPendingMoves() {
+    return rebalancer.countPendingMoves(getTopology());
+  }
+
+  /** A member at the same address has lost its store, so its replicas are re-created at once. */
+  Promise<Unit> admitNode(NodeDescriptor node) {
+    return changeTopology(
+        topology -> {
+          var change = TopologyChange.create(null);
+          if (topology.findMemberByStoreId(node.storeId()) == null) {
+            change.members().add(new Member(topology.nextNodeId(), node, Member.State.ACTIVE));
+            for (Member member : topology.members().values()) {
+              if (member.state() == Member.State.ACTIVE
+                  && member.descriptor().address().equals(node.address())) {
+                monitor.forgetNode(member.nodeId());
+                change.members().add(member.withState(Member.State.DEAD));
+              }
+            }
+          }
+          return change;
+        });
+  }
+
+  Promise<AdminResponse> decommissionNode(int nodeId) {
+    return changeTopology(
+            topology -> {
+              var change = TopologyChange.create(null);
+              Member member = topology.members().get(nodeId);
+              if (member != null
+                  && member.state() != Member.State.LEAVING
+                  && canDecommission(topology, nodeId)) {
+                change.members().add(member.withState(Member.State.LEAVING));
+              }
+              return change;
+            })
+        .map(_ -> describeDecommission(getTopology(), nodeId));
+  }
+
+  Promise<AdminResponse> configureCluster(AdminRequest.Configure request) {
+    return changeTopology(topology -> TopologyChange.create(request.applyTo(topology.settings())))
+        .map(_ -> new AdminResponse.Done());
+  }
+
+  private static AdminResponse describeDecommission(Topology topology, int nodeId) {
+    Member member = topology.members().get(nodeId);
+    if (member == null) {
+      return nodeId > 0 && nodeId < topology.nextNodeId()
+          ? new AdminResponse.Done()
+          : new AdminResponse.Refused("the cluster has no node " + nodeId);
+    }
+    if (member.state() == Member.State.LEAVING) {
+      return new AdminResponse.Decommissioning(topology.countAssignments(nodeId));
+    }
+    return new AdminResponse.Refused(
+        "without node %d, fewer than %d nodes would remain for the replicas; add a node or lower the replica count first"
+            .formatted(nodeId, topology.settings().replicaCount()));
+  }
+
+  private static boolean canDecommission(Topology topology, int nodeId) {
+    long remainingCount =
+        topology.members().values().stream()
+            .filter(member -> member.state() == Member.State.ACTIVE && member.nodeId() != nodeId)
+            .count();
+    return remainingCount >= topology.settings().replicaCount()
+        || topology.countAssignments(nodeId) == 0;
+  }
+
+  /** Moves wait while members change, so that none is started towards a member being removed. */
+  private TopologyChange computePeriodicChange(Topology topology) {
+    var change = TopologyChange.create(null);
+    monitor.collectChanges(topology, change);
+    if (change.isEmpty()) {
+      rebalancer.collectChanges(topology, change);
+    }
+    return change;
+  }
+
+  private Promise<Unit> changeTopology(Function<Topology, TopologyChange> computation) {
+    lastChange =
+        lastChange.then(
+            _ -> {
+              TopologyChange change = computation.apply(getTopology());
+              change
+                  .members()
+                  .forEach(
+                      member ->
+                          LOGGER.info(
+                              "Node {} at {} is {}",
+                              member.nodeId(),
+                              member.descriptor().address(),
+                              member.state()));
+              change
+                  .removedNodeIds()
+                  .forEach(nodeId -> LOGGER.info("Node {} is removed from the cluster", nodeId));
+              return change.isEmpty()
+                  ? Promise.done()
+                  : leadership.propose(new MetadataCommand.ChangeTopology(change));
+            });
+    return lastChange;
+  }
+
+  private Topology getTopology() {
+    return leadership.getState().image().topology();
+  }
+}

@@ -1,0 +1,192 @@
+package io.kindb.control.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.control.ControlOptions;
+import io.kindb.control.image.ClusterImage;
+import io.kindb.control.image.ImageStore;
+import io.kindb.control.image.ImageUpdate;
+import io.kindb.control.image.NodeDescriptor;
+import io.kindb.control.image.RecordFile;
+import io.kindb.control.metadata.MetadataClient;
+import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.replication.InvalidStoreException;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeAddress;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes this node a member of a cluster, and then admits others. Owned by loop 0. */
+public final class Membership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+  private static final long JOIN_TIMEOUT_MILLIS = 5_000;
+  private static final long JOIN_INTERVAL_MILLIS = 100;
+  private static final int MAX_KNOWN_ADDRESS_COUNT = 4_096;
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final ControlOptions options;
+  private final ImageStore imageStore;
+  private final MetadataClient metadataClient;
+  private final RecordFile<StoreIdentity> identityFile;
+  private final Set<NodeAddress> joinAddresses;
+  private final Set<NodeAddress> applicantAddresses = new LinkedHashSet<>();
+  private final Set<NodeAddress> calledAddresses = new HashSet<>();
+  private final Promise<Unit> joined = new Promise<>();
+  private @Nullable StoreIdentity identity;
+  private Promise<Unit> identityWrite = Promise.done();
+  private boolean installingImage;
+
+  /**
+   * Reads the identity file. Blocks on the disk.
+   *
+   * @throws InvalidStoreException if it is corrupt, or has been lost
+   */
+  public Membership(
+      NodeRuntime runtime,
+      ControlOptions options,
+      ImageStore imageStore,
+      MetadataClient metadataClient) {
+    this.runtime = runtime;
+    this.options = options;
+    this.imageStore = imageStore;
+    this.metadataClient = metadataClient;
+    loop = runtime.getEventLoop(0);
+    identityFile =
+        new RecordFile<>(
+            runtime.getDisk(), "control/identity", RecordCodec.create(StoreIdentity.class));
+    identity = identityFile.readValue();
+    if (identity == null && imageStore.findImage() != null) {
+      throw new InvalidStoreException("file %s is missing".formatted(identityFile.name()));
+    }
+    joinAddresses = new LinkedHashSet<>(options.joinAddresses());
+    joinAddresses.addAll(imageStore.readPeerAddresses());
+  }
+
+  /** Completes when the node has an image. That of a node that was removed does not name it. */
+  public Promise<Unit> joinCluster() {
+    if (identity == null) {
+      writeIdentity(new StoreIdentity(loop.getRandom().nextLong(), null));
+    }
+    loop.getMessenger()
+        .serve(
+            MembershipRequest.SERVICE,
+            (_, request) -> identityWrite.then(_ -> handleRequest(request)));
+    if (isMember()) {
+      return Promise.done();
+    }
+    LOGGER.info("Waiting for 'kindb init' or for admission through {}", joinAddresses);
+    identityWrite.onValue(_ -> requestAdmission());
+    return joined;
+  }
+
+  public NodeDescriptor getDescriptor() {
+    return new NodeDescriptor(
+        requireNonNull(identity).storeId(),
+        runtime.getNetwork().getLocalAddress(),
+        options.zone(),
+        runtime.getEventLoops().size());
+  }
+
+  boolean isMember() {
+    return installingImage || imageStore.findImage() != null;
+  }
+
+  /** Makes {@code image} the node's first, unless it has one. Completes when that is durable. */
+  Promise<Unit> installImage(ClusterImage image) {
+    if (!isMember()) {
+      installingImage = true;
+      imageStore.installFirstImage(image).onValue(joined::complete);
+    }
+    return joined;
+  }
+
+  /** Also asks the founder, which may be in no join list. */
+  private void requestAdmission() {
+    if (isMember()) {
+      return;
+    }
+    loop.schedule(JOIN_INTERVAL_MILLIS, this::requestAdmission);
+    var addresses = new ArrayList<>(joinAddresses);
+    NodeAddress founder = requireNonNull(identity).founder();
+    if (founder != null) {
+      addresses.add(founder);
+    }
+    addresses.stream().filter(calledAddresses::add).forEach(this::sendJoin);
+  }
+
+  private void sendJoin(NodeAddress address) {
+    loop.getMessenger()
+        .callAddress(
+            MembershipRequest.SERVICE,
+            address,
+            new MembershipRequest.Join(getDescriptor()),
+            JOIN_TIMEOUT_MILLIS)
+        .onComplete(
+            (response, _) -> {
+              calledAddresses.remove(address);
+              if (response instanceof MembershipResponse.Admitted(ClusterImage image)) {
+                installImage(image);
+              }
+            });
+  }
+
+  private Promise<MembershipResponse> handleRequest(MembershipRequest request) {
+    if (isMember()) {
+      return request instanceof MembershipRequest.Join(NodeDescriptor node)
+              && imageStore.findImage() != null
+          ? admitNode(node)
+          : Promise.of(new MembershipResponse.InCluster());
+    }
+    StoreIdentity current = requireNonNull(identity);
+    if (request instanceof MembershipRequest.Join(NodeDescriptor node)
+        && applicantAddresses.size() < MAX_KNOWN_ADDRESS_COUNT) {
+      applicantAddresses.add(node.address());
+    } else if (request instanceof MembershipRequest.Reserve(NodeAddress founder)
+        && current.founder() == null) {
+      writeIdentity(new StoreIdentity(current.storeId(), founder));
+    }
+    List<NodeAddress> knownAddresses =
+        request instanceof MembershipRequest.Probe
+            ? Stream.concat(joinAddresses.stream(), applicantAddresses.stream()).distinct().toList()
+            : List.of();
+    var response =
+        new MembershipResponse.Waiting(
+            getDescriptor(), knownAddresses, requireNonNull(identity).founder());
+    return identityWrite.map(_ -> response);
+  }
+
+  /** A founder is admitted from the local image, because the metadata group needs it to start. */
+  private Promise<MembershipResponse> admitNode(NodeDescriptor node) {
+    ClusterImage image = imageStore.getImage();
+    if (image.topology().findMemberByStoreId(node.storeId()) != null) {
+      return Promise.of(new MembershipResponse.Admitted(image));
+    }
+    return metadataClient
+        .sendOnce(new MetadataRequest.AdmitNode(node))
+        .map(
+            response ->
+                response.orElse(null)
+                        instanceof
+                        MetadataResponse.Update(ImageUpdate.Snapshot(ClusterImage admittedImage))
+                    ? new MembershipResponse.Admitted(admittedImage)
+                    : new MembershipResponse.InCluster());
+  }
+
+  private void writeIdentity(StoreIdentity newIdentity) {
+    identity = newIdentity;
+    identityWrite = loop.executeBlocking(() -> identityFile.writeValue(newIdentity));
+  }
+}

@@ -1,0 +1,109 @@
+package io.kindb.control.metadata;
+
+import io.kindb.control.async.ConditionQueue;
+import io.kindb.replication.Replica;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.runtime.UnreachableException;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * One uninterrupted period in which this node leads the metadata group. Owned by loop 0. When it
+ * ends, the pending and all later operations fail with {@link UnreachableException}.
+ */
+public final class Leadership {
+  private final Replica replica;
+  private final Supplier<MetadataState> stateSupplier;
+  private final ConditionQueue waiters;
+  private final SortedMap<Long, Promise<Unit>> proposals = new TreeMap<>();
+  private boolean ended;
+
+  Leadership(Replica replica, Supplier<MetadataState> stateSupplier) {
+    this.replica = replica;
+    this.stateSupplier = stateSupplier;
+    waiters = new ConditionQueue(replica.getEventLoop());
+  }
+
+  public boolean isActive() {
+    return !ended;
+  }
+
+  /** Returns the applied state. */
+  public MetadataState getState() {
+    return stateSupplier.get();
+  }
+
+  /** Completes when {@code command} has been applied. */
+  public Promise<Unit> propose(MetadataCommand command) {
+    if (ended) {
+      return Promise.failed(createEndedException());
+    }
+    var applied = new Promise<Unit>();
+    proposals.put(replica.propose(MetadataStateMachine.encodeCommand(command)), applied);
+    return applied;
+  }
+
+  /** Completes once the applied state is known to include all that finished before this call. */
+  public Promise<Unit> confirm() {
+    Promise<Boolean> confirmation = ended ? Promise.of(false) : replica.confirmLeadership();
+    return confirmation.then(
+        confirmed -> confirmed && !ended ? Promise.done() : Promise.failed(createEndedException()));
+  }
+
+  /** Yields whether {@code condition} held in time. It is evaluated after every command. */
+  public Promise<Boolean> waitUntil(BooleanSupplier condition, long timeoutMillis) {
+    return waiters
+        .waitUntil(() -> ended || condition.getAsBoolean(), timeoutMillis)
+        .then(satisfied -> ended ? Promise.failed(createEndedException()) : Promise.of(satisfied));
+  }
+
+  /** Completes after {@code delayMillis}. */
+  public Promise<Unit> sleep(long delayMillis) {
+    return waitUntil(() -> false, delayMillis).map(_ -> Unit.VALUE);
+  }
+
+  /** Evaluates the waiting conditions after a change of the leader's own memory. */
+  public void signalChange() {
+    waiters.signalChange();
+  }
+
+  /** Repeats {@code iteration} until the leadership ends. Any other failure stops the node. */
+  public void repeatWhileActive(Supplier<Promise<Unit>> iteration) {
+    Promise.repeatWhile(() -> iteration.get().map(_ -> !ended))
+        .recover(
+            failure ->
+                ended && failure instanceof UnreachableException
+                    ? Promise.done()
+                    : Promise.failed(failure))
+        .onValue(_ -> {});
+  }
+
+  void handleApplied(long index) {
+    Promise<Unit> proposal = proposals.remove(index);
+    if (proposal != null) {
+      proposal.complete(Unit.VALUE);
+    }
+    waiters.signalChange();
+  }
+
+  /** Takes effect at once, but runs the callbacks in a later task, outside the caller. */
+  void end() {
+    ended = true;
+    replica
+        .getEventLoop()
+        .execute(
+            () -> {
+              List.copyOf(proposals.values())
+                  .forEach(proposal -> proposal.fail(createEndedException()));
+              waiters.signalChange();
+            });
+  }
+
+  private static UnreachableException createEndedException() {
+    return new UnreachableException("this node no longer leads the metadata group");
+  }
+}

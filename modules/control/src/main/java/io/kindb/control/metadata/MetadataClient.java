@@ -1,0 +1,76 @@
+package io.kindb.control.metadata;
+
+import io.kindb.control.async.Tasks;
+import io.kindb.control.image.ImageFetcher;
+import io.kindb.replication.Replica;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.UnreachableException;
+import java.util.Optional;
+
+/** Delivers requests to the metadata leader. One event loop owns each instance. */
+public final class MetadataClient {
+  /** Covers an election, and an attempt at a paused leader before it. */
+  public static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
+
+  private static final long CALL_TIMEOUT_MILLIS = MetadataRequest.MAX_WAIT_MILLIS + 1_000;
+  private static final long RETRY_DELAY_MILLIS = 50;
+
+  private final EventLoop loop;
+  private final ImageFetcher fetcher;
+  private int leaderNodeId = Network.NO_NODE;
+  private int nextVoterIndex;
+
+  public MetadataClient(EventLoop loop, ImageFetcher fetcher) {
+    this.loop = loop;
+    this.fetcher = fetcher;
+  }
+
+  /**
+   * Yields the leader's response, which is never {@code NotLeader}. Fails with {@link
+   * UnreachableException} if no leader answers within the default timeout.
+   */
+  public Promise<MetadataResponse> send(MetadataRequest request) {
+    long deadlineMillis = loop.getMonotonicMillis() + DEFAULT_TIMEOUT_MILLIS;
+    return Tasks.repeatUntilPresent(
+        () ->
+            loop.getMonotonicMillis() < deadlineMillis
+                ? sendOnce(request)
+                : Promise.failed(
+                    new UnreachableException("the metadata group has no reachable leader")));
+  }
+
+  /**
+   * Makes one attempt. If it reaches no leader, it yields nothing, after a pause where one is due.
+   */
+  public Promise<Optional<MetadataResponse>> sendOnce(MetadataRequest request) {
+    boolean guessing = leaderNodeId == Network.NO_NODE;
+    int nodeId = guessing ? selectNextVoter() : leaderNodeId;
+    return loop.getMessenger()
+        .call(MetadataRequest.SERVICE, nodeId, 0, request, CALL_TIMEOUT_MILLIS)
+        .recover(_ -> Promise.of(new MetadataResponse.NotLeader(Network.NO_NODE)))
+        .then(response -> handleResponse(nodeId, guessing, response));
+  }
+
+  /** A suggestion is followed only after a guess, so that stale suggestions cannot form a cycle. */
+  private Promise<Optional<MetadataResponse>> handleResponse(
+      int nodeId, boolean guessed, MetadataResponse response) {
+    if (!(response instanceof MetadataResponse.NotLeader(int suggestedNodeId))) {
+      leaderNodeId = nodeId;
+      return Promise.of(Optional.of(response));
+    }
+    leaderNodeId = guessed && suggestedNodeId != nodeId ? suggestedNodeId : Network.NO_NODE;
+    if (leaderNodeId != Network.NO_NODE) {
+      return Promise.of(Optional.empty());
+    }
+    fetcher.requestRefresh();
+    return loop.sleep(RETRY_DELAY_MILLIS).map(_ -> Optional.empty());
+  }
+
+  private int selectNextVoter() {
+    int[] nodeIds = fetcher.getReplicaNodeIds(Replica.METADATA_GROUP_ID);
+    nextVoterIndex %= nodeIds.length;
+    return nodeIds[nextVoterIndex++];
+  }
+}

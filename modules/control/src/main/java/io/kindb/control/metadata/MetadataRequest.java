@@ -1,0 +1,78 @@
+package io.kindb.control.metadata;
+
+import io.kindb.control.AdminRequest;
+import io.kindb.control.image.NodeDescriptor;
+import io.kindb.control.plan.Step;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Service;
+import io.kindb.runtime.Tag;
+import java.util.List;
+
+/** A request to the metadata leader. Each is idempotent, and may also yield {@code NotLeader}. */
+public sealed interface MetadataRequest {
+  Service<MetadataRequest, MetadataResponse> SERVICE =
+      new Service<>(
+          42,
+          RecordCodec.create(MetadataRequest.class),
+          RecordCodec.create(MetadataResponse.class));
+
+  /** The longest time for which the leader holds a request that waits for something. */
+  long MAX_WAIT_MILLIS = 1_500;
+
+  /**
+   * A node's heartbeat. Yields {@code Update}; with {@code awaitChange}, not before the image
+   * passes {@code revision} or the wait ends. So each change is pushed to every node as it is
+   * applied.
+   */
+  @Tag(1)
+  record Watch(NodeDescriptor sender, long revision, boolean awaitChange)
+      implements MetadataRequest {}
+
+  /** Adds a member for a store that has none. Yields {@code Update} with the whole image. */
+  @Tag(2)
+  record AdmitNode(NodeDescriptor node) implements MetadataRequest {}
+
+  /** Reports the voters that a moving group has committed. Yields {@code Done}. */
+  @Tag(3)
+  record ReportMove(int groupId, List<Integer> voters) implements MetadataRequest {}
+
+  /**
+   * Queues a DDL statement, in the order of {@code requestId}. Yields {@code Pending}, or {@code
+   * TurnGranted} when it is first and no job is running.
+   */
+  @Tag(4)
+  record AcquireTurn(TransactionId requestId) implements MetadataRequest {}
+
+  /** Gives up a turn without starting a job. Yields {@code Done}. */
+  @Tag(5)
+  record ReleaseTurn(TransactionId requestId) implements MetadataRequest {}
+
+  /** Yields {@code Done}, {@code Rejected} if the job can never start, or {@code UnknownJob}. */
+  @Tag(6)
+  record StartJob(JobHeader header, List<Step> steps) implements MetadataRequest {}
+
+  /** Yields {@code JobFinished}, {@code Pending} or {@code UnknownJob}. */
+  @Tag(7)
+  record AwaitJob(long jobId) implements MetadataRequest {}
+
+  /** Yields {@code Done} if the job is rolling back, and otherwise {@code Rejected}. */
+  @Tag(8)
+  record CancelJob(long jobId) implements MetadataRequest {}
+
+  /** Yields {@code Jobs}. */
+  @Tag(9)
+  record ListJobs() implements MetadataRequest {}
+
+  /** Yields {@code Administered}. */
+  @Tag(10)
+  record Decommission(int nodeId) implements MetadataRequest {}
+
+  /** Yields {@code Administered}. */
+  @Tag(11)
+  record Configure(AdminRequest.Configure settings) implements MetadataRequest {}
+
+  /** Yields {@code PendingMoves}. */
+  @Tag(12)
+  record CountPendingMoves() implements MetadataRequest {}
+}

@@ -1,0 +1,47 @@
+package io.kindb.control.metadata;
+
+import io.kindb.control.AdminResponse;
+import io.kindb.control.SchemaChangeStatus;
+import io.kindb.control.image.ImageUpdate;
+import io.kindb.runtime.Tag;
+import java.util.List;
+
+/** The answer to a {@link MetadataRequest}. */
+public sealed interface MetadataResponse {
+  /** The node does not lead, or stopped leading while the request was in progress. */
+  @Tag(1)
+  record NotLeader(int leaderNodeId) implements MetadataResponse {}
+
+  @Tag(2)
+  record Done() implements MetadataResponse {}
+
+  @Tag(3)
+  record Rejected() implements MetadataResponse {}
+
+  /** The wait ended; the request is to be sent again. */
+  @Tag(4)
+  record Pending() implements MetadataResponse {}
+
+  @Tag(5)
+  record Update(ImageUpdate update) implements MetadataResponse {}
+
+  /** {@code catalogVersion} was the cluster's only live version during the request. */
+  @Tag(6)
+  record TurnGranted(long catalogVersion) implements MetadataResponse {}
+
+  @Tag(7)
+  record JobFinished(JobResult result) implements MetadataResponse {}
+
+  /** The job with that id is too old to be remembered. */
+  @Tag(8)
+  record UnknownJob() implements MetadataResponse {}
+
+  @Tag(9)
+  record Jobs(List<SchemaChangeStatus> jobs) implements MetadataResponse {}
+
+  @Tag(10)
+  record Administered(AdminResponse response) implements MetadataResponse {}
+
+  @Tag(11)
+  record PendingMoves(int count) implements MetadataResponse {}
+}

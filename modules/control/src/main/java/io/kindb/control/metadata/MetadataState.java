@@ -1,0 +1,85 @@
+package io.kindb.control.metadata;
+
+import io.kindb.control.image.ClusterImage;
+import io.kindb.control.image.ImageDelta;
+import io.kindb.control.plan.Step;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of the metadata group.
+ *
+ * <p>Invariant (I14): one job runs at a time, and a version is published only by {@code StartJob},
+ * when no job is running, or by {@code CompleteStep} for the version before it.
+ *
+ * @param recentResults the most recently finished jobs, oldest first
+ */
+public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResult> recentResults) {
+  private static final int MAX_RESULT_COUNT = 256;
+
+  /** The state after a command, and the change of the image if there is one. */
+  record Transition(MetadataState state, @Nullable ImageDelta delta) {}
+
+  public long getCatalogVersion() {
+    return image.catalog().version();
+  }
+
+  /** Returns the running job if its id is {@code jobId}. */
+  public @Nullable Job findJob(long jobId) {
+    return job != null && job.header().jobId() == jobId ? job : null;
+  }
+
+  public @Nullable JobResult findResult(long jobId) {
+    return recentResults.stream()
+        .filter(result -> result.header().jobId() == jobId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  Transition applyCommand(MetadataCommand command) {
+    var unchanged = new Transition(this, null);
+    return switch (command) {
+      case MetadataCommand.Found _ -> unchanged;
+      case MetadataCommand.ChangeTopology(var change) -> applyDelta(change, job);
+      case MetadataCommand.StartJob(JobHeader header, List<Step> steps) ->
+          job == null && header.jobId() == getCatalogVersion() + 1
+              ? publishStep(Job.create(header, steps, image.catalog()))
+              : unchanged;
+      case MetadataCommand.CompleteStep(long version) ->
+          job != null && version == getCatalogVersion() ? completeStep(job) : unchanged;
+      case MetadataCommand.RecordProgress(long version, WorkProgress progress) ->
+          job != null && version == getCatalogVersion()
+              ? replaceJob(job.withProgress(progress))
+              : unchanged;
+      case MetadataCommand.FailJob(long jobId, JobError error) ->
+          job != null && job.header().jobId() == jobId
+              ? replaceJob(job.withError(error))
+              : unchanged;
+    };
+  }
+
+  private Transition completeStep(Job runningJob) {
+    if (!runningJob.isAtLastStep()) {
+      return publishStep(runningJob.advanceStep(image.catalog()));
+    }
+    var results = new ArrayList<>(recentResults);
+    results.add(new JobResult(runningJob.header(), getCatalogVersion(), runningJob.error()));
+    if (results.size() > MAX_RESULT_COUNT) {
+      results.removeFirst();
+    }
+    return new Transition(new MetadataState(image, null, results), null);
+  }
+
+  private Transition publishStep(Job newJob) {
+    return applyDelta(new ImageDelta.CatalogChange(newJob.getStep().delta()), newJob);
+  }
+
+  private Transition applyDelta(ImageDelta delta, @Nullable Job newJob) {
+    return new Transition(new MetadataState(image.applyDelta(delta), newJob, recentResults), delta);
+  }
+
+  private Transition replaceJob(Job newJob) {
+    return new Transition(new MetadataState(image, newJob, recentResults), null);
+  }
+}

@@ -1,0 +1,129 @@
+package io.kindb.control.metadata;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.control.image.ClusterImage;
+import io.kindb.control.image.ImageDelta;
+import io.kindb.control.image.ImageStore;
+import io.kindb.control.image.ImageUpdate;
+import io.kindb.replication.Replica;
+import io.kindb.replication.StateMachine;
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Unit;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica of the metadata group. Its whole state is in memory. It passes each revision to the
+ * node's image store, and hands a {@link Leadership} to a listener whenever it starts to lead.
+ */
+public final class MetadataStateMachine implements StateMachine {
+  private static final int FORMAT_VERSION = 1;
+  private static final Codec<Entry> ENTRY_CODEC = RecordCodec.create(Entry.class);
+  private static final Codec<Checkpoint> CHECKPOINT_CODEC = RecordCodec.create(Checkpoint.class);
+
+  record Entry(int formatVersion, MetadataCommand command) {}
+
+  record Checkpoint(int formatVersion, @Nullable MetadataState state) {}
+
+  private final Replica replica;
+  private final ImageStore imageStore;
+  private final Consumer<Leadership> leadershipListener;
+  private @Nullable MetadataState state;
+  private @Nullable Leadership leadership;
+
+  public MetadataStateMachine(
+      Replica replica,
+      byte @Nullable [] serializedState,
+      ImageStore imageStore,
+      Consumer<Leadership> leadershipListener) {
+    this.replica = replica;
+    this.imageStore = imageStore;
+    this.leadershipListener = leadershipListener;
+    if (serializedState != null) {
+      checkFormatVersion(serializedState);
+      state = CHECKPOINT_CODEC.decode(serializedState).state();
+    }
+    if (state != null) {
+      imageStore.applyUpdate(new ImageUpdate.Snapshot(state.image()));
+    }
+  }
+
+  static byte[] encodeCommand(MetadataCommand command) {
+    return ENTRY_CODEC.encode(new Entry(FORMAT_VERSION, command));
+  }
+
+  @Override
+  public void apply(long index, byte[] entry) {
+    checkFormatVersion(entry);
+    MetadataCommand command = ENTRY_CODEC.decode(entry).command();
+    if (state == null && command instanceof MetadataCommand.Found(ClusterImage image)) {
+      state = new MetadataState(image, null, List.of());
+    }
+    long revision = getState().image().revision();
+    MetadataState.Transition transition = getState().applyCommand(command);
+    state = transition.state();
+    ImageDelta delta = transition.delta();
+    if (delta != null) {
+      imageStore.applyUpdate(new ImageUpdate.Deltas(revision, List.of(delta)));
+    }
+    Leadership currentLeadership = leadership;
+    if (currentLeadership != null) {
+      replica.getEventLoop().execute(() -> currentLeadership.handleApplied(index));
+    }
+  }
+
+  @Override
+  public byte[] serializeState() {
+    return CHECKPOINT_CODEC.encode(new Checkpoint(FORMAT_VERSION, state));
+  }
+
+  @Override
+  public void onLeadershipGained() {
+    var newLeadership = new Leadership(replica, this::getState);
+    leadership = newLeadership;
+    replica.getEventLoop().execute(() -> startLeading(newLeadership));
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (leadership != null) {
+      leadership.end();
+      leadership = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    onLeadershipLost();
+  }
+
+  /** Until {@code Found} is applied nothing can have changed, so the node's image is the first. */
+  private void startLeading(Leadership newLeadership) {
+    Promise<Unit> founded =
+        state == null
+            ? newLeadership.propose(new MetadataCommand.Found(imageStore.getImage()))
+            : Promise.done();
+    founded.onComplete(
+        (_, _) -> {
+          if (newLeadership.isActive()) {
+            leadershipListener.accept(newLeadership);
+          }
+        });
+  }
+
+  private MetadataState getState() {
+    return requireNonNull(state, "the metadata log does not start with Found");
+  }
+
+  private static void checkFormatVersion(byte[] value) {
+    int formatVersion = new ByteReader(value).readVarInt();
+    checkInvariant(
+        formatVersion == FORMAT_VERSION, "unknown metadata formatVersion=%d", formatVersion);
+  }
+}

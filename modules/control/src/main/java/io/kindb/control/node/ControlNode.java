@@ -1,0 +1,231 @@
+package io.kindb.control.node;
+
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.control.AdminRequest;
+import io.kindb.control.ClusterInspector;
+import io.kindb.control.ControlOptions;
+import io.kindb.control.RowEvaluator;
+import io.kindb.control.SchemaChanger;
+import io.kindb.control.image.Assignment;
+import io.kindb.control.image.ImageFetcher;
+import io.kindb.control.image.ImageStore;
+import io.kindb.control.image.Member;
+import io.kindb.control.image.Topology;
+import io.kindb.control.job.JobSubmitter;
+import io.kindb.control.leader.MetadataLeader;
+import io.kindb.control.membership.ClusterInitializer;
+import io.kindb.control.membership.Membership;
+import io.kindb.control.metadata.Leadership;
+import io.kindb.control.metadata.MetadataClient;
+import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.control.metadata.MetadataStateMachine;
+import io.kindb.control.scan.ScanWorker;
+import io.kindb.replication.Replica;
+import io.kindb.replication.ReplicationNode;
+import io.kindb.replication.StateMachine;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.ClusterView;
+import io.kindb.txn.Gateway;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control plane of one node. It starts in four steps:
+ *
+ * <ol>
+ *   <li>construct it, on any thread, and create each loop's gateway with {@link #getClusterView};
+ *   <li>{@link #joinCluster} on loop 0;
+ *   <li>open replication, with {@link #createStateMachine} for the metadata group;
+ *   <li>{@link #start} on loop 0.
+ * </ol>
+ */
+public final class ControlNode {
+  /** How long a starting node waits for the newest image before it serves from its cached one. */
+  private static final long FIRST_UPDATE_TIMEOUT_MILLIS = 2_000;
+
+  private final NodeRuntime runtime;
+  private final EventLoop controlLoop;
+  private final ImageStore store;
+  private final ImageFetcher fetcher;
+  private final List<MetadataClient> clients;
+  private final Membership membership;
+  private final List<ReplicaAgent> agents = new ArrayList<>();
+  private final Promise<Gateway> controlGateway = new Promise<>();
+  private final Promise<Unit> removal = new Promise<>();
+  private @Nullable MetadataLeader leader;
+  private @Nullable Replica metadataReplica;
+  private List<Assignment> knownAssignments = List.of();
+
+  /**
+   * Reads the node's identity and cached image. Blocks on the disk.
+   *
+   * @throws InvalidStoreException if the identity is corrupt
+   */
+  public ControlNode(NodeRuntime runtime, ControlOptions options, SchemaRegistry schemas) {
+    this.runtime = runtime;
+    controlLoop = runtime.getEventLoop(0);
+    store = new ImageStore(runtime, schemas);
+    fetcher = new ImageFetcher(runtime, store);
+    clients =
+        runtime.getEventLoops().stream().map(loop -> new MetadataClient(loop, fetcher)).toList();
+    membership = new Membership(runtime, options, store, clients.getFirst());
+  }
+
+  /**
+   * Returns the placement and catalog for routing. Its {@code requestRefresh} fetches newer ones.
+   */
+  public ClusterView getClusterView() {
+    return fetcher;
+  }
+
+  /** Returns the schema changer of the gateway's loop. */
+  public SchemaChanger getSchemaChanger(Gateway gateway) {
+    return new JobSubmitter(gateway, fetcher, getClient(gateway.loop()));
+  }
+
+  public ClusterInspector getInspector(EventLoop loop) {
+    return new PollingInspector(loop, store, getClient(loop));
+  }
+
+  /**
+   * Returns a promise of loop 0 that completes when the node learns that it is no longer a member.
+   */
+  public Promise<Unit> getRemoval() {
+    return removal;
+  }
+
+  /**
+   * Yields the node's id once it is a member, at once after a restart. By then the network has its
+   * identity and the registry has a catalog. For a node that was removed, only {@link #getRemoval}
+   * completes.
+   */
+  public Promise<Integer> joinCluster() {
+    var admin =
+        new AdminService(
+            new ClusterInitializer(controlLoop, membership),
+            store,
+            getClient(controlLoop),
+            getInspector(controlLoop));
+    controlLoop
+        .getMessenger()
+        .serve(AdminRequest.SERVICE, (_, request) -> admin.handleRequest(request));
+    var nodeId = new Promise<Integer>();
+    membership
+        .joinCluster()
+        .onValue(
+            _ -> {
+              Member self =
+                  store.getTopology().findMemberByStoreId(membership.getDescriptor().storeId());
+              if (self == null) {
+                removal.complete(Unit.VALUE);
+                return;
+              }
+              fetcher.serveFetches();
+              controlLoop
+                  .getMessenger()
+                  .serve(MetadataRequest.SERVICE, this::handleMetadataRequest);
+              runtime.getNetwork().setIdentity(store.getImage().clusterId(), self.nodeId());
+              nodeId.complete(self.nodeId());
+            });
+    return nodeId;
+  }
+
+  /** Creates the node's replica of the metadata group. Replication calls it on loop 0. */
+  public StateMachine createStateMachine(Replica replica, byte @Nullable [] state) {
+    metadataReplica = replica;
+    return new MetadataStateMachine(
+        replica,
+        state,
+        store,
+        leadership -> controlGateway.onValue(gateway -> startLeader(gateway, leadership)));
+  }
+
+  /**
+   * Starts the node's duties. Completes when the node may accept clients.
+   *
+   * @param gateways one for each event loop, in their order
+   */
+  public Promise<Unit> start(
+      ReplicationNode replication, List<Gateway> gateways, RowEvaluator evaluator) {
+    var watcher = new ImageWatcher(controlLoop, store, getClient(controlLoop));
+    int nodeId = runtime.getNetwork().getLocalNodeId();
+    for (Gateway gateway : gateways) {
+      EventLoop loop = gateway.loop();
+      var agent =
+          new ReplicaAgent(
+              loop, nodeId, replication.getHost(loop), store, watcher, getClient(loop));
+      agents.add(agent);
+      loop.execute(
+          () -> {
+            agent.start(gateways.size());
+            new ScanWorker(gateway, fetcher, evaluator).start();
+          });
+    }
+    controlLoop
+        .getMessenger()
+        .serve(
+            NodeReport.SERVICE,
+            (_, request) ->
+                NodeReport.collectReport(runtime, replication, store.getSchemas(), request));
+    store.addListener(() -> handleImageChange(nodeId));
+    controlGateway.complete(gateways.getFirst());
+    var ready = new Promise<Unit>();
+    watcher.start(membership.getDescriptor()).forwardTo(ready);
+    controlLoop.sleep(FIRST_UPDATE_TIMEOUT_MILLIS).forwardTo(ready);
+    return ready;
+  }
+
+  /** Stops reclaiming leaderships. Called on loop 0 before they are handed over for a shutdown. */
+  public void prepareShutdown() {
+    runOnAgents(ReplicaAgent::stopRequestingLeadership);
+  }
+
+  private void handleImageChange(int nodeId) {
+    Topology topology = store.getTopology();
+    if (!topology.members().containsKey(nodeId)) {
+      removal.complete(Unit.VALUE);
+    } else if (!topology.assignments().equals(knownAssignments)) {
+      knownAssignments = topology.assignments();
+      runOnAgents(ReplicaAgent::startMoves);
+    }
+  }
+
+  private void runOnAgents(Consumer<ReplicaAgent> action) {
+    for (int index = 0; index < agents.size(); index++) {
+      ReplicaAgent agent = agents.get(index);
+      runtime.getEventLoop(index).execute(() -> action.accept(agent));
+    }
+  }
+
+  private void startLeader(Gateway gateway, Leadership leadership) {
+    if (leadership.isActive()) {
+      leader = new MetadataLeader(gateway, leadership, store);
+      leader.start();
+    }
+  }
+
+  private Promise<MetadataResponse> handleMetadataRequest(
+      int sourceNodeId, MetadataRequest request) {
+    if (leader == null || !leader.isActive()) {
+      return createRedirect();
+    }
+    return leader.handleRequest(sourceNodeId, request).recover(_ -> createRedirect());
+  }
+
+  private Promise<MetadataResponse> createRedirect() {
+    return Promise.of(
+        new MetadataResponse.NotLeader(
+            metadataReplica == null ? Network.NO_NODE : metadataReplica.getLeaderNodeId()));
+  }
+
+  private MetadataClient getClient(EventLoop loop) {
+    return clients.get(loop.getIndex());
+  }
+}

@@ -1,0 +1,59 @@
+package io.kindb.control.node;
+
+import io.kindb.control.image.ImageStore;
+import io.kindb.control.image.ImageUpdate;
+import io.kindb.control.image.NodeDescriptor;
+import io.kindb.control.metadata.MetadataClient;
+import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+
+/**
+ * Keeps one {@code Watch} request open at the metadata leader. It delivers each revision as soon as
+ * that is applied, and doubles as the node's heartbeat. Runs on loop 0.
+ */
+final class ImageWatcher {
+  private static final long FRESHNESS_MILLIS = 2 * MetadataRequest.MAX_WAIT_MILLIS + 1_000;
+
+  private final EventLoop loop;
+  private final ImageStore store;
+  private final MetadataClient client;
+  private final Promise<Unit> firstUpdate = new Promise<>();
+  private volatile long freshUntilMillis = Long.MIN_VALUE;
+  private boolean connected;
+
+  ImageWatcher(EventLoop loop, ImageStore store, MetadataClient client) {
+    this.loop = loop;
+    this.store = store;
+    this.client = client;
+  }
+
+  /** Starts watching. The result completes when the leader has first answered. */
+  Promise<Unit> start(NodeDescriptor descriptor) {
+    Promise.repeatWhile(() -> watchOnce(descriptor)).onValue(_ -> {});
+    return firstUpdate;
+  }
+
+  /** Returns whether the image was the newest a few seconds ago. Thread-safe. */
+  boolean isImageFresh(long nowMillis) {
+    return nowMillis < freshUntilMillis;
+  }
+
+  private Promise<Boolean> watchOnce(NodeDescriptor descriptor) {
+    long startMillis = loop.getMonotonicMillis();
+    return client
+        .sendOnce(new MetadataRequest.Watch(descriptor, store.getImage().revision(), connected))
+        .map(
+            response -> {
+              connected = response.isPresent();
+              if (response.orElse(null) instanceof MetadataResponse.Update(ImageUpdate update)) {
+                store.applyUpdate(update);
+                freshUntilMillis = startMillis + FRESHNESS_MILLIS;
+                firstUpdate.complete(Unit.VALUE);
+              }
+              return true;
+            });
+  }
+}

@@ -1,0 +1,57 @@
+package io.kindb.control.node;
+
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.control.async.Tasks;
+import io.kindb.replication.GroupStatus;
+import io.kindb.replication.Replica;
+import io.kindb.replication.ReplicationNode;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Service;
+import java.util.List;
+
+/**
+ * What one node holds at the moment.
+ *
+ * @param ledPartitions the partitions that it leads; empty unless they were requested
+ */
+record NodeReport(
+    long catalogVersion, int replicaCount, int leaderCount, List<GroupStatus> ledPartitions) {
+  static final Service<Request, NodeReport> SERVICE =
+      new Service<>(46, RecordCodec.create(Request.class), RecordCodec.create(NodeReport.class));
+
+  record Request(boolean includePartitions) {}
+
+  /** Collects the report from all loops. Called on loop 0. */
+  static Promise<NodeReport> collectReport(
+      NodeRuntime runtime, ReplicationNode replication, SchemaRegistry schemas, Request request) {
+    List<Promise<List<GroupStatus>>> replicasByLoop =
+        runtime.getEventLoops().stream()
+            .map(
+                loop ->
+                    Tasks.queryLoop(
+                        runtime.getEventLoop(0),
+                        loop,
+                        () -> replication.getHost(loop).listReplicas()))
+            .toList();
+    return Promise.all(replicasByLoop)
+        .map(
+            lists -> {
+              List<GroupStatus> replicas =
+                  lists.stream()
+                      .flatMap(List::stream)
+                      .filter(status -> status.groupId() != Replica.METADATA_GROUP_ID)
+                      .toList();
+              List<GroupStatus> led =
+                  replicas.stream()
+                      .filter(status -> status.role() == GroupStatus.Role.LEADER)
+                      .toList();
+              return new NodeReport(
+                  schemas.getLatestVersion(),
+                  replicas.size(),
+                  led.size(),
+                  request.includePartitions() ? led : List.of());
+            });
+  }
+}

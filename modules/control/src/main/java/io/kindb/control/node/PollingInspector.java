@@ -1,0 +1,145 @@
+package io.kindb.control.node;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.control.ClusterInspector;
+import io.kindb.control.NodeStatus;
+import io.kindb.control.PartitionStatus;
+import io.kindb.control.SchemaChangeStatus;
+import io.kindb.control.async.Tasks;
+import io.kindb.control.image.ImageStore;
+import io.kindb.control.image.Member;
+import io.kindb.control.image.Topology;
+import io.kindb.control.metadata.MetadataClient;
+import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.replication.GroupStatus;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports the cluster's actual state by asking every node, so it works without the metadata group.
+ */
+final class PollingInspector implements ClusterInspector {
+  private static final long REPORT_TIMEOUT_MILLIS = 1_000;
+
+  private final EventLoop loop;
+  private final ImageStore store;
+  private final MetadataClient client;
+
+  PollingInspector(EventLoop loop, ImageStore store, MetadataClient client) {
+    this.loop = loop;
+    this.store = store;
+    this.client = client;
+  }
+
+  @Override
+  public Promise<List<NodeStatus>> listNodes() {
+    Topology topology = store.getTopology();
+    return collectReports(topology, false)
+        .map(
+            reports ->
+                topology.members().values().stream()
+                    .map(member -> describeNode(topology, member, reports.get(member.nodeId())))
+                    .toList());
+  }
+
+  @Override
+  public Promise<List<PartitionStatus>> listPartitions() {
+    Topology topology = store.getTopology();
+    return collectReports(topology, true).map(reports -> describePartitions(topology, reports));
+  }
+
+  @Override
+  public Promise<List<SchemaChangeStatus>> listSchemaChanges() {
+    return client
+        .send(new MetadataRequest.ListJobs())
+        .recover(
+            _ ->
+                Promise.failed(
+                    new SqlException(
+                        SqlState.SERIALIZATION_FAILURE, "the metadata group is unavailable")))
+        .map(response -> ((MetadataResponse.Jobs) response).jobs());
+  }
+
+  /** Yields the reports of the nodes that answered, by node id. */
+  private Promise<SortedMap<Integer, NodeReport>> collectReports(
+      Topology topology, boolean includePartitions) {
+    SortedMap<Integer, NodeReport> reports = new TreeMap<>();
+    Set<Integer> nodeIds = topology.members().keySet();
+    return Tasks.runForEach(
+            nodeIds,
+            nodeIds.size(),
+            nodeId ->
+                loop.getMessenger()
+                    .call(
+                        NodeReport.SERVICE,
+                        nodeId,
+                        0,
+                        new NodeReport.Request(includePartitions),
+                        REPORT_TIMEOUT_MILLIS)
+                    .handle(
+                        report -> {
+                          reports.put(nodeId, report);
+                          return Promise.done();
+                        },
+                        _ -> Promise.done()))
+        .map(_ -> reports);
+  }
+
+  private static NodeStatus describeNode(
+      Topology topology, Member member, @Nullable NodeReport report) {
+    String state =
+        member.state() == Member.State.LEAVING
+            ? "decommissioning"
+            : report == null ? "unreachable" : "live";
+    NodeReport counts = report == null ? new NodeReport(0, 0, 0, List.of()) : report;
+    return new NodeStatus(
+        member.nodeId(),
+        member.descriptor().address(),
+        member.descriptor().zone(),
+        state,
+        counts.catalogVersion(),
+        counts.replicaCount(),
+        counts.leaderCount(),
+        topology.listMetadataNodeIds().contains(member.nodeId()));
+  }
+
+  /** If two nodes claim a partition, the one with the higher term is its leader. */
+  private static List<PartitionStatus> describePartitions(
+      Topology topology, SortedMap<Integer, NodeReport> reports) {
+    var partitions = new TreeMap<Integer, PartitionStatus>();
+    for (int partitionId = 1; partitionId <= topology.getPartitionCount(); partitionId++) {
+      List<Integer> nodeIds = topology.assignments().get(partitionId).listNodeIds();
+      partitions.put(
+          partitionId,
+          new PartitionStatus(
+              partitionId, Network.NO_NODE, nodeIds.stream().sorted().toList(), "unavailable", 0));
+    }
+    long[] terms = new long[topology.assignments().size()];
+    reports.forEach(
+        (nodeId, report) -> {
+          for (GroupStatus status : report.ledPartitions()) {
+            int partitionId = status.groupId();
+            if (status.term() >= terms[partitionId]) {
+              terms[partitionId] = status.term();
+              partitions.put(
+                  partitionId,
+                  new PartitionStatus(
+                      partitionId,
+                      nodeId,
+                      status.configuration().voters().stream().sorted().toList(),
+                      topology.assignments().get(partitionId).isMoving() ? "moving" : "ready",
+                      report.catalogVersion()));
+            }
+          }
+        });
+    return List.copyOf(partitions.values());
+  }
+}

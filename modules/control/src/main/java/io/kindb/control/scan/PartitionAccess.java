@@ -1,0 +1,189 @@
+package io.kindb.control.scan;
+
+import io.kindb.catalog.Keys;
+import io.kindb.control.async.Tasks;
+import io.kindb.control.scan.ScanTask.Cursor;
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.Page;
+import io.kindb.partition.protocol.PartitionResponse.Rows;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.runtime.UnreachableException;
+import io.kindb.txn.CommitOutcome;
+import io.kindb.txn.CommitRequest;
+import io.kindb.txn.Gateway;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Reads the newest state, and writes, under one catalog version. An operation that cannot finish
+ * fails with {@link UnreachableException}, and the coordinator repeats the task.
+ */
+final class PartitionAccess {
+  /** The keys of one request. A partition's event loop handles that many in about a millisecond. */
+  static final int PAGE_SIZE = 512;
+
+  static final int REQUEST_CONCURRENCY = 16;
+  private static final int MAX_ATTEMPT_COUNT = 40;
+  private static final long RETRY_DELAY_MILLIS = 25;
+
+  private final Gateway gateway;
+  private final FenceTag tag;
+
+  PartitionAccess(Gateway gateway, long catalogVersion) {
+    this.gateway = gateway;
+    tag = FenceTag.forTransaction(catalogVersion);
+  }
+
+  /** Returns the cursor after {@code page}, unless that was the last page. */
+  static Optional<Cursor> findNextCursor(Page page) {
+    return page.hasMore()
+        ? Optional.of(createCursor(Bytes.computeSuccessor(page.keys().getLast())))
+        : Optional.empty();
+  }
+
+  static Cursor createCursor(byte[] startKey) {
+    return new Cursor(Keys.getPartitionId(startKey), startKey);
+  }
+
+  /** Splits {@code elements} into key-ordered batches of at most a page and one partition each. */
+  static <T> List<List<T>> splitIntoBatches(Collection<T> elements, Function<T, byte[]> keyGetter) {
+    var batches = new ArrayList<List<T>>();
+    int partitionId = 0;
+    for (T element :
+        elements.stream().sorted(Comparator.comparing(keyGetter, Bytes.ORDER)).toList()) {
+      int elementPartitionId = Keys.getPartitionId(keyGetter.apply(element));
+      if (elementPartitionId != partitionId || batches.getLast().size() == PAGE_SIZE) {
+        batches.add(new ArrayList<>());
+        partitionId = elementPartitionId;
+      }
+      batches.getLast().add(element);
+    }
+    return batches;
+  }
+
+  Promise<Page> scanRows(int tableId, Cursor cursor) {
+    byte[] prefix = Keys.createRelationPrefix(cursor.partitionId(), tableId);
+    return scanRows(getStartKey(cursor, prefix), Bytes.computePrefixEnd(prefix));
+  }
+
+  Promise<Page> scanRows(byte[] startKey, byte[] endKey) {
+    var request =
+        new PartitionRequest.ScanRows(tag, ReadTime.LATEST, startKey, endKey, false, PAGE_SIZE);
+    return send(Keys.getPartitionId(startKey), request, Page.class);
+  }
+
+  Promise<Page> scanEntries(int indexId, Cursor cursor) {
+    byte[] prefix = Keys.createRelationPrefix(cursor.partitionId(), indexId);
+    return scanEntries(getStartKey(cursor, prefix), prefix);
+  }
+
+  /** Reads the entries from {@code startKey} on that start with {@code prefix}. */
+  Promise<Page> scanEntries(byte[] startKey, byte[] prefix) {
+    var request =
+        new PartitionRequest.ScanEntries(
+            tag, ReadTime.LATEST, startKey, Bytes.computePrefixEnd(prefix), false, PAGE_SIZE, 0);
+    return send(Keys.getPartitionId(prefix), request, Page.class);
+  }
+
+  /** Reads {@code keys}, which are not empty and are in one partition. */
+  Promise<Rows> getRows(List<byte[]> keys) {
+    return send(
+        Keys.getPartitionId(keys.getFirst()),
+        new PartitionRequest.GetRows(tag, ReadTime.LATEST, keys),
+        Rows.class);
+  }
+
+  Promise<Unit> removeEntries(List<byte[]> entryKeys) {
+    return Tasks.runForEach(
+        splitIntoBatches(entryKeys, key -> key),
+        REQUEST_CONCURRENCY,
+        batch ->
+            send(
+                    Keys.getPartitionId(batch.getFirst()),
+                    new PartitionRequest.RemoveEntries(batch),
+                    PartitionResponse.Done.class)
+                .map(_ -> Unit.VALUE));
+  }
+
+  /**
+   * Commits {@code writes}. Yields false, having changed nothing, if a key must be absent and is
+   * not.
+   */
+  Promise<Boolean> commitWrites(List<Condition> conditions, List<Write> writes) {
+    var request = new CommitRequest(tag);
+    conditions.forEach(request::addCondition);
+    writes.forEach(request::addWrite);
+    TransactionId age = gateway.committer().createTransactionId();
+    return retry(
+        1, () -> gateway.committer().commit(request, age).map(PartitionAccess::interpretOutcome));
+  }
+
+  private static Optional<Boolean> interpretOutcome(CommitOutcome outcome) {
+    return switch (outcome) {
+      case CommitOutcome.Committed _ -> Optional.of(true);
+      case CommitOutcome.Aborted aborted when aborted.reason() == AbortReason.ROW_EXISTS ->
+          Optional.of(false);
+      case CommitOutcome.Aborted aborted when aborted.reason() != AbortReason.SENDER_BEHIND ->
+          Optional.empty();
+      case CommitOutcome.Aborted _, CommitOutcome.Unknown _ ->
+          throw new UnreachableException("the write ended with " + outcome);
+    };
+  }
+
+  private <R extends PartitionResponse> Promise<R> send(
+      int partitionId, PartitionRequest request, Class<R> expectedType) {
+    return retry(
+        1,
+        () ->
+            gateway
+                .router()
+                .send(partitionId, request)
+                .map(
+                    response -> {
+                      if (response instanceof PartitionResponse.SenderBehind) {
+                        throw new UnreachableException(
+                            "catalog version %d is closed".formatted(tag.version()));
+                      }
+                      return Optional.of(response)
+                          .filter(expectedType::isInstance)
+                          .map(expectedType::cast);
+                    }));
+  }
+
+  private <T> Promise<T> retry(int attemptNumber, Supplier<Promise<Optional<T>>> attempt) {
+    return attempt
+        .get()
+        .then(
+            result -> {
+              if (result.isPresent()) {
+                return Promise.of(result.get());
+              }
+              return attemptNumber == MAX_ATTEMPT_COUNT
+                  ? Promise.failed(
+                      new UnreachableException(
+                          "a partition refused %d attempts".formatted(attemptNumber)))
+                  : gateway
+                      .loop()
+                      .sleep(RETRY_DELAY_MILLIS)
+                      .then(_ -> retry(attemptNumber + 1, attempt));
+            });
+  }
+
+  private static byte[] getStartKey(Cursor cursor, byte[] relationPrefix) {
+    return cursor.startKey().length == 0 ? relationPrefix : cursor.startKey();
+  }
+}

@@ -1,0 +1,164 @@
+package io.kindb.control.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Keys;
+import io.kindb.control.RowEvaluator;
+import io.kindb.control.async.Tasks;
+import io.kindb.control.scan.ScanTask.Cursor;
+import io.kindb.partition.protocol.PartitionResponse.Rows;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that the entries of a reverse index have parents, which are in the same partition (I15).
+ *
+ * <p>An entry is read, then its parent is found missing, and then the entry is confirmed at its
+ * row; so the reference existed while the parent did not. Under a guarded edge a parent with a
+ * tombstone counts as missing, since its cascade ignores the edge; otherwise the cascade will act.
+ */
+final class ReferenceValidator implements PageProcessor {
+  private final PartitionAccess access;
+  private final Edge edge;
+  private final String constraintName;
+  private final Violations violations;
+  private final EntryConfirmer childConfirmer;
+  private final boolean tombstonesAct;
+
+  ReferenceValidator(
+      PartitionAccess access, Edge edge, String constraintName, RowEvaluator evaluator) {
+    this.access = access;
+    this.edge = edge;
+    this.constraintName = constraintName;
+    violations = new Violations(edge.getChild().getTable(), evaluator);
+    childConfirmer = new EntryConfirmer(access, edge.getChild());
+    tombstonesAct = edge.getDeleteBehavior() != DeleteBehavior.GUARD;
+  }
+
+  /** Once a parent is found, the scan skips the rest of its entries. */
+  @Override
+  public Promise<Optional<Cursor>> processPage(Cursor cursor) {
+    return access
+        .scanEntries(edge.getForeignKey().reverseIndexId(), cursor)
+        .then(
+            page -> {
+              if (page.keys().isEmpty()) {
+                return Promise.of(Optional.empty());
+              }
+              SortedMap<byte[], List<byte[]>> entriesByPrefix = groupByPrefix(page.keys());
+              byte[] lastPrefix = entriesByPrefix.lastKey();
+              return removeSatisfiedPrefixes(entriesByPrefix)
+                  .then(
+                      _ ->
+                          rejectValidEntries(
+                              entriesByPrefix.values().stream().flatMap(List::stream).toList()))
+                  .map(
+                      _ ->
+                          page.hasMore() && !entriesByPrefix.containsKey(lastPrefix)
+                              ? Optional.of(
+                                  PartitionAccess.createCursor(Bytes.computePrefixEnd(lastPrefix)))
+                              : PartitionAccess.findNextCursor(page));
+            });
+  }
+
+  private static SortedMap<byte[], List<byte[]>> groupByPrefix(List<byte[]> entryKeys) {
+    var entriesByPrefix = new TreeMap<byte[], List<byte[]>>(Bytes.ORDER);
+    for (byte[] entryKey : entryKeys) {
+      entriesByPrefix
+          .computeIfAbsent(Keys.getEntryPrefix(entryKey), _ -> new ArrayList<>())
+          .add(entryKey);
+    }
+    return entriesByPrefix;
+  }
+
+  /** Removes from the map the prefixes whose parent exists. */
+  private Promise<Unit> removeSatisfiedPrefixes(SortedMap<byte[], List<byte[]>> entriesByPrefix) {
+    List<byte[]> prefixes = List.copyOf(entriesByPrefix.keySet());
+    if (!edge.getForeignKey().referencesPrimaryKey()) {
+      return Tasks.runForEach(
+          prefixes,
+          PartitionAccess.REQUEST_CONCURRENCY,
+          prefix ->
+              hasUniqueParent(requireNonNull(entriesByPrefix.get(prefix)))
+                  .map(
+                      found -> {
+                        if (found) {
+                          entriesByPrefix.remove(prefix);
+                        }
+                        return Unit.VALUE;
+                      }));
+    }
+    int parentId = edge.getParent().getId();
+    List<byte[]> parentKeys =
+        prefixes.stream()
+            .map(prefix -> Keys.replaceHeader(prefix, Keys.getPartitionId(prefix), parentId))
+            .toList();
+    return access
+        .getRows(parentKeys)
+        .map(
+            parents -> {
+              IntStream.range(0, prefixes.size())
+                  .filter(index -> isParentPresent(parents, index))
+                  .forEach(index -> entriesByPrefix.remove(prefixes.get(index)));
+              return Unit.VALUE;
+            });
+  }
+
+  private boolean isParentPresent(Rows parents, int index) {
+    return parents.values().get(index) != null
+        || (tombstonesAct
+            && Arrays.stream(parents.tombstoneIndexes()).anyMatch(tombstone -> tombstone == index));
+  }
+
+  /** A UNIQUE index encodes its key differently, so the key's values are taken from a child row. */
+  private Promise<Boolean> hasUniqueParent(List<byte[]> entryKeys) {
+    return childConfirmer
+        .confirmEntries(entryKeys)
+        .then(
+            children -> {
+              if (children.rows().isEmpty()) {
+                return Promise.of(false);
+              }
+              @Nullable Object[] keyValues =
+                  edge.getReverseIndex()
+                      .getKeyCodec()
+                      .extractValues(children.rows().getFirst().values());
+              KeyCodec parentCodec =
+                  edge.getParent().getIndex(edge.getForeignKey().parentIndexId()).getKeyCodec();
+              byte[] prefix = requireNonNull(parentCodec.encodePrefix(keyValues));
+              return access
+                  .scanEntries(prefix, prefix)
+                  .then(
+                      page ->
+                          new EntryConfirmer(access, edge.getParent()).confirmEntries(page.keys()))
+                  .map(
+                      parents ->
+                          !parents.rows().isEmpty() || (tombstonesAct && parents.anyTombstone()));
+            });
+  }
+
+  private Promise<Unit> rejectValidEntries(List<byte[]> entryKeys) {
+    return childConfirmer
+        .confirmEntries(entryKeys)
+        .map(
+            confirmation -> {
+              if (!confirmation.rows().isEmpty()) {
+                throw violations.createMissingParentError(
+                    constraintName, edge, confirmation.rows().getFirst());
+              }
+              return Unit.VALUE;
+            });
+  }
+}

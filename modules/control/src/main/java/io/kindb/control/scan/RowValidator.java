@@ -1,0 +1,72 @@
+package io.kindb.control.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.control.RowEvaluator;
+import io.kindb.control.plan.Work;
+import io.kindb.control.scan.ScanTask.Cursor;
+import io.kindb.runtime.Promise;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Checks NOT NULL, CHECK and MATCH FULL on existing rows. */
+final class RowValidator implements PageProcessor {
+  private final PartitionAccess access;
+  private final TableSchema table;
+  private final Work.ValidateRows work;
+  private final Violations violations;
+  private final List<Predicate<@Nullable Object[]>> checkPredicates;
+
+  RowValidator(
+      PartitionAccess access, TableSchema table, Work.ValidateRows work, RowEvaluator evaluator) {
+    this.access = access;
+    this.table = table;
+    this.work = work;
+    violations = new Violations(table.getTable(), evaluator);
+    checkPredicates =
+        work.checks().stream()
+            .map(check -> evaluator.compileCheck(table.getTable(), check))
+            .toList();
+  }
+
+  @Override
+  public Promise<Optional<Cursor>> processPage(Cursor cursor) {
+    return access
+        .scanRows(table.getId(), cursor)
+        .map(
+            page -> {
+              for (int index = 0; index < page.keys().size(); index++) {
+                validateRow(
+                    table
+                        .getRowCodec()
+                        .decodeRow(
+                            page.keys().get(index), requireNonNull(page.values().get(index))));
+              }
+              return PartitionAccess.findNextCursor(page);
+            });
+  }
+
+  private void validateRow(Row row) {
+    for (int columnId : work.notNullColumnIds()) {
+      if (row.values()[columnId] == null) {
+        throw violations.createNullValueError(columnId, row);
+      }
+    }
+    for (int index = 0; index < checkPredicates.size(); index++) {
+      if (!checkPredicates.get(index).test(row.values())) {
+        throw violations.createCheckError(work.checks().get(index).name(), row);
+      }
+    }
+    for (ForeignKey key : work.matchFullKeys()) {
+      long nullCount = key.childColumnIds().stream().filter(id -> row.values()[id] == null).count();
+      if (nullCount > 0 && nullCount < key.childColumnIds().size()) {
+        throw violations.createPartialNullError(key.name(), row);
+      }
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.kindb.control.scan;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.control.RowEvaluator;
+import io.kindb.control.image.ImageFetcher;
+import io.kindb.control.metadata.JobError;
+import io.kindb.control.plan.Work;
+import io.kindb.control.scan.ScanTask.Cursor;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.runtime.UnreachableException;
+import io.kindb.txn.Gateway;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+
+/** Executes the {@link ScanTask}s that are sent to one event loop. */
+public final class ScanWorker {
+  /** The pages in progress, which bounds the time that a foreground request queues behind them. */
+  static final int PAGE_CONCURRENCY = 4;
+
+  private static final long TASK_DURATION_MILLIS = 500;
+  private static final long CATALOG_TIMEOUT_MILLIS = 2_000;
+
+  private final Gateway gateway;
+  private final ImageFetcher fetcher;
+  private final RowEvaluator evaluator;
+
+  public ScanWorker(Gateway gateway, ImageFetcher fetcher, RowEvaluator evaluator) {
+    this.gateway = gateway;
+    this.fetcher = fetcher;
+    this.evaluator = evaluator;
+  }
+
+  /** Starts answering tasks. Called on the gateway's loop. */
+  public void start() {
+    gateway.loop().getMessenger().serve(ScanTask.SERVICE, (_, task) -> executeTask(task));
+  }
+
+  private Promise<ScanTask.Result> executeTask(ScanTask task) {
+    return fetcher
+        .waitForCatalog(gateway.loop(), task.catalogVersion(), CATALOG_TIMEOUT_MILLIS)
+        .then(_ -> processCursors(createProcessor(task), task.cursors()))
+        .map(remainingCursors -> new ScanTask.Result(remainingCursors, null))
+        .recover(
+            failure ->
+                failure instanceof UnreachableException
+                    ? Promise.failed(failure)
+                    : Promise.of(new ScanTask.Result(List.of(), convertFailure(failure))));
+  }
+
+  /** An unexpected failure would recur on every retry, so it also rolls the change back. */
+  private static JobError convertFailure(RuntimeException failure) {
+    if (failure instanceof SqlException violation) {
+      return JobError.of(violation);
+    }
+    LoggerFactory.getLogger(ScanWorker.class).error("A schema change failed unexpectedly", failure);
+    return JobError.of(new SqlException(SqlState.INTERNAL_ERROR, failure.toString()));
+  }
+
+  private Promise<List<Cursor>> processCursors(PageProcessor processor, List<Cursor> cursors) {
+    long deadlineMillis = gateway.loop().getMonotonicMillis() + TASK_DURATION_MILLIS;
+    var queue = new ArrayDeque<>(cursors);
+    var readers = new ArrayList<Promise<Unit>>();
+    for (int count = 0; count < PAGE_CONCURRENCY; count++) {
+      readers.add(
+          Promise.repeatWhile(
+              () -> {
+                if (queue.isEmpty()
+                    || processor.isBufferFull()
+                    || gateway.loop().getMonotonicMillis() >= deadlineMillis) {
+                  return Promise.of(false);
+                }
+                return processor
+                    .processPage(queue.removeFirst())
+                    .then(
+                        next -> {
+                          next.ifPresent(queue::addFirst);
+                          return yieldToForeground();
+                        });
+              }));
+    }
+    return Promise.all(readers).then(_ -> processor.flush()).map(_ -> List.copyOf(queue));
+  }
+
+  /** Lets the loop poll its connections before the next page. Yields true. */
+  private Promise<Boolean> yieldToForeground() {
+    var resumed = new Promise<Boolean>();
+    gateway.loop().executeNextTurn(() -> resumed.complete(true));
+    return resumed;
+  }
+
+  private PageProcessor createProcessor(ScanTask task) {
+    Schema schema = fetcher.getSchemas().findSchema(task.catalogVersion());
+    if (schema == null) {
+      throw new UnreachableException("this node lacks catalog version " + task.catalogVersion());
+    }
+    var access = new PartitionAccess(gateway, task.catalogVersion());
+    return switch (task.work()) {
+      case Work.Backfill work ->
+          new Backfiller(access, schema.getTable(work.tableId()), work.indexIds());
+      case Work.ValidateRows work ->
+          new RowValidator(access, schema.getTable(work.tableId()), work, evaluator);
+      case Work.ValidateUnique work -> {
+        TableSchema table = schema.getTable(work.tableId());
+        yield new UniqueValidator(
+            new EntryConfirmer(access, table),
+            table.getTable().getIndex(work.indexId()),
+            new Violations(table.getTable(), evaluator));
+      }
+      case Work.ValidateReferences work ->
+          new ReferenceValidator(
+              access, schema.getEdge(work.foreignKeyId()), work.constraintName(), evaluator);
+      case Work.CopyRows work ->
+          new RowCopier(
+              access,
+              schema.getTable(work.sourceTableId()),
+              schema.getTable(work.targetTableId()),
+              evaluator);
+      case Work.RemoveStaleEntries work ->
+          new StaleEntryRemover(
+              new EntryConfirmer(access, schema.getTable(work.tableId())), work.indexId());
+    };
+  }
+}
