@@ -6,6 +6,7 @@ import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -87,7 +88,7 @@ public record CatalogDelta(
     if (changes.isEmpty() && removedIds.isEmpty()) {
       return source;
     }
-    SortedMap<Integer, T> merged = Elements.mapById(source, idGetter);
+    Map<Integer, T> merged = Elements.mapById(source, idGetter);
     removedIds.forEach(merged::remove);
     merged.putAll(Elements.mapById(changes, idGetter));
     return List.copyOf(merged.values());
