@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
@@ -38,7 +38,7 @@ final class MoveScheduler {
   /**
    * Returns the assignments to change now, by group id. {@code plan} has the voters of each group.
    */
-  SortedMap<Integer, Assignment> selectChanges(Topology topology, List<List<Integer>> plan) {
+  NavigableMap<Integer, Assignment> selectChanges(Topology topology, List<List<Integer>> plan) {
     var changes = new TreeMap<Integer, Assignment>();
     var incomingCounts = new HashMap<Integer, Integer>();
     var candidates = new ArrayDeque<Integer>();

@@ -8,8 +8,8 @@ import io.kindb.runtime.Unit;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** One search for the started nodes that are connected to this one through join lists. */
@@ -18,7 +18,7 @@ final class Discovery {
 
   private final Messenger messenger;
   private final Set<NodeAddress> probedAddresses = new HashSet<>();
-  private final SortedMap<Long, Waiting> nodesByStoreId = new TreeMap<>();
+  private final NavigableMap<Long, Waiting> nodesByStoreId = new TreeMap<>();
   private boolean memberFound;
 
   private Discovery(Messenger messenger) {

@@ -85,6 +85,13 @@ public final class ControlNode {
     return fetcher;
   }
 
+  /** Fetches newer catalog versions in the background, unless the node has {@code version}. */
+  public void requestCatalog(long version) {
+    if (store.getSchemas().getLatestVersion() < version) {
+      fetcher.requestRefresh();
+    }
+  }
+
   /** Returns the schema changer of the gateway's loop. */
   public SchemaChanger getSchemaChanger(Gateway gateway) {
     return new JobSubmitter(gateway, fetcher, getClient(gateway.loop()));

@@ -18,8 +18,8 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -69,9 +69,9 @@ final class PollingInspector implements ClusterInspector {
   }
 
   /** Yields the reports of the nodes that answered, by node id. */
-  private Promise<SortedMap<Integer, NodeReport>> collectReports(
+  private Promise<NavigableMap<Integer, NodeReport>> collectReports(
       Topology topology, boolean includePartitions) {
-    SortedMap<Integer, NodeReport> reports = new TreeMap<>();
+    NavigableMap<Integer, NodeReport> reports = new TreeMap<>();
     Set<Integer> nodeIds = topology.members().keySet();
     return Tasks.runForEach(
             nodeIds,
@@ -113,7 +113,7 @@ final class PollingInspector implements ClusterInspector {
 
   /** If two nodes claim a partition, the one with the higher term is its leader. */
   private static List<PartitionStatus> describePartitions(
-      Topology topology, SortedMap<Integer, NodeReport> reports) {
+      Topology topology, NavigableMap<Integer, NodeReport> reports) {
     var partitions = new TreeMap<Integer, PartitionStatus>();
     for (int partitionId = 1; partitionId <= topology.getPartitionCount(); partitionId++) {
       List<Integer> nodeIds = topology.assignments().get(partitionId).listNodeIds();

@@ -10,8 +10,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,7 +26,7 @@ final class LeaderBalancer {
 
   private final List<List<Integer>> replicas;
   private final int[] leaders;
-  private final List<SortedSet<Integer>> partitionsByLeader = new ArrayList<>();
+  private final List<NavigableSet<Integer>> partitionsByLeader = new ArrayList<>();
 
   private LeaderBalancer(int nodeCount, List<List<Integer>> replicas) {
     this.replicas = replicas;

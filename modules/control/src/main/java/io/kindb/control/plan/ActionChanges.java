@@ -9,8 +9,8 @@ import io.kindb.catalog.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -30,7 +30,7 @@ final class ActionChanges {
     Set<Integer> childTableIds =
         findAffectedTableIds(CatalogDelta.compute(previous, next), previous);
     Map<EdgeIdentity, Edge> previousEdges = findActingEdges(previous, childTableIds);
-    SortedMap<Integer, ForeignKey> changedKeys = new TreeMap<>();
+    NavigableMap<Integer, ForeignKey> changedKeys = new TreeMap<>();
     findActingEdges(next, childTableIds)
         .forEach(
             (identity, edge) -> {

@@ -7,8 +7,8 @@ import io.kindb.catalog.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
 
@@ -53,7 +53,7 @@ public record CatalogDelta(
   /** Returns the tables, indexes and sequences of {@code source} whose data this delta abandons. */
   public List<Integer> listDroppedRelationIds(Catalog source) {
     var droppedIds = new TreeSet<Integer>();
-    SortedMap<Integer, Table> changedTables = Elements.mapById(tables, Table::id);
+    NavigableMap<Integer, Table> changedTables = Elements.mapById(tables, Table::id);
     for (Table table : source.tables()) {
       boolean removed = removedIds.contains(table.id());
       if (removed) {
@@ -73,7 +73,7 @@ public record CatalogDelta(
 
   private static <T> List<T> findChanges(
       List<T> source, List<T> target, ToIntFunction<T> idGetter, List<Integer> removedIds) {
-    SortedMap<Integer, T> unmatched = Elements.mapById(source, idGetter);
+    NavigableMap<Integer, T> unmatched = Elements.mapById(source, idGetter);
     var changes = new ArrayList<T>();
     for (T element : target) {
       if (!Objects.equals(element, unmatched.remove(idGetter.applyAsInt(element)))) {

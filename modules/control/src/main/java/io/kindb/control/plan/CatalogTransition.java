@@ -13,9 +13,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class CatalogTransition {
   private final Catalog base;
   private final Catalog target;
-  private final SortedMap<Integer, Table> baseTables;
-  private final SortedMap<Integer, Table> targetTables;
+  private final NavigableMap<Integer, Table> baseTables;
+  private final NavigableMap<Integer, Table> targetTables;
   private final List<Table> createdTables = new ArrayList<>();
   private final List<Table> droppedTables = new ArrayList<>();
-  private final SortedMap<Integer, TableTransition> alteredTables = new TreeMap<>();
-  private final SortedMap<Integer, ForeignKeyTransition> alteredKeys = new TreeMap<>();
+  private final NavigableMap<Integer, TableTransition> alteredTables = new TreeMap<>();
+  private final NavigableMap<Integer, ForeignKeyTransition> alteredKeys = new TreeMap<>();
   private final List<ForeignKey> keysOfCreatedTables = new ArrayList<>();
   private final List<ForeignKey> keysOfDroppedTables = new ArrayList<>();
 
@@ -49,7 +49,8 @@ final class CatalogTransition {
         .filter(baseTables::containsKey)
         .map(baseTables::get)
         .forEach(droppedTables::add);
-    SortedMap<Integer, ForeignKey> baseKeys = Elements.mapById(base.foreignKeys(), ForeignKey::id);
+    NavigableMap<Integer, ForeignKey> baseKeys =
+        Elements.mapById(base.foreignKeys(), ForeignKey::id);
     delta.foreignKeys().forEach(key -> addChangedKey(baseKeys.get(key.id()), key));
     delta.removedIds().stream()
         .filter(baseKeys::containsKey)
@@ -66,7 +67,7 @@ final class CatalogTransition {
       return target;
     }
     var tables = new TreeMap<>(baseTables);
-    SortedMap<Integer, ForeignKey> keys = Elements.mapById(base.foreignKeys(), ForeignKey::id);
+    NavigableMap<Integer, ForeignKey> keys = Elements.mapById(base.foreignKeys(), ForeignKey::id);
     alteredTables.forEach((id, table) -> tables.put(id, table.computeTable(phase)));
     alteredKeys.forEach((id, key) -> keys.compute(id, (_, _) -> key.computeKey(phase)));
     boolean published = !phase.isBefore(Phase.PUBLISH);
@@ -158,7 +159,7 @@ final class CatalogTransition {
 
   /** A sequence outlives every version in which a column may draw from it. */
   private List<Sequence> computeSequences(boolean published) {
-    SortedMap<Integer, Sequence> sequences = Elements.mapById(base.sequences(), Sequence::id);
+    NavigableMap<Integer, Sequence> sequences = Elements.mapById(base.sequences(), Sequence::id);
     if (published) {
       Set<String> targetNames =
           target.sequences().stream().map(Sequence::name).collect(Collectors.toSet());

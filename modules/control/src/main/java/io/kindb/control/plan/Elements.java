@@ -11,7 +11,7 @@ import io.kindb.catalog.Table;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -20,7 +20,7 @@ import java.util.function.UnaryOperator;
 final class Elements {
   private Elements() {}
 
-  static <T> SortedMap<Integer, T> mapById(Collection<T> elements, ToIntFunction<T> idGetter) {
+  static <T> NavigableMap<Integer, T> mapById(Collection<T> elements, ToIntFunction<T> idGetter) {
     var elementsById = new TreeMap<Integer, T>();
     elements.forEach(element -> elementsById.put(idGetter.applyAsInt(element), element));
     return elementsById;

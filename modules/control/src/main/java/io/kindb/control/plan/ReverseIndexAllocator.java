@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * exactly those columns only names it.
  */
 final class ReverseIndexAllocator {
-  private final SortedMap<Integer, Table> baseTables;
-  private final SortedMap<Integer, ForeignKey> foreignKeys;
+  private final NavigableMap<Integer, Table> baseTables;
+  private final NavigableMap<Integer, ForeignKey> foreignKeys;
   private int nextId;
 
   private ReverseIndexAllocator(Catalog base, Catalog target) {
@@ -41,7 +41,7 @@ final class ReverseIndexAllocator {
   }
 
   private Table completeTable(Table table, List<ForeignKey> keys) {
-    SortedMap<Integer, Index> indexes = Elements.mapById(table.indexes(), Index::id);
+    NavigableMap<Integer, Index> indexes = Elements.mapById(table.indexes(), Index::id);
     Table baseTable = baseTables.get(table.id());
     List<Index> baseIndexes = baseTable == null ? List.of() : baseTable.indexes();
     indexes
@@ -73,7 +73,7 @@ final class ReverseIndexAllocator {
   }
 
   private static void shareWithNewIndexes(
-      SortedMap<Integer, Index> indexes, List<Index> baseIndexes) {
+      NavigableMap<Integer, Index> indexes, List<Index> baseIndexes) {
     for (Index index : List.copyOf(indexes.values())) {
       if (index.kind() != Index.Kind.SECONDARY
           || baseIndexes.stream().anyMatch(baseIndex -> baseIndex.id() == index.id())) {

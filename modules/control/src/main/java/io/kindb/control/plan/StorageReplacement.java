@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.SortedSet;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -26,8 +26,8 @@ import java.util.stream.Stream;
  * foreign keys are guarded, so that no cascade changes it either.
  */
 final class StorageReplacement {
-  private final SortedSet<Integer> replacedTableIds = new TreeSet<>();
-  private final SortedMap<Integer, Table> rewriteTargets = new TreeMap<>();
+  private final NavigableSet<Integer> replacedTableIds = new TreeSet<>();
+  private final NavigableMap<Integer, Table> rewriteTargets = new TreeMap<>();
   private final Map<Integer, Integer> newIds = new TreeMap<>();
   private int nextId;
 

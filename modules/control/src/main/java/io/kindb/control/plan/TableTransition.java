@@ -7,7 +7,7 @@ import io.kindb.catalog.Index;
 import io.kindb.catalog.Table;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 
 /**
  * The states of a table that exists before and after a change, with its columns, indexes and CHECK
@@ -39,7 +39,7 @@ record TableTransition(Table base, Table target) {
   }
 
   List<Index> listAddedIndexes() {
-    SortedMap<Integer, Index> baseIndexes = Elements.mapById(base.indexes(), Index::id);
+    NavigableMap<Integer, Index> baseIndexes = Elements.mapById(base.indexes(), Index::id);
     return target.indexes().stream().filter(index -> !baseIndexes.containsKey(index.id())).toList();
   }
 
@@ -93,7 +93,7 @@ record TableTransition(Table base, Table target) {
   }
 
   private List<Index> computeIndexes(Phase phase) {
-    SortedMap<Integer, Index> indexes = Elements.mapById(base.indexes(), Index::id);
+    NavigableMap<Integer, Index> indexes = Elements.mapById(base.indexes(), Index::id);
     if (phase.isBefore(Phase.PUBLISH)) {
       ElementState state =
           phase == Phase.ADD_DELETE_ONLY ? ElementState.DELETE_ONLY : ElementState.WRITE_ONLY;
@@ -117,7 +117,7 @@ record TableTransition(Table base, Table target) {
     if (!phase.isBefore(Phase.PUBLISH)) {
       return target.checks();
     }
-    SortedMap<Integer, CheckConstraint> checks =
+    NavigableMap<Integer, CheckConstraint> checks =
         Elements.mapById(base.checks(), CheckConstraint::id);
     if (phase != Phase.ADD_DELETE_ONLY) {
       for (CheckConstraint check : target.checks()) {

@@ -16,8 +16,8 @@ import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +57,7 @@ final class ReferenceValidator implements PageProcessor {
               if (page.keys().isEmpty()) {
                 return Promise.of(Optional.empty());
               }
-              SortedMap<byte[], List<byte[]>> entriesByPrefix = groupByPrefix(page.keys());
+              NavigableMap<byte[], List<byte[]>> entriesByPrefix = groupByPrefix(page.keys());
               byte[] lastPrefix = entriesByPrefix.lastKey();
               return removeSatisfiedPrefixes(entriesByPrefix)
                   .then(
@@ -73,7 +73,7 @@ final class ReferenceValidator implements PageProcessor {
             });
   }
 
-  private static SortedMap<byte[], List<byte[]>> groupByPrefix(List<byte[]> entryKeys) {
+  private static NavigableMap<byte[], List<byte[]>> groupByPrefix(List<byte[]> entryKeys) {
     var entriesByPrefix = new TreeMap<byte[], List<byte[]>>(Bytes.ORDER);
     for (byte[] entryKey : entryKeys) {
       entriesByPrefix
@@ -84,7 +84,8 @@ final class ReferenceValidator implements PageProcessor {
   }
 
   /** Removes from the map the prefixes whose parent exists. */
-  private Promise<Unit> removeSatisfiedPrefixes(SortedMap<byte[], List<byte[]>> entriesByPrefix) {
+  private Promise<Unit> removeSatisfiedPrefixes(
+      NavigableMap<byte[], List<byte[]>> entriesByPrefix) {
     List<byte[]> prefixes = List.copyOf(entriesByPrefix.keySet());
     if (!edge.getForeignKey().referencesPrimaryKey()) {
       return Tasks.runForEach(

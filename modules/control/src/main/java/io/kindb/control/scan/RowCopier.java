@@ -19,8 +19,8 @@ import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ final class RowCopier implements PageProcessor {
   private final TableSchema source;
   private final TableSchema target;
   private final Violations violations;
-  private final SortedMap<byte[], Row> rowsByKey = new TreeMap<>(Bytes.ORDER);
+  private final NavigableMap<byte[], Row> rowsByKey = new TreeMap<>(Bytes.ORDER);
   private long bufferedBytes;
 
   RowCopier(

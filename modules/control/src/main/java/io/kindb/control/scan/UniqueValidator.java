@@ -11,8 +11,8 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** Looks for equal keys in a backfilled UNIQUE index, where they are adjacent in one partition. */
@@ -26,7 +26,7 @@ record UniqueValidator(EntryConfirmer confirmer, Index index, Violations violati
         .scanEntries(index.id(), cursor)
         .then(
             page -> {
-              SortedSet<byte[]> repeatedPrefixes = findRepeatedPrefixes(page);
+              NavigableSet<byte[]> repeatedPrefixes = findRepeatedPrefixes(page);
               return Tasks.runForEach(
                       repeatedPrefixes, PartitionAccess.REQUEST_CONCURRENCY, this::validateKey)
                   .map(
@@ -44,7 +44,7 @@ record UniqueValidator(EntryConfirmer confirmer, Index index, Violations violati
             });
   }
 
-  private static SortedSet<byte[]> findRepeatedPrefixes(Page page) {
+  private static NavigableSet<byte[]> findRepeatedPrefixes(Page page) {
     var repeatedPrefixes = new TreeSet<>(Bytes.ORDER);
     byte[] previousPrefix = {};
     for (byte[] entryKey : page.keys()) {
