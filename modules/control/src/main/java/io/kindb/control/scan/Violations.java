@@ -7,7 +7,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlException.Field;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.control.RowEvaluator;
+import io.kindb.integrity.RowEvaluator;
 import java.util.List;
 import java.util.stream.Collectors;
 
