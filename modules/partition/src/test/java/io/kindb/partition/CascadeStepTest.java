@@ -1,0 +1,70 @@
+package io.kindb.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.Row;
+import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Fence;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CascadeStepTest extends PartitionTestBase {
+  private final Row child = createRow(TestPartition.CHILDREN, 5, 1);
+
+  @BeforeEach
+  void insertRows() {
+    commit(insertParent(ALONE, 1, 10));
+    commit(insertChild(ALONE, child));
+  }
+
+  @Test
+  void lateStepSparesRecreatedRow() {
+    assertThat(applyStep(1))
+        .isEqualTo(
+            new PartitionResponse.StepResults(List.of(PartitionResponse.StepStatus.DONE), 1));
+    commit(insertChild(ALONE, createRow(TestPartition.CHILDREN, 5, 1)));
+    assertThat(applyStep(1))
+        .isEqualTo(
+            new PartitionResponse.StepResults(List.of(PartitionResponse.StepStatus.DONE), 0));
+    assertThat(readValue(child.key(), ReadTime.LATEST)).isEqualTo(1L);
+  }
+
+  @Test
+  void tombstoneTravelsInSnapshotAndReservesItsKey() {
+    commit(deleteRow(getParentKey(1)));
+    partition.replaceLeader();
+    assertThat(partition.tombstones)
+        .extracting(TombstoneHandle::isActive)
+        .containsExactly(false, true);
+    assertThat(getAbortReason(insertParent(ALONE, 1, 11))).isEqualTo(AbortReason.TOMBSTONE);
+  }
+
+  @Test
+  void closedVersionAcceptsStepsUntilItHasDrained() {
+    commit(deleteRow(getParentKey(1)));
+    partition.installCatalog(2);
+    var closed = new Fence(1, 2, 2);
+    assertThat(partition.call(new PartitionRequest.AdvanceFence(closed, 0)))
+        .isEqualTo(new PartitionResponse.FenceStatus(closed, false));
+    assertThat(getAbortReason(insertParent(ALONE, 2, 20))).isEqualTo(AbortReason.SENDER_BEHIND);
+    assertThat(applyStep(1)).isInstanceOf(PartitionResponse.StepResults.class);
+    partition.tombstones.getFirst().removeTombstone(List.of(getEntryKey(child)));
+    partition.applyLog();
+    var retired = new Fence(2, 2, 2);
+    assertThat(partition.call(new PartitionRequest.AdvanceFence(retired, 0)))
+        .isEqualTo(new PartitionResponse.FenceStatus(retired, true));
+    assertThat(applyStep(1)).isEqualTo(new PartitionResponse.SenderBehind(2));
+    assertThat(applyStep(3)).isEqualTo(new PartitionResponse.PartitionBehind());
+  }
+
+  private PartitionResponse applyStep(long catalogVersion) {
+    var step = new PartitionRequest.Step(TestPartition.FOREIGN_KEY, getEntryKey(child));
+    return partition.call(
+        new PartitionRequest.ApplySteps(catalogVersion, partition.createId(), 1, List.of(step)));
+  }
+}

@@ -1,0 +1,131 @@
+package io.kindb.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionRequest.Prepare;
+import io.kindb.partition.protocol.PartitionRequest.Resolve;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CommitProtocolTest extends PartitionTestBase {
+  @Test
+  void duplicateInsertDoesNotRestoreDeletedRow() {
+    Prepare insert = insertParent(ALONE, 1, 10);
+    long timestamp = commit(insert);
+    commit(deleteRow(getParentKey(1)));
+    partition.replaceLeader();
+    assertThat(commit(insert)).isEqualTo(timestamp);
+    partition.runFor(20);
+    assertThat(partition.host.computeBacklog().outcomeCount()).isZero();
+    assertThat(partition.call(insert)).isEqualTo(new PartitionResponse.OutcomeUnknown());
+    assertThat(readValue(getParentKey(1), ReadTime.LATEST)).isNull();
+  }
+
+  @Test
+  void noVoteStandsAfterItsConditionBecomesTrue() {
+    Prepare insert = insertChild(WITH_OTHERS, createRow(TestPartition.CHILDREN, 5, 1));
+    assertThat(getAbortReason(insert)).isEqualTo(AbortReason.ROW_ABSENT);
+    commit(insertParent(ALONE, 1, 10));
+    partition.replaceLeader();
+    assertThat(getAbortReason(insert)).isEqualTo(AbortReason.ALREADY_ABORTED);
+  }
+
+  @Test
+  void recoveryPreventsLaterYesVote() {
+    Prepare insert = insertParent(WITH_OTHERS, 1, 10);
+    assertThat(getAbortReason(new PartitionRequest.RecoverVote(insert.id())))
+        .isEqualTo(AbortReason.ALREADY_ABORTED);
+    assertThat(getAbortReason(insert)).isEqualTo(AbortReason.ALREADY_ABORTED);
+  }
+
+  @Test
+  void newLeaderKeepsPreparedLocksAndStartsRecovery() {
+    Prepare insert = insertParent(WITH_OTHERS, 1, 10);
+    Promise<PartitionResponse> vote = partition.send(insert);
+    partition.replaceLeader();
+    assertThat(vote.getValue()).isInstanceOf(PartitionResponse.NotLeader.class);
+    assertThat(getAbortReason(insertParent(WITH_OTHERS, 1, 11)))
+        .isEqualTo(AbortReason.LOCK_CONFLICT);
+    partition.runFor(1);
+    assertThat(partition.recoveredIds).containsExactly(insert.id());
+    partition.call(new Resolve(insert.id(), prepare(insert)));
+    assertThat(readValue(getParentKey(1), ReadTime.LATEST)).isEqualTo(10L);
+  }
+
+  @Test
+  void commitIsRememberedUntilAllParticipantsHaveAppliedIt() {
+    Prepare insert = insertParent(WITH_OTHERS, 1, 10);
+    long timestamp = prepare(insert);
+    partition.call(new Resolve(insert.id(), timestamp));
+    commit(insertParent(ALONE, 2, 20));
+    partition.runFor(30);
+    assertThat(partition.call(new PartitionRequest.RecoverVote(insert.id())))
+        .isEqualTo(new PartitionResponse.Committed(timestamp, true));
+    partition.delivery.complete(Unit.VALUE);
+    partition.runFor(10);
+    assertThat(partition.host.computeBacklog().outcomeCount()).isZero();
+  }
+
+  @Test
+  void olderTransactionWaitsForYoungerOne() {
+    commit(insertParent(ALONE, 1, 10));
+    Prepare older = updateParent(WITH_OTHERS, 1, 11);
+    Prepare younger = updateParent(WITH_OTHERS, 1, 12);
+    prepare(younger);
+    Promise<PartitionResponse> vote = partition.send(older);
+    partition.applyLog();
+    assertThat(vote.isDone()).isFalse();
+    partition.call(new Resolve(younger.id(), Resolve.ABORT));
+    assertThat(vote.getValue()).isInstanceOf(PartitionResponse.Prepared.class);
+  }
+
+  @Test
+  void waitingDeleteExcludesNewReferences() {
+    commit(insertParent(ALONE, 1, 10));
+    Prepare first = insertChild(WITH_OTHERS, createRow(TestPartition.CHILDREN, 5, 1));
+    long timestamp = prepare(first);
+    Promise<PartitionResponse> delete = partition.send(deleteRow(getParentKey(1)));
+    assertThat(getAbortReason(insertChild(WITH_OTHERS, createRow(TestPartition.CHILDREN, 6, 1))))
+        .isEqualTo(AbortReason.LOCK_CONFLICT);
+    partition.call(new Resolve(first.id(), timestamp));
+    assertThat(((PartitionResponse.Committed) delete.getValue()).mayCascade()).isTrue();
+    assertThat(getAbortReason(insertChild(ALONE, createRow(TestPartition.CHILDREN, 6, 1))))
+        .isEqualTo(AbortReason.TOMBSTONE);
+  }
+
+  @Test
+  void intentExcludesReferencesAndIsLostWithLeadership() {
+    commit(insertParent(ALONE, 1, 10));
+    TransactionId age = partition.createId();
+    var acquire =
+        new PartitionRequest.AcquireIntent(TAG, age, getParentKey(1), LockMode.EXCLUSIVE, false);
+    long token = ((PartitionResponse.IntentGranted) partition.call(acquire)).intentToken();
+    assertThat(getAbortReason(insertChild(ALONE, createRow(TestPartition.CHILDREN, 5, 1))))
+        .isEqualTo(AbortReason.INTENT_CONFLICT);
+    partition.replaceLeader();
+    assertThat(partition.call(acquire)).isInstanceOf(PartitionResponse.IntentGranted.class);
+    var condition =
+        new Condition.RowLive(
+            getParentKey(1), LockMode.EXCLUSIVE, Condition.ANY, Condition.ANY, token);
+    var delete =
+        new Prepare(
+            partition.createId(),
+            age,
+            TAG,
+            ALONE,
+            List.of(condition),
+            List.of(new Write.DeleteRow(getParentKey(1))),
+            new PartitionRequest.ResolvedRange(0, 0));
+    assertThat(getAbortReason(delete)).isEqualTo(AbortReason.INTENT_LOST);
+  }
+}

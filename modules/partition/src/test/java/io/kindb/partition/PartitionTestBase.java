@@ -1,0 +1,114 @@
+package io.kindb.partition;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionRequest.Prepare;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
+import java.util.List;
+
+/**
+ * Builds the requests that a gateway would send for a parent table and its cascading child table.
+ */
+abstract class PartitionTestBase {
+  static final FenceTag TAG = FenceTag.forTransaction(1);
+  static final int[] ALONE = {1};
+  static final int[] WITH_OTHERS = {1, 2};
+
+  final TestPartition partition = new TestPartition();
+  private long nextStamp = 1;
+
+  Row createRow(int tableId, long id, long value) {
+    return partition.getTable(tableId).createRow(new Object[] {id, value}, nextStamp++);
+  }
+
+  byte[] getParentKey(long id) {
+    return createRow(TestPartition.PARENTS, id, 0).key();
+  }
+
+  byte[] getEntryKey(Row child) {
+    return partition
+        .getTable(TestPartition.CHILDREN)
+        .getIndex(TestPartition.REVERSE_INDEX)
+        .computeEntryKey(child);
+  }
+
+  Prepare createPrepare(int[] participantIds, List<Condition> conditions, List<Write> writes) {
+    TransactionId id = partition.createId();
+    return new Prepare(
+        id, id, TAG, participantIds, conditions, writes, new PartitionRequest.ResolvedRange(0, 0));
+  }
+
+  Prepare insertParent(int[] participantIds, long id, long value) {
+    Row row = createRow(TestPartition.PARENTS, id, value);
+    return createPrepare(
+        participantIds,
+        List.of(new Condition.RowAbsent(row.key(), LockMode.EXCLUSIVE)),
+        List.of(putRow(row)));
+  }
+
+  Prepare updateParent(int[] participantIds, long id, long value) {
+    Row row = createRow(TestPartition.PARENTS, id, value);
+    return createPrepare(
+        participantIds, List.of(requireLive(row.key(), LockMode.UPDATE)), List.of(putRow(row)));
+  }
+
+  Prepare insertChild(int[] participantIds, Row child) {
+    return createPrepare(
+        participantIds,
+        List.of(
+            new Condition.RowAbsent(child.key(), LockMode.EXCLUSIVE),
+            requireLive(getParentKey((Long) child.values()[1]), LockMode.KEY_SHARE)),
+        List.of(putRow(child), new Write.PutEntry(getEntryKey(child))));
+  }
+
+  Prepare deleteRow(byte[] key) {
+    return createPrepare(
+        ALONE, List.of(requireLive(key, LockMode.EXCLUSIVE)), List.of(new Write.DeleteRow(key)));
+  }
+
+  long commit(Prepare request) {
+    return ((PartitionResponse.Committed) partition.call(request)).commitTimestamp();
+  }
+
+  long prepare(Prepare request) {
+    return ((PartitionResponse.Prepared) partition.call(request)).voteTimestamp();
+  }
+
+  AbortReason getAbortReason(PartitionRequest request) {
+    return ((PartitionResponse.Aborted) partition.call(request)).reason();
+  }
+
+  /** Returns the second column of a row, or null if the row is absent. */
+  Object readValue(byte[] key, ReadTime time) {
+    return decodeValue(key, partition.call(new PartitionRequest.GetRows(TAG, time, List.of(key))));
+  }
+
+  Object decodeValue(byte[] key, PartitionResponse response) {
+    byte[] value = ((PartitionResponse.Rows) response).values().getFirst();
+    return value == null
+        ? null
+        : partition
+            .getTable(Keys.getRelationId(key))
+            .getRowCodec()
+            .decodeRow(key, value)
+            .values()[1];
+  }
+
+  private Write putRow(Row row) {
+    return new Write.PutRow(
+        row.key(),
+        partition.getTable(Keys.getRelationId(row.key())).getRowCodec().encodePayload(row));
+  }
+
+  private static Condition requireLive(byte[] key, LockMode mode) {
+    return new Condition.RowLive(key, mode, Condition.ANY, Condition.ANY, Condition.ANY);
+  }
+}

@@ -1,0 +1,88 @@
+package io.kindb.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionRequest.Prepare;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.Promise;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SnapshotReadTest extends PartitionTestBase {
+  @Test
+  void readsOlderVersions() {
+    long inserted = commit(insertParent(ALONE, 1, 10));
+    long updated = commit(updateParent(ALONE, 1, 11));
+    long deleted = commit(deleteRow(getParentKey(1)));
+    assertThat(
+            Stream.of(inserted - 1, inserted, updated, deleted)
+                .map(timestamp -> readValue(getParentKey(1), createSnapshot(timestamp))))
+        .containsExactly(null, 10L, 11L, null);
+  }
+
+  @Test
+  void versionThatMayPrecedeTheStatementRestartsIt() {
+    long inserted = commit(insertParent(ALONE, 1, 10));
+    PartitionResponse response =
+        partition.call(
+            new PartitionRequest.GetRows(
+                TAG, new ReadTime.Snapshot(inserted - 1, 0), List.of(getParentKey(1))));
+    assertThat(((PartitionResponse.Uncertain) response).restartTimestamp()).isEqualTo(inserted);
+  }
+
+  @Test
+  void latestReadWaitsForPreparedWriteAndAdvancesPastIt() {
+    Prepare insert = insertParent(WITH_OTHERS, 1, 10);
+    long commitTimestamp = prepare(insert) + (1L << 40);
+    Promise<PartitionResponse> read =
+        partition.send(
+            new PartitionRequest.GetRows(TAG, ReadTime.LATEST, List.of(getParentKey(1))));
+    assertThat(read.isDone()).isFalse();
+    partition.call(new PartitionRequest.Resolve(insert.id(), commitTimestamp));
+    assertThat(decodeValue(getParentKey(1), read.getValue())).isEqualTo(10L);
+    assertThat(((PartitionResponse.Rows) read.getValue()).timestamp()).isEqualTo(commitTimestamp);
+  }
+
+  @Test
+  void scanSkipsLaterInsertsAndRestoresLaterDeletes() {
+    commit(insertParent(ALONE, 1, 10));
+    ReadTime snapshot = createSnapshot(commit(insertParent(ALONE, 5, 50)));
+    Stream.of(2, 3, 4, 6, 7).forEach(id -> commit(insertParent(ALONE, id, 0)));
+    commit(deleteRow(getParentKey(5)));
+    byte[] end = getParentKey(9);
+    var ascending =
+        (PartitionResponse.Page)
+            partition.call(
+                new PartitionRequest.ScanRows(TAG, snapshot, getParentKey(2), end, false, 2));
+    assertThat(ascending.keys()).containsExactly(getParentKey(5));
+    var descending =
+        (PartitionResponse.Page)
+            partition.call(
+                new PartitionRequest.ScanRows(TAG, snapshot, getParentKey(0), end, true, 10));
+    assertThat(descending.keys()).containsExactly(getParentKey(5), getParentKey(1));
+    assertThat(descending.hasMore()).isFalse();
+  }
+
+  @Test
+  void pinOutlivesTheLeaderThatHadTheBeforeImages() {
+    long inserted = commit(insertParent(ALONE, 1, 10));
+    commit(updateParent(ALONE, 1, 11));
+    assertThat(partition.call(new PartitionRequest.Pin(TAG, 7, inserted)))
+        .isEqualTo(new PartitionResponse.Pinned(1));
+    partition.replaceLeader();
+    commit(updateParent(ALONE, 1, 12));
+    assertThat(
+            partition.call(
+                new PartitionRequest.GetRows(
+                    TAG, createSnapshot(inserted), List.of(getParentKey(1)))))
+        .isEqualTo(new PartitionResponse.SnapshotUnavailable());
+    assertThat(readValue(getParentKey(1), new ReadTime.Pinned(7))).isEqualTo(10L);
+  }
+
+  private static ReadTime createSnapshot(long timestamp) {
+    return new ReadTime.Snapshot(timestamp, timestamp);
+  }
+}

@@ -1,0 +1,205 @@
+package io.kindb.partition;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.DataType;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.leader.TransactionResolver;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.replication.Replica;
+import io.kindb.replication.StateMachine;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.simulator.runtime.SimulatedProcess;
+import io.kindb.simulator.runtime.Simulation;
+import io.kindb.storage.StorageSession;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One partition whose log the test controls: proposals are applied only by {@link #applyLog}. */
+final class TestPartition implements Replica, TransactionResolver {
+  static final int PARENTS = 100;
+  static final int CHILDREN = 101;
+  static final int REVERSE_INDEX = 102;
+  static final int FOREIGN_KEY = 103;
+
+  final Simulation simulation = new Simulation(1);
+  final SchemaRegistry schemas = new SchemaRegistry();
+  final List<TombstoneHandle> tombstones = new ArrayList<>();
+  final List<TransactionId> recoveredIds = new ArrayList<>();
+  final Promise<Unit> delivery = new Promise<>();
+  final PartitionHost host;
+
+  private final SimulatedProcess process = simulation.addNode(1).start();
+  private final ArrayDeque<byte[]> unappliedCommands = new ArrayDeque<>();
+  private StateMachine machine;
+  private long appliedIndex;
+
+  TestPartition() {
+    process.getNetwork().setIdentity(1, 1);
+    installCatalog(1);
+    host =
+        new PartitionHost(
+            process,
+            getEventLoop(),
+            schemas,
+            new PartitionHost.Services(_ -> {}, this, tombstones::add),
+            1 << 20);
+    machine = host.createStateMachine(this, null);
+    machine.onLeadershipGained();
+  }
+
+  void installCatalog(long version) {
+    var reverseIndex =
+        new Index(REVERSE_INDEX, "", Index.Kind.REVERSE, List.of(1), false, ElementState.PUBLIC);
+    var foreignKey =
+        new ForeignKey(
+            FOREIGN_KEY,
+            "fk",
+            CHILDREN,
+            List.of(1),
+            PARENTS,
+            List.of(0),
+            PARENTS,
+            REVERSE_INDEX,
+            ReferentialAction.CASCADE,
+            ReferentialAction.NO_ACTION,
+            List.of(),
+            null,
+            false,
+            ForeignKey.Timing.NOT_DEFERRABLE,
+            true,
+            ForeignKey.State.PUBLIC);
+    List<Table> tables =
+        List.of(createTable(PARENTS, List.of()), createTable(CHILDREN, List.of(reverseIndex)));
+    schemas.install(new Catalog(version, 200, tables, List.of(foreignKey), List.of()), null, 1);
+  }
+
+  TableSchema getTable(int tableId) {
+    return schemas.findLatestSchema().getTable(tableId);
+  }
+
+  TransactionId createId() {
+    return new TransactionId(process.getClock().nextTimestamp(), 1);
+  }
+
+  /** Delivers a request, and applies nothing. */
+  Promise<PartitionResponse> send(PartitionRequest request) {
+    Promise<PartitionResponse> response =
+        getEventLoop()
+            .getMessenger()
+            .call(
+                PartitionRequest.SERVICE, 1, 0, new PartitionRequest.Envelope(1, request), 600_000);
+    simulation.runFor(1);
+    return response;
+  }
+
+  /** Delivers a request, applies the log and returns the response. */
+  PartitionResponse call(PartitionRequest request) {
+    Promise<PartitionResponse> response = send(request);
+    applyLog();
+    return response.getValue();
+  }
+
+  void applyLog() {
+    while (!unappliedCommands.isEmpty()) {
+      machine.apply(++appliedIndex, unappliedCommands.remove());
+      simulation.runFor(1);
+    }
+  }
+
+  void runFor(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      simulation.runFor(1_000);
+      applyLog();
+    }
+  }
+
+  /** Moves leadership to a replica that is built from a snapshot. The proposals so far commit. */
+  void replaceLeader() {
+    machine.onLeadershipLost();
+    applyLog();
+    byte[] state = machine.serializeState();
+    machine.close();
+    machine = host.createStateMachine(this, state);
+    machine.onLeadershipGained();
+    simulation.runFor(1);
+  }
+
+  @Override
+  public int getGroupId() {
+    return 1;
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return process.getEventLoop(0);
+  }
+
+  @Override
+  public StorageSession getStorage() {
+    return process.getStorage().getSession(getEventLoop());
+  }
+
+  @Override
+  public int getLeaderNodeId() {
+    return 1;
+  }
+
+  @Override
+  public long propose(byte[] command) {
+    unappliedCommands.add(command);
+    return appliedIndex + unappliedCommands.size();
+  }
+
+  @Override
+  public Promise<Boolean> confirmLeadership() {
+    return Promise.of(true);
+  }
+
+  @Override
+  public Promise<Unit> recoverTransaction(TransactionId id, int[] participantIds) {
+    recoveredIds.add(id);
+    return new Promise<>();
+  }
+
+  @Override
+  public Promise<Unit> deliverOutcome(
+      TransactionId id, long commitTimestamp, int[] participantIds) {
+    return delivery;
+  }
+
+  private static Table createTable(int id, List<Index> indexes) {
+    List<Column> columns =
+        IntStream.range(0, 2)
+            .mapToObj(
+                columnId ->
+                    new Column(
+                        columnId,
+                        "c" + columnId,
+                        ColumnType.of(DataType.BIGINT),
+                        false,
+                        null,
+                        null,
+                        Column.Identity.NONE,
+                        0,
+                        false,
+                        ElementState.PUBLIC))
+            .toList();
+    return new Table(
+        id, "t" + id, columns, "pk" + id, List.of(0), indexes, List.of(), ElementState.PUBLIC);
+  }
+}
