@@ -8,7 +8,12 @@ import picocli.CommandLine.Option;
     name = "bench",
     description = "Run workloads through JDBC, against KinDB or PostgreSQL.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {LoadCommand.class, MixCommand.class, GiantCommand.class})
+    subcommands = {
+      LoadCommand.class,
+      MixCommand.class,
+      GiantCommand.class,
+      DifferentialCommand.class
+    })
 public final class BenchCommand {
   @Option(
       names = {"-h", "--help"},

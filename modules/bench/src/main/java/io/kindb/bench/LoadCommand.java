@@ -11,9 +11,6 @@ import io.kindb.bench.schema.Share;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,7 +23,6 @@ import picocli.CommandLine.ParameterException;
     showDefaultValues = true,
     sortOptions = false)
 final class LoadCommand extends BenchSubcommand {
-  private static final long PROGRESS_INTERVAL_SECONDS = 5;
 
   @Option(
       names = "--rows",
@@ -104,7 +100,10 @@ final class LoadCommand extends BenchSubcommand {
     Share ownShare = share == null ? Share.ALL : share;
     var loader = new Loader(new SessionPool(database, connectionCount), dataset);
     long startNanos = System.nanoTime();
-    loadWithProgress(loader, ownShare);
+    try (var _ =
+        new ProgressTimer(() -> printProgress("%,d rows loaded", loader.getLoadedRowCount()))) {
+      loader.loadShare(ownShare);
+    }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     loader.analyzeTables();
     long loadedRowCount = loader.getLoadedRowCount();
@@ -137,18 +136,5 @@ final class LoadCommand extends BenchSubcommand {
       }
     }
     return Dataset.readFrom(database);
-  }
-
-  private void loadWithProgress(Loader loader, Share ownShare)
-      throws SQLException, InterruptedException {
-    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-      var _ =
-          timer.scheduleAtFixedRate(
-              () -> printProgress("%,d rows loaded", loader.getLoadedRowCount()),
-              PROGRESS_INTERVAL_SECONDS,
-              PROGRESS_INTERVAL_SECONDS,
-              TimeUnit.SECONDS);
-      loader.loadShare(ownShare);
-    }
   }
 }

@@ -28,13 +28,16 @@ final class InsertPlanner {
     this.random = random;
   }
 
-  /** Returns the rows inserted per 200 deletes. A workspace is inserted when one was deleted. */
+  /**
+   * Returns the relative frequency of inserts, calibrated so that the mean workspace size stays
+   * near 75 rows. A workspace is inserted whenever one was deleted.
+   */
   private static int getWeight(Table table) {
     return switch (table) {
       case WORKSPACES -> 0;
-      case USERS -> 9;
-      case PROJECTS -> 4;
-      case TASKS -> 76;
+      case USERS -> 8;
+      case PROJECTS -> 3;
+      case TASKS -> 62;
       case COMMENTS -> 380;
       case ATTACHMENTS -> 127;
       case INVOICES, HOLDS -> 4;

@@ -30,6 +30,8 @@ public final class Interval {
   private volatile @Nullable CpuSample end;
 
   enum Counter {
+    /** Requests that were sent during the interval, whenever they were scheduled. */
+    SENT_REQUESTS,
     DELETED_ROWS,
     /** Deletes that were acknowledged before their cascade was complete. */
     BACKGROUND_CASCADES,
@@ -96,12 +98,13 @@ public final class Interval {
       all.add(histogram);
       deleteCount += type.isDelete() ? histogram.getTotalCount() : 0;
     }
-    long requestCount = all.getTotalCount();
+    long requestCount = getCount(Counter.SENT_REQUESTS);
+    double deleteFraction = (double) deleteCount / Math.max(1, all.getTotalCount());
     return new MixReport(
         seconds,
         offeredRate,
         requestCount / seconds,
-        deleteCount / seconds,
+        requestCount / seconds * deleteFraction,
         (double) getCount(Counter.DELETED_ROWS) / Math.max(1, deleteCount),
         LatencySummary.summarizeMicros(all),
         latencies,

@@ -59,10 +59,12 @@ public final class Traffic implements AutoCloseable {
       if (stop != null && scheduledNanos - stop >= 0) {
         return;
       }
-      Interval target = interval.findContaining(scheduledNanos);
+      Interval current = interval;
+      Interval target = current.findContaining(scheduledNanos);
       if (stop != null && nowNanos - stop > DRAIN_TIMEOUT_NANOS) {
         target.addToCounter(Interval.Counter.UNSENT_REQUESTS, 1);
       } else {
+        current.addToCounter(Interval.Counter.SENT_REQUESTS, stop == null ? 1 : 0);
         worker.runRequest(scheduledNanos, target, monitor);
       }
     }

@@ -1,0 +1,29 @@
+package io.kindb.bench.differential;
+
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The statements that a case ran and the differences that they showed.
+ *
+ * @param failedStatementCount how many statements the reference refused
+ * @param unexplained the difference at the last statement, if no rule explains it
+ */
+record CaseResult(
+    SchemaSpec schema,
+    List<TestStatement> script,
+    int failedStatementCount,
+    List<Explanation> explanations,
+    @Nullable Difference unexplained) {
+  /** Returns an SQL script that reproduces {@code difference} in psql. */
+  String formatScript(long seed, Difference difference) {
+    var lines = new StringJoiner("\n", "", "\n");
+    lines.add("-- Seed " + seed + ". " + difference.getSignature());
+    lines.add(schema.formatDrop() + ";");
+    schema.formatCreate().forEach(sql -> lines.add(sql + ";"));
+    script.forEach(statement -> lines.add(statement.sql() + ";"));
+    difference.describeLines().forEach(line -> lines.add("-- " + line));
+    return lines.toString();
+  }
+}

@@ -1,0 +1,22 @@
+package io.kindb.bench.differential;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/**
+ * A generated column.
+ *
+ * @param options DEFAULT, CHECK or UNIQUE clauses
+ */
+record ColumnSpec(String name, ValueType type, boolean notNull, String options) {
+  String formatDefinition() {
+    String definition =
+        name + " " + type.name().toLowerCase(Locale.ROOT) + (notNull ? " NOT NULL" : "");
+    return options.isEmpty() ? definition : definition + " " + options;
+  }
+
+  static String joinNames(List<ColumnSpec> columns) {
+    return columns.stream().map(ColumnSpec::name).collect(Collectors.joining(", "));
+  }
+}

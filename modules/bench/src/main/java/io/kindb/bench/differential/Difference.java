@@ -1,0 +1,58 @@
+package io.kindb.bench.differential;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement on which the two systems disagree.
+ *
+ * @param transaction the earlier statements since BEGIN; empty outside a transaction
+ * @param contentsBefore the reference's rows before the statement
+ */
+record Difference(
+    TestStatement statement,
+    List<TestStatement> transaction,
+    Contents contentsBefore,
+    Effect reference,
+    Effect subject) {
+  /**
+   * What a statement did on one system.
+   *
+   * @param contents the rows afterwards; null if they were not read
+   */
+  record Effect(Outcome outcome, @Nullable Contents contents) {
+    boolean matchesEffect(Effect other) {
+      return outcome.matchesOutcome(other.outcome)
+          && (contents == null || other.contents == null || contents.equals(other.contents));
+    }
+
+    boolean hasFailed() {
+      return outcome instanceof Outcome.Failure;
+    }
+
+    /** Returns the SQLSTATE, or "ok". */
+    String getStatus() {
+      return outcome instanceof Outcome.Failure failure ? failure.sqlState() : "ok";
+    }
+  }
+
+  /** Returns a short text that is equal for differences of the same kind. */
+  String getSignature() {
+    return "%s: reference %s, subject %s"
+        .formatted(statement.sql().split(" ", 2)[0], reference.getStatus(), subject.getStatus());
+  }
+
+  List<String> describeLines() {
+    var lines =
+        new ArrayList<>(
+            List.of("reference: " + reference.outcome(), "subject:   " + subject.outcome()));
+    Contents expected = reference.contents();
+    Contents actual = subject.contents();
+    if (expected != null && actual != null && !expected.equals(actual)) {
+      lines.add("rows only in the reference: " + expected.describeRowsMissingFrom(actual));
+      lines.add("rows only in the subject:   " + actual.describeRowsMissingFrom(expected));
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,113 @@
+package io.kindb.bench.differential;
+
+import io.kindb.bench.jdbc.FailureKind;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/** Tests a difference against the rules of {@link Explanation}, by experiments on the reference. */
+record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Difference difference) {
+  private static final int ORDER_COUNT = 40;
+  private static final int MAX_RELAXATION_COUNT = 10;
+  private static final String NOT_NULL_VIOLATION = "23502";
+
+  Optional<Explanation> findExplanation() throws SQLException {
+    if (!difference.statement().isWrite()) {
+      return Optional.empty();
+    }
+    if (isCascadeBeforeRestrict()) {
+      return Optional.of(Explanation.CASCADE_BEFORE_RESTRICT);
+    }
+    for (int seed = 0; seed < ORDER_COUNT; seed++) {
+      try (Experiment experiment = createExperiment(seed)) {
+        Optional<Explanation> explanation = runExperiment(experiment);
+        if (explanation.isPresent()) {
+          return explanation;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Experiment createExperiment(int seed) throws SQLException {
+    return new Experiment(connection, schema, difference, new SplittableRandom(seed));
+  }
+
+  private Optional<Explanation> runExperiment(Experiment experiment) throws SQLException {
+    Difference.Effect subject = difference.subject();
+    Difference.Effect effect = experiment.runStatement();
+    if (effect.matchesEffect(subject)) {
+      return Optional.of(Explanation.ROW_OR_TRIGGER_ORDER);
+    }
+    if (!difference.reference().hasFailed()) {
+      return Optional.empty();
+    }
+    for (int count = 0;
+        count < MAX_RELAXATION_COUNT && effect.outcome() instanceof Outcome.Failure failure;
+        count++) {
+      if (!subject.hasFailed()) {
+        experiment.deferConstraint(failure.constraint());
+      } else if (!experiment.dropViolatedConstraint(failure)) {
+        break;
+      }
+      effect = experiment.runStatement();
+      if (effect.matchesEffect(subject)) {
+        return Optional.of(
+            subject.hasFailed()
+                ? Explanation.SEVERAL_VIOLATIONS
+                : Explanation.CHECK_BEFORE_CASCADE);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isCascadeBeforeRestrict() throws SQLException {
+    Contents after = difference.reference().contents();
+    if (!(difference.statement() instanceof TestStatement.Delete delete)
+        || difference.reference().hasFailed()
+        || after == null) {
+      return false;
+    }
+    List<ResultRow> targetRows;
+    try (Experiment experiment = createExperiment(0)) {
+      targetRows = experiment.selectTargetRows(delete);
+    }
+    return schema.foreignKeys().stream()
+        .filter(
+            key ->
+                key.refusesDelete()
+                    && getRefusalState(key).equals(difference.subject().getStatus()))
+        .anyMatch(
+            key ->
+                hasReferenceToRemovedRow(
+                    key, after, key.table().equals(delete.table()) ? targetRows : List.of()));
+  }
+
+  private static String getRefusalState(ForeignKeySpec key) {
+    return key.onDelete().equals(ForeignKeySpec.RESTRICT)
+        ? FailureKind.FOREIGN_KEY_VIOLATION
+        : NOT_NULL_VIOLATION;
+  }
+
+  /** Rows that the statement names itself do not count: PostgreSQL never lets them refuse it. */
+  private boolean hasReferenceToRemovedRow(
+      ForeignKeySpec key, Contents after, List<ResultRow> targetRows) {
+    Set<ResultRow> removedKeys = listParentKeys(key, difference.contentsBefore());
+    removedKeys.removeAll(listParentKeys(key, after));
+    return difference.contentsBefore().getRows(key.table()).stream()
+        .filter(row -> !targetRows.contains(row))
+        .map(row -> row.projectColumns(schema.getTable(key.table()), key.columns()))
+        .anyMatch(
+            reference -> !reference.values().contains(null) && removedKeys.contains(reference));
+  }
+
+  private Set<ResultRow> listParentKeys(ForeignKeySpec key, Contents contents) {
+    return contents.getRows(key.parentTable()).stream()
+        .map(row -> row.projectColumns(schema.getTable(key.parentTable()), key.parentColumns()))
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+}

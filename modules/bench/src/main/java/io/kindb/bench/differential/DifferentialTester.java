@@ -1,0 +1,109 @@
+package io.kindb.bench.differential;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.bench.jdbc.Database;
+import io.kindb.bench.jdbc.ParallelTasks;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Runs the cases of consecutive seeds in parallel and collects their results. */
+public final class DifferentialTester {
+  /**
+   * @param maxReplayCount the replays that the minimization of one difference may take
+   */
+  public record Settings(
+      long firstSeed, int caseCount, int statementsPerCase, int workerCount, int maxReplayCount) {}
+
+  /**
+   * An unexplained difference, or a case that could not be run.
+   *
+   * @param script SQL that reproduces it, with both responses in comments
+   */
+  public record Finding(long seed, String signature, String script) {}
+
+  /**
+   * @param refusedStatementCount how many of the statements the reference refused
+   */
+  public record Summary(
+      long statementCount,
+      long refusedStatementCount,
+      SortedMap<Explanation, Integer> explainedCounts,
+      List<Finding> findings) {}
+
+  private final Database subject;
+  private final Database reference;
+  private final Settings settings;
+  private final Consumer<Finding> findingListener;
+  private final SortedMap<Explanation, Integer> explainedCounts = new TreeMap<>();
+  private final List<Finding> findings = new ArrayList<>();
+  private long statementCount;
+  private long refusedStatementCount;
+
+  public DifferentialTester(
+      Database subject, Database reference, Settings settings, Consumer<Finding> findingListener) {
+    this.subject = subject;
+    this.reference = reference;
+    this.settings = settings;
+    this.findingListener = findingListener;
+  }
+
+  public Summary runCases() throws SQLException, InterruptedException {
+    ParallelTasks.runTasks(
+        settings.workerCount(), settings.caseCount(), (_, caseIndex) -> runCase(caseIndex));
+    return summarizeResults();
+  }
+
+  /** Returns the results so far. Thread-safe. */
+  public synchronized Summary summarizeResults() {
+    List<Finding> sorted =
+        findings.stream().sorted(Comparator.comparingLong(Finding::seed)).toList();
+    return new Summary(
+        statementCount, refusedStatementCount, new TreeMap<>(explainedCounts), sorted);
+  }
+
+  private void runCase(int caseIndex) throws SQLException {
+    long seed = settings.firstSeed() + caseIndex;
+    try (var referenceConnection = new TestConnection(reference, 0);
+        var subjectConnection = new TestConnection(subject, caseIndex);
+        var experimentConnection = new TestConnection(reference, 0)) {
+      var runner =
+          new CaseRunner(
+              new CaseRunner.Connections(
+                  referenceConnection, subjectConnection, experimentConnection));
+      try {
+        CaseResult result = runner.runCase(seed, settings.statementsPerCase());
+        recordResult(result);
+        if (result.unexplained() != null) {
+          CaseResult minimal =
+              CaseMinimizer.minimizeCase(runner, result, settings.maxReplayCount());
+          Difference difference = requireNonNull(minimal.unexplained());
+          recordFinding(
+              new Finding(seed, difference.getSignature(), minimal.formatScript(seed, difference)));
+        }
+      } catch (SQLException e) {
+        String message = String.valueOf(e.getMessage()).replace('\n', ' ');
+        recordFinding(
+            new Finding(seed, "setup or scan failed", "-- Seed " + seed + ". " + message + "\n"));
+      }
+    }
+  }
+
+  private synchronized void recordResult(CaseResult result) {
+    statementCount += result.script().size();
+    refusedStatementCount += result.failedStatementCount();
+    result
+        .explanations()
+        .forEach(explanation -> explainedCounts.merge(explanation, 1, Integer::sum));
+  }
+
+  private synchronized void recordFinding(Finding finding) {
+    findings.add(finding);
+    findingListener.accept(finding);
+  }
+}

@@ -1,0 +1,112 @@
+package io.kindb.bench.differential;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/**
+ * Repeats the statement of a difference on the reference, in temporary tables that hold the same
+ * rows. Temporary tables hide the case's own tables, so the statement's text is unchanged.
+ */
+final class Experiment implements AutoCloseable {
+  private final TestConnection connection;
+  private final SchemaSpec schema;
+  private final Difference difference;
+  private final Set<String> deferredConstraints = new TreeSet<>();
+
+  /** Creates the tables, with rows and foreign keys in an order that {@code random} determines. */
+  Experiment(
+      TestConnection connection, SchemaSpec schema, Difference difference, RandomGenerator random)
+      throws SQLException {
+    this.connection = connection;
+    this.schema = schema;
+    this.difference = difference;
+    var script = new StringJoiner("; ");
+    // An index scan would visit rows in key order, whatever their physical order.
+    script.add(
+        "SET search_path = pg_temp; SET enable_indexscan = off; SET enable_bitmapscan = off");
+    for (TableSpec table : schema.tables()) {
+      script.add(table.formatCreate());
+      for (ResultRow row : shuffleList(difference.contentsBefore().getRows(table.name()), random)) {
+        script.add(row.formatInsert(table));
+      }
+    }
+    // NOT VALID, because inside a transaction the rows may violate a deferred constraint.
+    shuffleList(schema.foreignKeys(), random)
+        .forEach(key -> script.add(key.formatAdd() + " NOT VALID"));
+    connection.executeSql(script.toString());
+  }
+
+  private static <T> List<T> shuffleList(List<T> elements, RandomGenerator random) {
+    var shuffled = new ArrayList<>(elements);
+    Collections.shuffle(shuffled, random);
+    return shuffled;
+  }
+
+  /**
+   * Runs the statement, with constraints deferred as in its transaction, and undoes its effects.
+   */
+  Difference.Effect runStatement() throws SQLException {
+    connection.executeSql("BEGIN");
+    difference.transaction().stream()
+        .skip(1)
+        .filter(TestStatement.Control.class::isInstance)
+        .forEach(connection::runStatement);
+    String deferredNames = String.join(", ", deferredConstraints);
+    setConstraints(deferredNames, "DEFERRED");
+    Outcome outcome = connection.runStatement(difference.statement());
+    String checkedNames = difference.transaction().isEmpty() ? "ALL" : deferredNames;
+    if (!(outcome instanceof Outcome.Failure)
+        && setConstraints(checkedNames, "IMMEDIATE") instanceof Outcome.Failure failure) {
+      outcome = failure;
+    }
+    Contents contents = outcome instanceof Outcome.Failure ? null : connection.readContents(schema);
+    connection.executeSql("ROLLBACK");
+    return new Difference.Effect(outcome, contents);
+  }
+
+  private Outcome setConstraints(String names, String mode) {
+    return names.isEmpty()
+        ? new Outcome.RowCount(0)
+        : connection.runStatement(
+            new TestStatement.Control("SET CONSTRAINTS " + names + " " + mode));
+  }
+
+  /** Makes {@code constraintName} wait for all referential actions before it checks references. */
+  void deferConstraint(String constraintName) throws SQLException {
+    for (ForeignKeySpec key : schema.foreignKeys()) {
+      if (key.name().equals(constraintName)) {
+        connection.executeSql(
+            "ALTER TABLE %s ALTER CONSTRAINT %s DEFERRABLE INITIALLY DEFERRED"
+                .formatted(key.table(), key.name()));
+        deferredConstraints.add(key.name());
+      }
+    }
+  }
+
+  /** Drops the constraint that raised {@code failure}. Returns whether that was possible. */
+  boolean dropViolatedConstraint(Outcome.Failure failure) {
+    String sql =
+        failure.constraint().isEmpty()
+            ? "ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL"
+                .formatted(failure.table(), failure.column())
+            : "ALTER TABLE %s DROP CONSTRAINT %s CASCADE"
+                .formatted(failure.table(), failure.constraint());
+    return !(connection.runStatement(new TestStatement.Control(sql)) instanceof Outcome.Failure);
+  }
+
+  /** Returns the rows that the statement's own condition selects. */
+  List<ResultRow> selectTargetRows(TestStatement.Delete delete) throws SQLException {
+    return connection.queryRows("SELECT * FROM " + delete.table() + " WHERE " + delete.condition());
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.executeSql("DISCARD TEMP");
+  }
+}

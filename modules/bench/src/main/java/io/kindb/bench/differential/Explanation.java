@@ -1,0 +1,29 @@
+package io.kindb.bench.differential;
+
+/** The rules under which a difference reflects PostgreSQL's order of evaluation, not a defect. */
+public enum Explanation {
+  /**
+   * Both systems refuse the statement with different SQLSTATEs, and PostgreSQL raises the subject's
+   * SQLSTATE once the constraints that it reported first are dropped.
+   */
+  SEVERAL_VIOLATIONS,
+
+  /**
+   * PostgreSQL gives exactly the subject's response and rows when the same rows are stored in
+   * another order and the same foreign keys are created in another order.
+   */
+  ROW_OR_TRIGGER_ORDER,
+
+  /**
+   * PostgreSQL raises 23503 between two referential actions of the statement, and gives exactly the
+   * subject's response and rows when it checks references after all actions instead.
+   */
+  CHECK_BEFORE_CASCADE,
+
+  /**
+   * The subject refuses a DELETE because a removed row has a RESTRICT reference, or a SET NULL
+   * reference in a NOT NULL column. PostgreSQL accepts it because another cascade of the statement
+   * removes or changes the referencing row first.
+   */
+  CASCADE_BEFORE_RESTRICT
+}

@@ -1,0 +1,104 @@
+package io.kindb.bench.differential;
+
+import java.util.StringJoiner;
+
+/** Generates queries. One with a LIMIT always has a total order, so its result is determined. */
+record QueryGenerator(Choices choices, SchemaSpec schema, ValueGenerator values) {
+  TestStatement generateQuery(TableSpec table) {
+    return switch (choices.drawInteger(0, 6)) {
+      case 0, 1 -> new TestStatement.Query(generateSelect(table), false);
+      case 2 -> new TestStatement.Query(generateSelect(table) + generateOrderAndLimit(table), true);
+      case 3 -> new TestStatement.Query(generateAggregate(table), false);
+      case 4 ->
+          new TestStatement.Query(
+              generateSubquery(choices.drawElement(schema.foreignKeys())), false);
+      default ->
+          new TestStatement.Query(generateJoin(choices.drawElement(schema.foreignKeys())), false);
+    };
+  }
+
+  private String generateSelect(TableSpec table) {
+    String columns =
+        choices.drawText(
+            "*",
+            "*",
+            "*, coalesce(amount, 0) * 2 AS doubled, upper(label) || '-' AS tag",
+            "*, CASE WHEN amount > 20 THEN length(label) END AS size, nullif(amount, 7)::text AS other");
+    String condition =
+        choices.drawPercent(80) ? " WHERE " + values.generateCondition(table, "") : "";
+    return "SELECT " + columns + " FROM " + table.name() + condition;
+  }
+
+  private String generateOrderAndLimit(TableSpec table) {
+    var order = new StringJoiner(", ", " ORDER BY ", "");
+    if (choices.drawPercent(50)) {
+      order.add(
+          choices.drawElement(table.columns()).name()
+              + choices.drawText("", " DESC", " NULLS FIRST"));
+    }
+    String direction = choices.drawText("", " DESC");
+    table.getPrimaryKey().forEach(column -> order.add(column.name() + direction));
+    return order + choices.drawText("", " LIMIT 1", " LIMIT 3", " LIMIT 5 OFFSET 2");
+  }
+
+  private String generateAggregate(TableSpec table) {
+    String aggregates =
+        choices.drawList(
+            1,
+            3,
+            () ->
+                choices.drawText(
+                    "count(*)",
+                    "count(label)",
+                    "count(DISTINCT amount)",
+                    "sum(amount)",
+                    "avg(amount)",
+                    "min(amount)",
+                    "max(label)"));
+    String source =
+        " FROM "
+            + table.name()
+            + (choices.drawPercent(40) ? " WHERE " + values.generateCondition(table, "") : "");
+    if (choices.drawPercent(40)) {
+      return "SELECT " + aggregates + source;
+    }
+    String group = choices.drawElement(table.columns()).name();
+    return "SELECT %s, %s%s GROUP BY %s%s"
+        .formatted(group, aggregates, source, group, choices.drawText("", " HAVING count(*) > 1"));
+  }
+
+  private String generateSubquery(ForeignKeySpec key) {
+    String condition =
+        choices.drawPercent(60)
+            ? "EXISTS (SELECT 1 FROM %s c WHERE %s)"
+                .formatted(key.table(), key.formatJoinCondition("c", "p"))
+            : "p.%s IN (SELECT %s FROM %s)"
+                .formatted(
+                    key.parentColumns().getLast().name(),
+                    key.columns().getLast().name(),
+                    key.table());
+    return "SELECT p.* FROM "
+        + key.parentTable()
+        + " p WHERE "
+        + choices.drawText("", "NOT ")
+        + condition;
+  }
+
+  private String generateJoin(ForeignKeySpec key) {
+    String child = key.table() + " c";
+    String parent = key.parentTable() + " p";
+    String join = choices.drawText(" JOIN ", " LEFT JOIN ");
+    String source =
+        (choices.drawPercent(50) ? child + join + parent : parent + join + child)
+            + " ON "
+            + key.formatJoinCondition("c", "p");
+    String filter =
+        choices.drawPercent(50)
+            ? values.generateCondition(schema.getTable(key.table()), "c.")
+            : values.generateCondition(schema.getTable(key.parentTable()), "p.");
+    source += choices.drawText("", " WHERE " + filter, " AND " + filter);
+    return choices.drawPercent(70)
+        ? "SELECT c.*, p.id, p.amount FROM " + source
+        : "SELECT p.id, count(c.id), sum(c.amount) FROM " + source + " GROUP BY p.id";
+  }
+}

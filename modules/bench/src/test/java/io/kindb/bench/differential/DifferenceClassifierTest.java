@@ -1,0 +1,136 @@
+package io.kindb.bench.differential;
+
+import static io.kindb.bench.differential.ForeignKeySpec.CASCADE;
+import static io.kindb.bench.differential.ForeignKeySpec.NO_ACTION;
+import static io.kindb.bench.differential.ForeignKeySpec.RESTRICT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.bench.PostgresServer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Each rule explains its own kind of difference, and not a defect that resembles it. */
+class DifferenceClassifierTest {
+  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
+
+  private static final ColumnSpec ID = new ColumnSpec("id", ValueType.INTEGER, true, "");
+  private static final ColumnSpec OWNER = new ColumnSpec("owner_id", ValueType.INTEGER, false, "");
+  private static final ColumnSpec LINK = new ColumnSpec("link_id", ValueType.INTEGER, false, "");
+  private static final List<TableSpec> TABLES =
+      Stream.of("a", "b", "c")
+          .map(name -> new TableSpec(name, List.of(ID, OWNER, LINK), List.of(List.of(ID))))
+          .toList();
+  private static final String CHAIN_ROWS =
+      "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1, 1); INSERT INTO c VALUES (1, 1, 1)";
+  private static final TestStatement DELETE_ROOT = new TestStatement.Delete("a", "id = 1", "");
+
+  @Test
+  void anotherSqlStateIsExplainedOnlyIfItsConstraintIsViolatedToo() throws Exception {
+    String rows = "INSERT INTO a VALUES (1)";
+    var insert = new TestStatement.Insert("INSERT INTO a VALUES (1), (NULL)");
+
+    assertThat(classifyDifference(List.of(), rows, insert, createFailure("23502")))
+        .contains(Explanation.SEVERAL_VIOLATIONS);
+    assertThat(classifyDifference(List.of(), rows, insert, createFailure("23503"))).isEmpty();
+  }
+
+  @Test
+  void shiftOfKeysDependsOnRowOrder() throws Exception {
+    String rows = "INSERT INTO a VALUES (1), (2)";
+    var update = new TestStatement.Update("UPDATE a SET id = id + 1");
+
+    assertThat(classifyDifference(List.of(), rows, update, createSuccess(2, "2", "3")))
+        .contains(Explanation.ROW_OR_TRIGGER_ORDER);
+    assertThat(classifyDifference(List.of(), rows, update, createSuccess(2, "2", "4"))).isEmpty();
+  }
+
+  @Test
+  void noActionMayWaitForADeeperCascadeButRestrictMayNot() throws Exception {
+    assertThat(
+            classifyDifference(createDiamond(NO_ACTION), CHAIN_ROWS, DELETE_ROOT, createSuccess(1)))
+        .contains(Explanation.CHECK_BEFORE_CASCADE);
+    assertThat(
+            classifyDifference(createDiamond(RESTRICT), CHAIN_ROWS, DELETE_ROOT, createSuccess(1)))
+        .isEmpty();
+  }
+
+  @Test
+  void restrictMayRefuseARowThatACascadeRemovesButNoActionMayNot() throws Exception {
+    Function<String, List<ForeignKeySpec>> createSiblings =
+        action ->
+            List.of(
+                createForeignKey("b", OWNER, "a", CASCADE),
+                createForeignKey("c", OWNER, "a", CASCADE),
+                createForeignKey("c", LINK, "b", action));
+
+    assertThat(
+            classifyDifference(
+                createSiblings.apply(RESTRICT), CHAIN_ROWS, DELETE_ROOT, createFailure("23503")))
+        .contains(Explanation.CASCADE_BEFORE_RESTRICT);
+    assertThat(
+            classifyDifference(
+                createSiblings.apply(NO_ACTION), CHAIN_ROWS, DELETE_ROOT, createFailure("23503")))
+        .isEmpty();
+  }
+
+  private static List<ForeignKeySpec> createDiamond(String action) {
+    return List.of(
+        createForeignKey("b", OWNER, "a", CASCADE),
+        createForeignKey("c", OWNER, "b", CASCADE),
+        createForeignKey("c", LINK, "a", action));
+  }
+
+  private static ForeignKeySpec createForeignKey(
+      String table, ColumnSpec column, String parent, String onDelete) {
+    return new ForeignKeySpec(
+        table + "_" + column.name(),
+        table,
+        List.of(column),
+        parent,
+        List.of(ID),
+        false,
+        onDelete,
+        NO_ACTION,
+        "");
+  }
+
+  private static Difference.Effect createFailure(String sqlState) {
+    return new Difference.Effect(new Outcome.Failure(sqlState, "", "", "", ""), null);
+  }
+
+  /** Returns an effect after which only table a has rows. */
+  private static Difference.Effect createSuccess(int rowCount, String... remainingIds) {
+    List<ResultRow> rows =
+        Stream.of(remainingIds).map(id -> new ResultRow(Arrays.asList(id, null, null))).toList();
+    return new Difference.Effect(
+        new Outcome.RowCount(rowCount),
+        new Contents(new TreeMap<>(Map.of("a", rows, "b", List.of(), "c", List.of()))));
+  }
+
+  private static Optional<Explanation> classifyDifference(
+      List<ForeignKeySpec> foreignKeys,
+      String rowsSql,
+      TestStatement statement,
+      Difference.Effect subject)
+      throws Exception {
+    var schema = new SchemaSpec(TABLES, foreignKeys, List.of());
+    try (var connection = new TestConnection(POSTGRES.getDatabase(), 0)) {
+      connection.dropSchema(schema);
+      connection.executeSql(String.join("; ", schema.formatCreate()) + "; " + rowsSql);
+      Contents before = connection.readContents(schema);
+      var reference =
+          new Difference.Effect(
+              connection.runStatement(statement), connection.readContents(schema));
+      assertThat(reference.matchesEffect(subject)).isFalse();
+      var difference = new Difference(statement, List.of(), before, reference, subject);
+      return new DifferenceClassifier(connection, schema, difference).findExplanation();
+    }
+  }
+}
