@@ -1,24 +1,25 @@
 package io.kindb.control;
 
-import java.util.ArrayList;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
-import java.util.function.Consumer;
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import java.util.stream.Stream;
 import io.kindb.catalog.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Builds target catalogs as the SQL layer does. Every column is a bigint. */
 public final class CatalogEditor {
   private final long version;
@@ -36,7 +37,12 @@ public final class CatalogEditor {
 
   public SchemaChange toChange() {
     return new SchemaChange(
-        new Catalog(version, nextId, List.copyOf(tables.values()), List.copyOf(foreignKeys.values()), List.of()),
+        new Catalog(
+            version,
+            nextId,
+            List.copyOf(tables.values()),
+            List.copyOf(foreignKeys.values()),
+            List.of()),
         truncatedTableIds);
   }
 
@@ -46,9 +52,21 @@ public final class CatalogEditor {
       throw new SqlException(SqlState.DUPLICATE_TABLE, name);
     }
     List<Column> columns =
-        IntStream.range(0, columnNames.length).mapToObj(id -> createColumn(id, columnNames[id], id == 0, ElementState.PUBLIC)).toList();
+        IntStream.range(0, columnNames.length)
+            .mapToObj(id -> createColumn(id, columnNames[id], id == 0, ElementState.PUBLIC))
+            .toList();
     int id = nextId++;
-    tables.put(id, new Table(id, name, columns, name + "_pkey", List.of(0), List.of(), List.of(), ElementState.PUBLIC));
+    tables.put(
+        id,
+        new Table(
+            id,
+            name,
+            columns,
+            name + "_pkey",
+            List.of(0),
+            List.of(),
+            List.of(),
+            ElementState.PUBLIC));
     return this;
   }
 
@@ -65,7 +83,11 @@ public final class CatalogEditor {
   }
 
   public CatalogEditor addColumn(String tableName, String name) {
-    return editTable(tableName, parts -> parts.columns.add(createColumn(parts.columns.size(), name, false, ElementState.PUBLIC)));
+    return editTable(
+        tableName,
+        parts ->
+            parts.columns.add(
+                createColumn(parts.columns.size(), name, false, ElementState.PUBLIC)));
   }
 
   public CatalogEditor dropColumn(String tableName, String name) {
@@ -78,48 +100,104 @@ public final class CatalogEditor {
 
   public CatalogEditor addPrimaryKey(String tableName, String columnName) {
     int columnId = getColumnId(tableName, columnName);
-    return setNotNull(tableName, columnName, true).dropColumn(tableName, "rowid")
+    return setNotNull(tableName, columnName, true)
+        .dropColumn(tableName, "rowid")
         .editTable(tableName, parts -> parts.primaryKeyColumnIds = List.of(columnId));
   }
 
-  public CatalogEditor addIndex(String tableName, String name, Index.Kind kind, String... columnNames) {
-    List<Integer> columnIds = Stream.of(columnNames).map(column -> getColumnId(tableName, column)).toList();
-    return editTable(tableName, parts -> parts.indexes.add(new Index(nextId++, name, kind, columnIds, false, ElementState.PUBLIC)));
+  public CatalogEditor addIndex(
+      String tableName, String name, Index.Kind kind, String... columnNames) {
+    List<Integer> columnIds =
+        Stream.of(columnNames).map(column -> getColumnId(tableName, column)).toList();
+    return editTable(
+        tableName,
+        parts ->
+            parts.indexes.add(
+                new Index(nextId++, name, kind, columnIds, false, ElementState.PUBLIC)));
   }
 
   public CatalogEditor dropIndex(String tableName, String name) {
-    return editTable(tableName, parts -> parts.indexes.removeIf(index -> index.name().equals(name)));
+    return editTable(
+        tableName, parts -> parts.indexes.removeIf(index -> index.name().equals(name)));
   }
 
   /** Adds a constraint, named after the column, that the column is not negative. */
   public CatalogEditor addCheck(String tableName, String columnName) {
     List<Integer> columnIds = List.of(getColumnId(tableName, columnName));
-    return editTable(tableName, parts ->
-        parts.checks.add(new CheckConstraint(nextId++, columnName, columnName + " >= 0", columnIds, true, ElementState.PUBLIC)));
+    return editTable(
+        tableName,
+        parts ->
+            parts.checks.add(
+                new CheckConstraint(
+                    nextId++,
+                    columnName,
+                    columnName + " >= 0",
+                    columnIds,
+                    true,
+                    ElementState.PUBLIC)));
   }
 
   /** Adds a foreign key from {@code child} to {@code parent}, which are written as table.column. */
-  public CatalogEditor addForeignKey(String name, String child, String parent, ReferentialAction onDelete) {
+  public CatalogEditor addForeignKey(
+      String name, String child, String parent, ReferentialAction onDelete) {
     String[] childNames = child.split("\\.");
     String[] parentNames = parent.split("\\.");
     Table parentTable = getTable(parentNames[0]);
     List<Integer> childColumnIds = List.of(getColumnId(childNames[0], childNames[1]));
     List<Integer> parentColumnIds = List.of(getColumnId(parentNames[0], parentNames[1]));
     int parentIndexId =
-        parentTable.indexes().stream().filter(index -> index.kind() == Index.Kind.UNIQUE && index.columnIds().equals(parentColumnIds))
-            .map(Index::id).findFirst().orElse(parentTable.id());
+        parentTable.indexes().stream()
+            .filter(
+                index ->
+                    index.kind() == Index.Kind.UNIQUE && index.columnIds().equals(parentColumnIds))
+            .map(Index::id)
+            .findFirst()
+            .orElse(parentTable.id());
     int id = nextId++;
-    foreignKeys.put(id, new ForeignKey(id, name, getTable(childNames[0]).id(), childColumnIds, parentTable.id(), parentColumnIds,
-        parentIndexId, 0, onDelete, ReferentialAction.NO_ACTION, childColumnIds, null, false,
-        ForeignKey.Timing.NOT_DEFERRABLE, true, ForeignKey.State.PUBLIC));
+    foreignKeys.put(
+        id,
+        new ForeignKey(
+            id,
+            name,
+            getTable(childNames[0]).id(),
+            childColumnIds,
+            parentTable.id(),
+            parentColumnIds,
+            parentIndexId,
+            0,
+            onDelete,
+            ReferentialAction.NO_ACTION,
+            childColumnIds,
+            null,
+            false,
+            ForeignKey.Timing.NOT_DEFERRABLE,
+            true,
+            ForeignKey.State.PUBLIC));
     return this;
   }
 
   public CatalogEditor setValidated(String name, boolean validated) {
-    foreignKeys.replaceAll((_, key) -> !key.name().equals(name) ? key
-        : new ForeignKey(key.id(), name, key.childTableId(), key.childColumnIds(), key.parentTableId(), key.parentColumnIds(),
-            key.parentIndexId(), key.reverseIndexId(), key.onDelete(), key.onUpdate(), key.nulledColumnIds(), null,
-            key.matchFull(), key.timing(), validated, key.state()));
+    foreignKeys.replaceAll(
+        (_, key) ->
+            !key.name().equals(name)
+                ? key
+                : new ForeignKey(
+                    key.id(),
+                    name,
+                    key.childTableId(),
+                    key.childColumnIds(),
+                    key.parentTableId(),
+                    key.parentColumnIds(),
+                    key.parentIndexId(),
+                    key.reverseIndexId(),
+                    key.onDelete(),
+                    key.onUpdate(),
+                    key.nulledColumnIds(),
+                    null,
+                    key.matchFull(),
+                    key.timing(),
+                    validated,
+                    key.state()));
     return this;
   }
 
@@ -129,7 +207,9 @@ public final class CatalogEditor {
   }
 
   private Table getTable(String name) {
-    return tables.values().stream().filter(table -> table.name().equals(name)).findFirst()
+    return tables.values().stream()
+        .filter(table -> table.name().equals(name))
+        .findFirst()
         .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, name));
   }
 
@@ -137,21 +217,42 @@ public final class CatalogEditor {
     return getTable(tableName).columns().stream().map(Column::name).toList().lastIndexOf(name);
   }
 
-  private CatalogEditor replaceColumn(String tableName, String name, boolean notNull, ElementState state) {
+  private CatalogEditor replaceColumn(
+      String tableName, String name, boolean notNull, ElementState state) {
     int id = getColumnId(tableName, name);
-    return editTable(tableName, parts -> parts.columns.set(id, createColumn(id, name, notNull, state)));
+    return editTable(
+        tableName, parts -> parts.columns.set(id, createColumn(id, name, notNull, state)));
   }
 
   private static Column createColumn(int id, String name, boolean notNull, ElementState state) {
-    return new Column(id, name, ColumnType.of(DataType.BIGINT), notNull, null, null, Column.Identity.NONE, 0, name.equals("rowid"), state);
+    return new Column(
+        id,
+        name,
+        ColumnType.of(DataType.BIGINT),
+        notNull,
+        null,
+        null,
+        Column.Identity.NONE,
+        0,
+        name.equals("rowid"),
+        state);
   }
 
   private CatalogEditor editTable(String name, Consumer<TableParts> edit) {
     Table table = getTable(name);
     var parts = new TableParts(table);
     edit.accept(parts);
-    tables.put(table.id(), new Table(table.id(), name, parts.columns, table.primaryKeyName(), parts.primaryKeyColumnIds,
-        parts.indexes, parts.checks, table.state()));
+    tables.put(
+        table.id(),
+        new Table(
+            table.id(),
+            name,
+            parts.columns,
+            table.primaryKeyName(),
+            parts.primaryKeyColumnIds,
+            parts.indexes,
+            parts.checks,
+            table.state()));
     return this;
   }
 

@@ -1,9 +1,9 @@
 package io.kindb.control.placement;
-import java.util.Comparator;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,15 +73,15 @@ public final class PlacementPlanner {
    * Apportions the copysets to the node sets that are in use, by their numbers of partitions, and
    * stores those numbers in {@code currentSizes}. A node set may yield several copysets, or none.
    */
-  private List<List<Integer>> recoverCopysets(
-      List<List<Integer>> current, int[] currentSizes) {
+  private List<List<Integer>> recoverCopysets(List<List<Integer>> current, int[] currentSizes) {
     var remainingCounts = new LinkedHashMap<List<Integer>, Double>();
     current.forEach(
         replicas -> remainingCounts.merge(replicas.stream().sorted().toList(), 1.0, Double::sum));
     double share = (double) current.size() / currentSizes.length;
     // When copysets must go, those that have lost a node go first: their partitions move anyway.
     Comparator<Map.Entry<List<Integer>, Double>> priority =
-        Comparator.comparingDouble(entry -> entry.getValue() - (entry.getKey().size() < replicaCount ? 1.5 : 0));
+        Comparator.comparingDouble(
+            entry -> entry.getValue() - (entry.getKey().size() < replicaCount ? 1.5 : 0));
     var copysets = new ArrayList<List<Integer>>();
     for (int index = 0; index < currentSizes.length; index++) {
       var largest = Collections.max(remainingCounts.entrySet(), priority);

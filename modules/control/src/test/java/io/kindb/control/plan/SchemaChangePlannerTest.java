@@ -1,28 +1,31 @@
 package io.kindb.control.plan;
 
+import static io.kindb.catalog.ReferentialAction.CASCADE;
+import static io.kindb.catalog.ReferentialAction.RESTRICT;
+import static io.kindb.catalog.ReferentialAction.SET_NULL;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
+
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
-import java.util.List;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
-import org.junit.jupiter.api.Test;
-import java.util.function.UnaryOperator;
-import static io.kindb.catalog.ReferentialAction.CASCADE;
-import static io.kindb.catalog.ReferentialAction.RESTRICT;
-import static io.kindb.catalog.ReferentialAction.SET_NULL;
-
 import io.kindb.control.CatalogEditor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
-/** Each expected line is one version: the elements of table {@code t} that are of interest, then its work. */
+/**
+ * Each expected line is one version: the elements of table {@code t} that are of interest, then its
+ * work.
+ */
 class SchemaChangePlannerTest {
   private Catalog catalog = Catalog.INITIAL;
 
@@ -40,29 +43,40 @@ class SchemaChangePlannerTest {
   @Test
   void tableWithoutParentAppearsAndDisappearsInOneVersion() {
     assertThat(applyChange(editor -> editor.dropTable("t"))).containsExactly("absent");
-    assertThat(applyChange(editor -> editor.createTable("t", "id", "a").addForeignKey("k", "t.a", "t.id", CASCADE)))
+    assertThat(
+            applyChange(
+                editor ->
+                    editor.createTable("t", "id", "a").addForeignKey("k", "t.a", "t.id", CASCADE)))
         .containsExactly("REVERSE, k CASCADE");
   }
 
   @Test
   void childTableIsKnownToItsParentWhileItCannotBeWritten() {
     applyChange(editor -> editor.dropTable("t"));
-    assertThat(applyChange(editor -> editor.createTable("t", "id", "a").addForeignKey("k", "t.a", "p.id", CASCADE)))
+    assertThat(
+            applyChange(
+                editor ->
+                    editor.createTable("t", "id", "a").addForeignKey("k", "t.a", "p.id", CASCADE)))
         .containsExactly("t DELETE_ONLY, REVERSE, k CASCADE", "REVERSE, k CASCADE");
-    assertThat(applyChange(editor -> editor.dropTable("t"))).containsExactly("t DELETE_ONLY, REVERSE, k CASCADE", "absent");
+    assertThat(applyChange(editor -> editor.dropTable("t")))
+        .containsExactly("t DELETE_ONLY, REVERSE, k CASCADE", "absent");
   }
 
   @Test
   void columnIsWriteOnlyBetweenAbsentAndPublic() {
-    assertThat(applyChange(editor -> editor.addColumn("t", "c"))).containsExactly("c WRITE_ONLY", "");
-    assertThat(applyChange(editor -> editor.dropColumn("t", "c"))).containsExactly("c WRITE_ONLY", "c DROPPED");
+    assertThat(applyChange(editor -> editor.addColumn("t", "c")))
+        .containsExactly("c WRITE_ONLY", "");
+    assertThat(applyChange(editor -> editor.dropColumn("t", "c")))
+        .containsExactly("c WRITE_ONLY", "c DROPPED");
   }
 
   @Test
   void uniqueIndexIsBackfilledAndValidatedWhileWriteOnly() {
     assertThat(applyChange(editor -> editor.addIndex("t", "u", Index.Kind.UNIQUE, "a")))
-        .containsExactly("UNIQUE u DELETE_ONLY", "UNIQUE u WRITE_ONLY, Backfill, ValidateUnique", "UNIQUE u");
-    assertThat(applyChange(editor -> editor.dropIndex("t", "u"))).containsExactly("UNIQUE u WRITE_ONLY", "UNIQUE u DELETE_ONLY", "");
+        .containsExactly(
+            "UNIQUE u DELETE_ONLY", "UNIQUE u WRITE_ONLY, Backfill, ValidateUnique", "UNIQUE u");
+    assertThat(applyChange(editor -> editor.dropIndex("t", "u")))
+        .containsExactly("UNIQUE u WRITE_ONLY", "UNIQUE u DELETE_ONLY", "");
   }
 
   @Test
@@ -73,24 +87,30 @@ class SchemaChangePlannerTest {
 
   @Test
   void foreignKeyPassesThroughEveryStateInBothDirections() {
-    assertThat(addKey(CASCADE)).containsExactly(
-        "REVERSE DELETE_ONLY, k IGNORE DELETE_ONLY NOT VALID",
-        "REVERSE WRITE_ONLY, k IGNORE WRITE_ONLY NOT VALID, Backfill",
-        "REVERSE WRITE_ONLY, k GUARD GUARDED NOT VALID, ValidateReferences",
-        "REVERSE, k CASCADE PUBLIC_STRICT",
-        "REVERSE, k CASCADE");
-    assertThat(applyChange(editor -> editor.dropForeignKey("k"))).containsExactly(
-        "REVERSE, k CASCADE PUBLIC_STRICT",
-        "REVERSE, k GUARD GUARDED",
-        "REVERSE WRITE_ONLY, k IGNORE WRITE_ONLY",
-        "REVERSE DELETE_ONLY, k IGNORE DELETE_ONLY",
-        "");
+    assertThat(addKey(CASCADE))
+        .containsExactly(
+            "REVERSE DELETE_ONLY, k IGNORE DELETE_ONLY NOT VALID",
+            "REVERSE WRITE_ONLY, k IGNORE WRITE_ONLY NOT VALID, Backfill",
+            "REVERSE WRITE_ONLY, k GUARD GUARDED NOT VALID, ValidateReferences",
+            "REVERSE, k CASCADE PUBLIC_STRICT",
+            "REVERSE, k CASCADE");
+    assertThat(applyChange(editor -> editor.dropForeignKey("k")))
+        .containsExactly(
+            "REVERSE, k CASCADE PUBLIC_STRICT",
+            "REVERSE, k GUARD GUARDED",
+            "REVERSE WRITE_ONLY, k IGNORE WRITE_ONLY",
+            "REVERSE DELETE_ONLY, k IGNORE DELETE_ONLY",
+            "");
   }
 
   @Test
   void notValidKeyIsValidatedLaterWithoutAGuard() {
-    assertThat(applyChange(editor -> editor.addForeignKey("k", "t.a", "p.id", CASCADE).setValidated("k", false)))
-        .hasSize(5).noneMatch(version -> version.contains("Validate"));
+    assertThat(
+            applyChange(
+                editor ->
+                    editor.addForeignKey("k", "t.a", "p.id", CASCADE).setValidated("k", false)))
+        .hasSize(5)
+        .noneMatch(version -> version.contains("Validate"));
     assertThat(applyChange(editor -> editor.setValidated("k", true)))
         .containsExactly("REVERSE, k CASCADE NOT VALID, ValidateReferences", "REVERSE, k CASCADE");
   }
@@ -98,7 +118,9 @@ class SchemaChangePlannerTest {
   @Test
   void replacingAKeyChangesItsActionWithoutAGapOrBackfill() {
     addKey(RESTRICT);
-    assertThat(applyChange(editor -> editor.dropForeignKey("k").addForeignKey("k", "t.a", "p.id", CASCADE)))
+    assertThat(
+            applyChange(
+                editor -> editor.dropForeignKey("k").addForeignKey("k", "t.a", "p.id", CASCADE)))
         .containsExactly("REVERSE, k CASCADE after RESTRICT", "REVERSE, k CASCADE");
   }
 
@@ -113,16 +135,21 @@ class SchemaChangePlannerTest {
 
   @Test
   void twinOfANotValidKeyIsValidatedThroughIt() {
-    applyChange(editor -> editor.addForeignKey("k", "t.a", "p.id", CASCADE).setValidated("k", false));
-    assertThat(applyChange(editor -> editor.dropForeignKey("k").addForeignKey("k", "t.a", "p.id", CASCADE)))
+    applyChange(
+        editor -> editor.addForeignKey("k", "t.a", "p.id", CASCADE).setValidated("k", false));
+    assertThat(
+            applyChange(
+                editor -> editor.dropForeignKey("k").addForeignKey("k", "t.a", "p.id", CASCADE)))
         .containsExactly("REVERSE, k CASCADE NOT VALID, ValidateReferences", "REVERSE, k CASCADE");
   }
 
   @Test
   void notNullOnASetNullColumnChangesTheAction() {
     addKey(SET_NULL);
-    assertThat(applyChange(editor -> editor.setNotNull("t", "a", true))).containsExactly(
-        "a NOT NULL, REVERSE, k NOT_NULL_VIOLATION after SET_NULL", "a NOT NULL, REVERSE, k NOT_NULL_VIOLATION, ValidateRows");
+    assertThat(applyChange(editor -> editor.setNotNull("t", "a", true)))
+        .containsExactly(
+            "a NOT NULL, REVERSE, k NOT_NULL_VIOLATION after SET_NULL",
+            "a NOT NULL, REVERSE, k NOT_NULL_VIOLATION, ValidateRows");
     assertThat(applyChange(editor -> editor.setNotNull("t", "a", false)))
         .containsExactly("REVERSE, k SET_NULL after NOT_NULL_VIOLATION", "REVERSE, k SET_NULL");
   }
@@ -130,10 +157,12 @@ class SchemaChangePlannerTest {
   @Test
   void indexOnTheColumnsOfAKeySharesItsReverseIndex() {
     addKey(CASCADE);
-    assertThat(applyChange(editor -> editor.addIndex("t", "i", Index.Kind.SECONDARY, "a"))).containsExactly("REVERSE i, k CASCADE");
+    assertThat(applyChange(editor -> editor.addIndex("t", "i", Index.Kind.SECONDARY, "a")))
+        .containsExactly("REVERSE i, k CASCADE");
     assertThat(applyChange(editor -> editor.dropForeignKey("k"))).last().isEqualTo("REVERSE i");
     assertThat(addKey(RESTRICT)).noneMatch(version -> version.contains("Backfill"));
-    assertThat(applyChange(editor -> editor.dropIndex("t", "i"))).containsExactly("REVERSE, k RESTRICT");
+    assertThat(applyChange(editor -> editor.dropIndex("t", "i")))
+        .containsExactly("REVERSE, k RESTRICT");
   }
 
   @Test
@@ -143,33 +172,46 @@ class SchemaChangePlannerTest {
     Table oldTable = base.tables().getLast();
     List<Step> steps = planChange(editor -> editor.truncateTable("t"));
     assertThat(applySteps(steps))
-        .containsExactly("t READ_ONLY, REVERSE, k CASCADE", "t READ_ONLY, REVERSE, k CASCADE", "REVERSE, k CASCADE");
-    assertThat(steps.get(1).delta().listDroppedRelationIds(base)).containsExactly(oldTable.id(), oldTable.indexes().getFirst().id());
+        .containsExactly(
+            "t READ_ONLY, REVERSE, k CASCADE",
+            "t READ_ONLY, REVERSE, k CASCADE",
+            "REVERSE, k CASCADE");
+    assertThat(steps.get(1).delta().listDroppedRelationIds(base))
+        .containsExactly(oldTable.id(), oldTable.indexes().getFirst().id());
     assertThat(steps.get(1).rollback()).isEmpty();
   }
 
   @Test
   void addedPrimaryKeyCopiesTheTableWhileNothingCanChangeIt() {
     applyChange(editor -> editor.dropTable("t"));
-    applyChange(editor -> editor.createTable("t", "rowid", "a", "b").addForeignKey("k", "t.a", "p.id", CASCADE));
-    assertThat(applyChange(editor -> editor.addPrimaryKey("t", "b"))).containsExactly(
-        "t READ_ONLY, b NOT NULL, REVERSE, k CASCADE, ValidateRows",
-        "t READ_ONLY, b NOT NULL, REVERSE, k GUARD GUARDED, CopyRows, Backfill",
-        "t READ_ONLY, b NOT NULL, REVERSE, k GUARD GUARDED",
-        "t READ_ONLY, rowid DROPPED, b NOT NULL, REVERSE, k CASCADE",
-        "rowid DROPPED, b NOT NULL, REVERSE, k CASCADE");
-    assertThat(catalog.tables()).hasSize(2).last().extracting(Table::primaryKeyColumnIds).isEqualTo(List.of(2));
+    applyChange(
+        editor ->
+            editor.createTable("t", "rowid", "a", "b").addForeignKey("k", "t.a", "p.id", CASCADE));
+    assertThat(applyChange(editor -> editor.addPrimaryKey("t", "b")))
+        .containsExactly(
+            "t READ_ONLY, b NOT NULL, REVERSE, k CASCADE, ValidateRows",
+            "t READ_ONLY, b NOT NULL, REVERSE, k GUARD GUARDED, CopyRows, Backfill",
+            "t READ_ONLY, b NOT NULL, REVERSE, k GUARD GUARDED",
+            "t READ_ONLY, rowid DROPPED, b NOT NULL, REVERSE, k CASCADE",
+            "rowid DROPPED, b NOT NULL, REVERSE, k CASCADE");
+    assertThat(catalog.tables())
+        .hasSize(2)
+        .last()
+        .extracting(Table::primaryKeyColumnIds)
+        .isEqualTo(List.of(2));
   }
 
   @Test
   void rollbackRetracesTheStatesAndKeepsIdsReserved() {
     Catalog base = catalog;
-    List<Step> steps = planChange(editor -> editor.addColumn("t", "c").addForeignKey("k", "t.c", "p.id", CASCADE));
+    List<Step> steps =
+        planChange(editor -> editor.addColumn("t", "c").addForeignKey("k", "t.c", "p.id", CASCADE));
     applySteps(steps.subList(0, 3));
-    assertThat(applySteps(steps.get(2).createRollbackSteps())).containsExactly(
-        "c WRITE_ONLY, REVERSE WRITE_ONLY, k IGNORE WRITE_ONLY NOT VALID",
-        "c WRITE_ONLY, REVERSE DELETE_ONLY, k IGNORE DELETE_ONLY NOT VALID",
-        "c DROPPED");
+    assertThat(applySteps(steps.get(2).createRollbackSteps()))
+        .containsExactly(
+            "c WRITE_ONLY, REVERSE WRITE_ONLY, k IGNORE WRITE_ONLY NOT VALID",
+            "c WRITE_ONLY, REVERSE DELETE_ONLY, k IGNORE DELETE_ONLY NOT VALID",
+            "c DROPPED");
     assertThat(catalog.nextId()).isEqualTo(base.nextId() + 2);
     assertThat(steps.get(3).rollback()).isEmpty();
   }
@@ -195,7 +237,8 @@ class SchemaChangePlannerTest {
   }
 
   private List<Step> planChange(UnaryOperator<CatalogEditor> edit) {
-    return SchemaChangePlanner.planChange(catalog, edit.apply(new CatalogEditor(catalog)).toChange());
+    return SchemaChangePlanner.planChange(
+        catalog, edit.apply(new CatalogEditor(catalog)).toChange());
   }
 
   private List<String> applyChange(UnaryOperator<CatalogEditor> edit) {
@@ -206,11 +249,13 @@ class SchemaChangePlannerTest {
     var descriptions = new ArrayList<String>();
     for (Step step : steps) {
       catalog = step.delta().applyTo(catalog);
-      descriptions.add(new Schema(catalog, 1).getTables().stream()
-          .filter(table -> table.getTable().name().equals("t"))
-          .findFirst()
-          .map(table -> describeVersion(table, step))
-          .orElse("absent"));
+      descriptions.add(
+          new Schema(catalog, 1)
+              .getTables().stream()
+                  .filter(table -> table.getTable().name().equals("t"))
+                  .findFirst()
+                  .map(table -> describeVersion(table, step))
+                  .orElse("absent"));
     }
     return descriptions;
   }
@@ -222,12 +267,18 @@ class SchemaChangePlannerTest {
       parts.add("t " + table.state());
     }
     for (Column column : table.columns()) {
-      String description = describeState(column.state()) + (column.notNull() && column.id() > 0 ? " NOT NULL" : "");
+      String description =
+          describeState(column.state()) + (column.notNull() && column.id() > 0 ? " NOT NULL" : "");
       if (!description.isEmpty()) {
         parts.add(column.name() + description);
       }
     }
-    table.indexes().forEach(index -> parts.add((index.kind() + " " + index.name()).strip() + describeState(index.state())));
+    table
+        .indexes()
+        .forEach(
+            index ->
+                parts.add(
+                    (index.kind() + " " + index.name()).strip() + describeState(index.state())));
     table.checks().forEach(check -> parts.add("CHECK" + describeState(check.state())));
     schema.getParentEdges().forEach(edge -> parts.add(describeEdge(edge)));
     step.works().forEach(work -> parts.add(work.getClass().getSimpleName()));
@@ -236,7 +287,10 @@ class SchemaChangePlannerTest {
 
   private static String describeEdge(Edge edge) {
     ForeignKey key = edge.getForeignKey();
-    return key.name() + " " + edge.getDeleteBehavior() + describeState(key.state())
+    return key.name()
+        + " "
+        + edge.getDeleteBehavior()
+        + describeState(key.state())
         + (key.previousBehavior() == null ? "" : " after " + key.previousBehavior())
         + (key.validated() ? "" : " NOT VALID");
   }
