@@ -8,6 +8,7 @@ import io.kindb.sql.type.JsonValue;
 import io.kindb.sql.type.SqlType;
 import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,11 @@ public final class Arguments {
   /** Returns the argument, which is null for SQL NULL. */
   public @Nullable Object findValue(int index) {
     return values[index];
+  }
+
+  /** Returns all arguments, nulls included. */
+  public List<@Nullable Object> getValues() {
+    return Arrays.asList(values);
   }
 
   public Object getValue(int index) {

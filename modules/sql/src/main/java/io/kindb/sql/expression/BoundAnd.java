@@ -26,7 +26,7 @@ public record BoundAnd(List<BoundExpression> operands) implements BoundExpressio
 
   @Override
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
-    return ThreeValuedLogic.evaluateUntil(false, operands, row, context);
+    return ThreeValuedLogic.combine(false, operands, operand -> operand.evaluate(row, context));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.kindb.sql.expression;
 
 import io.kindb.sql.type.SqlType;
-import io.kindb.sql.type.ValueOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,19 +22,8 @@ public record BoundArrayComparison(
     if (!(array.evaluate(row, context) instanceof List<?> elements)) {
       return null;
     }
-    if (value == null) {
-      return elements.isEmpty() ? requiresAll : null;
-    }
-    boolean hasNull = false;
-    for (Object element : elements) {
-      if (element == null) {
-        hasNull = true;
-      } else if (operator.acceptsOrder(ValueOrder.compare(left.type(), value, element))
-          != requiresAll) {
-        return !requiresAll;
-      }
-    }
-    return hasNull ? null : requiresAll;
+    return ThreeValuedLogic.combine(
+        !requiresAll, elements, element -> operator.apply(left.type(), value, element));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.kindb.sql.expression;
 
 import io.kindb.sql.type.SqlType;
-import io.kindb.sql.type.ValueOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +19,7 @@ public record BoundComparison(
 
   @Override
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
-    Object leftValue = left.evaluate(row, context);
-    Object rightValue = right.evaluate(row, context);
-    if (leftValue == null || rightValue == null) {
-      return null;
-    }
-    return operator.acceptsOrder(ValueOrder.compare(left.type(), leftValue, rightValue));
+    return operator.apply(left.type(), left.evaluate(row, context), right.evaluate(row, context));
   }
 
   @Override

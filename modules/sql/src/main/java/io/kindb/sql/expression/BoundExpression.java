@@ -25,7 +25,9 @@ public sealed interface BoundExpression
         BoundCast,
         BoundCall,
         BoundCase,
-        BoundCoalesce {
+        BoundSimpleCase,
+        BoundCoalesce,
+        BoundExtension {
 
   SqlType type();
 

@@ -1,7 +1,6 @@
 package io.kindb.sql.expression;
 
 import io.kindb.sql.type.SqlType;
-import io.kindb.sql.type.ValueOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,19 +16,12 @@ public record BoundInList(BoundExpression operand, List<BoundExpression> candida
   @Override
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
     Object value = operand.evaluate(row, context);
-    if (value == null) {
-      return null;
-    }
-    boolean hasNull = false;
-    for (int index = 0; index < candidates.size(); index++) {
-      Object candidate = candidates.get(index).evaluate(row, context);
-      if (candidate == null) {
-        hasNull = true;
-      } else if (ValueOrder.compare(operand.type(), value, candidate) == 0) {
-        return true;
-      }
-    }
-    return hasNull ? null : false;
+    return ThreeValuedLogic.combine(
+        true,
+        candidates,
+        candidate ->
+            ComparisonOperator.EQUAL.apply(
+                operand.type(), value, candidate.evaluate(row, context)));
   }
 
   @Override

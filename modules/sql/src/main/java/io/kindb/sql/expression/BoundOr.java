@@ -13,7 +13,7 @@ public record BoundOr(List<BoundExpression> operands) implements BoundExpression
 
   @Override
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
-    return ThreeValuedLogic.evaluateUntil(true, operands, row, context);
+    return ThreeValuedLogic.combine(true, operands, operand -> operand.evaluate(row, context));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.kindb.sql.expression;
 
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.ValueOrder;
 import org.jspecify.annotations.Nullable;
 
 /** The six comparison operators. */
@@ -39,6 +41,13 @@ public enum ComparisonOperator {
       case GREATER -> LESS;
       case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
     };
+  }
+
+  /** Compares two values of {@code type}. Yields null if either is null. */
+  @Nullable Boolean apply(SqlType type, @Nullable Object left, @Nullable Object right) {
+    return left == null || right == null
+        ? null
+        : acceptsOrder(ValueOrder.compare(type, left, right));
   }
 
   /** Applies the operator to {@code order}, the result of a three-way comparison. */

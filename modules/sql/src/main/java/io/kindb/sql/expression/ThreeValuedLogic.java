@@ -3,22 +3,24 @@ package io.kindb.sql.expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The short-circuit evaluation that AND and OR share. */
+/** The short-circuit evaluation that AND, OR, IN, ANY and ALL share. */
 final class ThreeValuedLogic {
+  /** Yields true, false or null for one term. */
+  interface Test<T extends @Nullable Object> {
+    @Nullable Object evaluate(T term);
+  }
+
   private ThreeValuedLogic() {}
 
   /**
-   * Returns {@code decisiveValue} as soon as an operand has it; otherwise null if an operand is
-   * null; otherwise the opposite value.
+   * Returns {@code decisiveValue} as soon as a term has it; otherwise null if a term is null;
+   * otherwise the opposite value.
    */
-  static @Nullable Boolean evaluateUntil(
-      boolean decisiveValue,
-      List<BoundExpression> operands,
-      @Nullable Object[] row,
-      EvaluationContext context) {
+  static <T extends @Nullable Object> @Nullable Boolean combine(
+      boolean decisiveValue, List<T> terms, Test<T> test) {
     boolean hasNull = false;
-    for (int index = 0; index < operands.size(); index++) {
-      Object value = operands.get(index).evaluate(row, context);
+    for (T term : terms) {
+      Object value = test.evaluate(term);
       if (value == null) {
         hasNull = true;
       } else if ((boolean) value == decisiveValue) {

@@ -8,7 +8,7 @@ import java.math.BigInteger;
 public record Interval(int months, int days, long micros) {
   public static final Interval ZERO = new Interval(0, 0, 0);
   public static final int DAYS_PER_MONTH = 30;
-  private static final long MICROS_PER_DAY = 86_400_000_000L;
+
   private static final double SECONDS_PER_DAY = 86_400;
 
   /**
@@ -16,7 +16,7 @@ public record Interval(int months, int days, long micros) {
    */
   public BigInteger computeSpanMicros() {
     return BigInteger.valueOf((long) months * DAYS_PER_MONTH + days)
-        .multiply(BigInteger.valueOf(MICROS_PER_DAY))
+        .multiply(BigInteger.valueOf(DateTimes.MICROS_PER_DAY))
         .add(BigInteger.valueOf(micros));
   }
 
@@ -46,7 +46,7 @@ public record Interval(int months, int days, long micros) {
 
   public Interval divide(double divisor) {
     if (divisor == 0) {
-      throw new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
+      throw TypeErrors.createDivisionByZero();
     }
     return fromFractions(months / divisor, days / divisor, micros / divisor);
   }

@@ -55,6 +55,8 @@ public enum SqlType {
   VOID(2278, "void", TypeCategory.PSEUDO, 4),
   /** In a function signature: any type. */
   ANY(2276, "any", TypeCategory.PSEUDO, 4),
+  /** In a function signature: any type but an array. */
+  ANY_NON_ARRAY(2776, "anynonarray", TypeCategory.PSEUDO, 4),
   /** In a function signature: one type, which all polymorphic arguments share. */
   ANY_ELEMENT(2283, "anyelement", TypeCategory.PSEUDO, 4),
   /** In a function signature: an array of {@link #ANY_ELEMENT}. */
@@ -229,6 +231,11 @@ public enum SqlType {
         || this == TEXT
         || this == TIMESTAMPTZ
         || this == INTERVAL;
+  }
+
+  /** Returns the subscript of an array's first element. */
+  public int getLowerBound() {
+    return isVector() ? 0 : 1;
   }
 
   public SqlType getElementType() {

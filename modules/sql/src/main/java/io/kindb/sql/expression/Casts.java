@@ -1,0 +1,162 @@
+package io.kindb.sql.expression;
+
+import io.kindb.catalog.ValueCodec;
+import io.kindb.sql.type.DateTimes;
+import io.kindb.sql.type.JsonText;
+import io.kindb.sql.type.JsonValue;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCategory;
+import io.kindb.sql.type.TypeCodec;
+import io.kindb.sql.type.TypeErrors;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** PostgreSQL's casts between types, and the context that each requires. */
+final class Casts {
+  /** A conversion that is available in {@code context} and the contexts after it. */
+  record Cast(CastContext context, Conversion conversion) {}
+
+  static final Conversion IDENTITY = (value, _) -> value;
+
+  private Casts() {}
+
+  static boolean isImplicit(SqlType source, SqlType target) {
+    if (source == SqlType.UNKNOWN
+        || (target.isObjectReference() && (source.isInteger() || source == SqlType.OID))) {
+      return true;
+    }
+    if (target == SqlType.REGCLASS && (source == SqlType.TEXT || source == SqlType.VARCHAR)) {
+      return true;
+    }
+    return findCast(source, target) instanceof Cast cast && cast.context == CastContext.IMPLICIT;
+  }
+
+  /** Returns whether the cast between the types can depend on the session's time zone. */
+  static boolean readsTimeZone(SqlType source, SqlType target) {
+    return source != target && (isZoned(source) || isZoned(target));
+  }
+
+  /**
+   * Returns the cast, or null if there is none. Casts to {@code reg} types are functions instead.
+   */
+  static @Nullable Cast findCast(SqlType source, SqlType target) {
+    if (source == target) {
+      return new Cast(CastContext.IMPLICIT, IDENTITY);
+    }
+    if (source == SqlType.UNKNOWN) {
+      return new Cast(CastContext.IMPLICIT, createTextInput(target));
+    }
+    if (target.getCategory() == TypeCategory.STRING) {
+      return createCastToString(source, target);
+    }
+    if (source.getCategory() == TypeCategory.STRING) {
+      return new Cast(CastContext.EXPLICIT, createTextInput(target));
+    }
+    if (source.isArray() && target.isArray()) {
+      return findArrayCast(source.getElementType(), target.getElementType());
+    }
+    if (source.getCategory() == TypeCategory.DATETIME
+        && target.getCategory() == TypeCategory.DATETIME) {
+      return createDateTimeCast(source, target);
+    }
+    if (source == SqlType.JSON || source == SqlType.JSONB) {
+      return findJsonCast(source, target);
+    }
+    return NumericCasts.findCast(source, target);
+  }
+
+  /** Returns the text that a cast of {@code value} to {@code text} yields. */
+  static String convertToText(SqlType type, Object value, EvaluationContext context) {
+    return switch (type) {
+      case BOOLEAN -> value.toString();
+      case CHAR -> ValueCodec.stripPadding((String) value);
+      default -> TypeCodec.of(type).formatText(value, getZone(type, context));
+    };
+  }
+
+  private static Conversion createTextInput(SqlType target) {
+    TypeCodec codec = TypeCodec.of(target);
+    return (value, context) -> codec.parseText((String) value, getZone(target, context));
+  }
+
+  private static Cast createCastToString(SqlType source, SqlType target) {
+    boolean isImplicit =
+        source.getCategory() == TypeCategory.STRING
+            && (target == SqlType.TEXT
+                || (source != SqlType.NAME
+                    && source != SqlType.INTERNAL_CHAR
+                    && target != SqlType.INTERNAL_CHAR));
+    Conversion input = createTextInput(target);
+    return new Cast(
+        isImplicit ? CastContext.IMPLICIT : CastContext.ASSIGNMENT,
+        (value, context) -> input.convert(convertToText(source, value, context), context));
+  }
+
+  private static @Nullable Cast findArrayCast(SqlType sourceElement, SqlType targetElement) {
+    Cast elementCast = findCast(sourceElement, targetElement);
+    if (elementCast == null) {
+      return null;
+    }
+    return new Cast(
+        elementCast.context,
+        (value, context) ->
+            ((List<?>) value)
+                .stream()
+                    .map(
+                        element ->
+                            element == null
+                                ? null
+                                : elementCast.conversion.convert(element, context))
+                    .toList());
+  }
+
+  /** Converts through the local timestamp. Date, timestamp and timestamptz widen in this order. */
+  private static Cast createDateTimeCast(SqlType source, SqlType target) {
+    return new Cast(
+        source.compareTo(target) < 0 ? CastContext.IMPLICIT : CastContext.ASSIGNMENT,
+        (value, context) -> {
+          long local =
+              source == SqlType.DATE
+                  ? DateTimes.convertDateToTimestamp((Long) value)
+                  : DateTimes.convertToLocal((Long) value, getZone(source, context));
+          return target == SqlType.DATE
+              ? DateTimes.convertTimestampToDate(local)
+              : DateTimes.convertToInstant(local, getZone(target, context));
+        });
+  }
+
+  private static @Nullable Cast findJsonCast(SqlType source, SqlType target) {
+    if (target == SqlType.JSON || target == SqlType.JSONB) {
+      return new Cast(CastContext.ASSIGNMENT, createTextInput(target));
+    }
+    Cast scalarCast = findCast(target == SqlType.BOOLEAN ? target : SqlType.NUMERIC, target);
+    if (source != SqlType.JSONB || scalarCast == null) {
+      return null;
+    }
+    return new Cast(
+        CastContext.EXPLICIT,
+        (value, context) ->
+            switch (JsonText.parse((String) value)) {
+              case JsonValue.JsonBoolean(boolean flag) when target == SqlType.BOOLEAN -> flag;
+              case JsonValue.JsonNumber(BigDecimal number) when target != SqlType.BOOLEAN ->
+                  scalarCast.conversion.convert(number, context);
+              default ->
+                  throw TypeErrors.createInvalidParameter(
+                      "cannot cast this jsonb value to type " + target.getSqlName());
+            });
+  }
+
+  private static boolean isZoned(SqlType type) {
+    return type == SqlType.TIMESTAMPTZ || type == SqlType.TIMESTAMPTZ_ARRAY;
+  }
+
+  /**
+   * Returns the session's zone for a type that has a zone, without reading the context otherwise.
+   */
+  static ZoneId getZone(SqlType type, EvaluationContext context) {
+    return isZoned(type) ? context.getTimeZone() : ZoneOffset.UTC;
+  }
+}

@@ -1,0 +1,252 @@
+package io.kindb.sql.expression;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.Numerics;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCategory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Turns parsed expressions into {@link BoundExpression}s within one {@link BindingScope}. The depth
+ * and size of an expression are bounded here, so that all later traversals are too.
+ */
+public final class ExpressionBinder {
+  private static final int MAX_DEPTH = 500;
+  private static final int MAX_NODE_COUNT = 1_000_000;
+  private static final Set<String> CODE_POINT_COLLATIONS =
+      Set.of("default", "C", "POSIX", "ucs_basic");
+  private static final ScalarFunction NOT =
+      new ScalarFunction(
+          Signature.of("NOT", SqlType.BOOLEAN, SqlType.BOOLEAN),
+          Volatility.IMMUTABLE,
+          true,
+          arguments -> !arguments.getBoolean(0));
+
+  private final ParameterTypes parameterTypes;
+  private final BindingScope scope;
+  private final TypeCoercer coercer;
+  private final ComparisonBinder comparisons;
+  private final CallResolver calls;
+  private final FunctionCallBinder functionCalls;
+  private final ArrayBinder arrays;
+  private int depth;
+  private int nodeCount;
+
+  public ExpressionBinder(
+      FunctionRegistry registry, ParameterTypes parameterTypes, BindingScope scope) {
+    this.parameterTypes = parameterTypes;
+    this.scope = scope;
+    coercer = new TypeCoercer(registry, parameterTypes);
+    comparisons = new ComparisonBinder(coercer);
+    calls = new CallResolver(registry, coercer);
+    functionCalls = new FunctionCallBinder(registry, coercer, comparisons, calls);
+    arrays = new ArrayBinder(coercer, comparisons, calls);
+  }
+
+  public TypeCoercer getCoercer() {
+    return coercer;
+  }
+
+  public ComparisonBinder getComparisons() {
+    return comparisons;
+  }
+
+  public CallResolver getCalls() {
+    return calls;
+  }
+
+  /** Binds {@code node}. A bare string literal, NULL or parameter may have the unknown type. */
+  public BoundExpression bind(Expression node) {
+    nodeCount = depth == 0 ? 1 : nodeCount + 1;
+    if (depth == MAX_DEPTH || nodeCount > MAX_NODE_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "expression exceeds " + MAX_DEPTH + " levels or " + MAX_NODE_COUNT + " nodes");
+    }
+    depth++;
+    try {
+      BoundExpression intercepted = scope.intercept(node);
+      if (intercepted != null) {
+        return intercepted;
+      }
+      Expression rewritten = PredicateRewriter.rewrite(node);
+      return rewritten == null ? bindNode(node) : bind(rewritten);
+    } finally {
+      depth--;
+    }
+  }
+
+  /** Binds the boolean argument of a {@code construct} such as WHERE. */
+  public BoundExpression bindCondition(Expression node, String construct) {
+    return coercer.coerceArgument(bind(node), SqlType.BOOLEAN, construct);
+  }
+
+  public List<BoundExpression> bindAll(List<Expression> nodes) {
+    var bound = new ArrayList<BoundExpression>(nodes.size());
+    for (Expression node : nodes) {
+      bound.add(bind(node));
+    }
+    return bound;
+  }
+
+  private BoundExpression bindNode(Expression node) {
+    return switch (node) {
+      case Expression.Literal literal -> bindLiteral(literal);
+      case Expression.Parameter(int number) -> parameterTypes.bindParameter(number);
+      case Expression.UnaryOperation(String operator, Expression operand) ->
+          calls.resolveCall(operator, List.of(bind(operand)));
+      case Expression.BinaryOperation operation -> bindBinaryOperation(operation);
+      case Expression.And(List<Expression> operands) ->
+          BoundAnd.combine(bindConditions(operands, "AND"));
+      case Expression.Or(List<Expression> operands) ->
+          operands.size() == 1
+              ? bind(operands.getFirst())
+              : new BoundOr(bindConditions(operands, "OR"));
+      case Expression.Not(Expression operand) -> negate(bindCondition(operand, "NOT"));
+      case Expression.Is test -> bindTest(test);
+      case Expression.IsDistinct test ->
+          comparisons.bindIsDistinct(bind(test.left()), bind(test.right()));
+      case Expression.InList list ->
+          comparisons.bindInList(bind(list.operand()), bindAll(list.values()));
+      case Expression.ArrayComparison comparison ->
+          arrays.bindQuantified(
+              comparison.operator(),
+              comparison.all(),
+              bind(comparison.left()),
+              bind(comparison.array()));
+      case Expression.ArrayConstructor(List<Expression> elements) ->
+          arrays.bindConstructor(bindAll(elements));
+      case Expression.Subscript(Expression array, Expression index) ->
+          arrays.bindSubscript(bind(array), bind(index));
+      case Expression.Cast cast -> bindCast(cast);
+      case Expression.Collate collate -> bindCollate(collate);
+      case Expression.Case choice -> bindCase(choice);
+      case Expression.FunctionCall call -> functionCalls.bindCall(call, bindAll(call.arguments()));
+      case Expression.ColumnReference column ->
+          throw new SqlException(
+              SqlState.UNDEFINED_COLUMN, "column \"" + column.name() + "\" does not exist");
+      case Expression.Default _ ->
+          throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+      case Expression.Exists _,
+          Expression.ScalarSubquery _,
+          Expression.ArraySubquery _,
+          Expression.SubqueryComparison _ ->
+          throw SqlException.createUnsupported("a subquery in this context");
+      case Expression.Star _, Expression.RowConstructor _, Expression.FieldSelection _ ->
+          throw SqlException.createUnsupported("a value of a composite type");
+      case Expression.Between _ ->
+          throw new IllegalStateException("BETWEEN is rewritten before it is bound");
+    };
+  }
+
+  private static BoundConstant bindLiteral(Expression.Literal literal) {
+    return switch (literal.kind()) {
+      case NULL -> new BoundConstant(null, SqlType.UNKNOWN);
+      case STRING -> new BoundConstant(literal.text(), SqlType.UNKNOWN);
+      case BOOLEAN -> new BoundConstant(Boolean.parseBoolean(literal.text()), SqlType.BOOLEAN);
+      case DECIMAL -> new BoundConstant(Numerics.parse(literal.text()), SqlType.NUMERIC);
+      case INTEGER -> {
+        try {
+          long value = Long.parseLong(literal.text());
+          yield new BoundConstant(value, value == (int) value ? SqlType.INTEGER : SqlType.BIGINT);
+        } catch (NumberFormatException _) {
+          yield new BoundConstant(Numerics.parse(literal.text()), SqlType.NUMERIC);
+        }
+      }
+    };
+  }
+
+  private BoundExpression bindBinaryOperation(Expression.BinaryOperation operation) {
+    BoundExpression left = bind(operation.left());
+    BoundExpression right = bind(operation.right());
+    ComparisonOperator comparison = ComparisonOperator.findBySymbol(operation.operator());
+    return comparison == null
+        ? calls.resolveCall(operation.operator(), List.of(left, right))
+        : comparisons.bindComparison(comparison, left, right);
+  }
+
+  private List<BoundExpression> bindConditions(List<Expression> nodes, String construct) {
+    var conditions = new ArrayList<BoundExpression>(nodes.size());
+    for (Expression node : nodes) {
+      conditions.add(bindCondition(node, construct));
+    }
+    return conditions;
+  }
+
+  private static BoundExpression negate(BoundExpression condition) {
+    return ConstantFolder.fold(new BoundCall(NOT, List.of(condition), SqlType.BOOLEAN));
+  }
+
+  private BoundExpression bindTest(Expression.Is test) {
+    String construct = (test.negated() ? "IS NOT " : "IS ") + test.test();
+    return switch (test.test()) {
+      case NULL -> ConstantFolder.fold(new BoundNullTest(bind(test.operand()), test.negated()));
+      case UNKNOWN -> new BoundNullTest(bindCondition(test.operand(), construct), test.negated());
+      case TRUE, FALSE -> {
+        BoundConstant expected =
+            test.test() == Expression.Is.Test.TRUE ? BoundConstant.TRUE : BoundConstant.FALSE;
+        BoundExpression differs =
+            comparisons.bindIsDistinct(bindCondition(test.operand(), construct), expected);
+        yield test.negated() ? differs : negate(differs);
+      }
+    };
+  }
+
+  private BoundExpression bindCast(Expression.Cast cast) {
+    ModifiedType target = ModifiedType.resolve(cast.type());
+    BoundExpression operand =
+        target.type().isArray()
+                && cast.operand() instanceof Expression.ArrayConstructor(List<Expression> elements)
+            ? arrays.bindTypedConstructor(bindAll(elements), target.type())
+            : bind(cast.operand());
+    return coercer.coerce(operand, target, CastContext.EXPLICIT);
+  }
+
+  private BoundExpression bindCollate(Expression.Collate collate) {
+    if (!CODE_POINT_COLLATIONS.contains(collate.collation())) {
+      throw SqlException.createUnsupported("the collation \"" + collate.collation() + "\"");
+    }
+    BoundExpression operand = bind(collate.operand());
+    if (operand.type() != SqlType.UNKNOWN && operand.type().getCategory() != TypeCategory.STRING) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "collations are not supported by type " + operand.type().getSqlName());
+    }
+    return operand;
+  }
+
+  private BoundExpression bindCase(Expression.Case choice) {
+    Expression subject = choice.operand();
+    List<Expression> conditionNodes =
+        choice.branches().stream().map(Expression.Case.When::condition).toList();
+    var conditions =
+        new ArrayDeque<>(
+            subject == null
+                ? bindConditions(conditionNodes, "CASE/WHEN")
+                : comparisons.convertForEquality(
+                    coercer.resolveUnknown(bind(subject)), bindAll(conditionNodes)));
+    // The ELSE result comes first, because it has the most weight in the choice of the type.
+    List<BoundExpression> results =
+        bindAll(choice.branches().stream().map(Expression.Case.When::result).toList());
+    results.addFirst(
+        bind(Objects.requireNonNullElse(choice.elseResult(), Expression.Literal.NULL)));
+    List<BoundExpression> converted = coercer.coerceToCommonType(results, "CASE");
+    var operands = new ArrayList<BoundExpression>();
+    if (subject != null) {
+      operands.add(conditions.remove());
+    }
+    for (BoundExpression result : converted.subList(1, converted.size())) {
+      operands.add(conditions.remove());
+      operands.add(result);
+    }
+    operands.add(converted.getFirst());
+    return subject == null ? new BoundCase(operands) : new BoundSimpleCase(operands);
+  }
+}

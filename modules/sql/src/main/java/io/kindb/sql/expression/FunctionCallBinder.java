@@ -1,0 +1,52 @@
+package io.kindb.sql.expression;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Binds the function-call syntax: scalar functions, conditional expressions and function-style
+ * casts.
+ */
+record FunctionCallBinder(
+    FunctionRegistry registry,
+    TypeCoercer coercer,
+    ComparisonBinder comparisons,
+    CallResolver calls) {
+  BoundExpression bindCall(Expression.FunctionCall call, List<BoundExpression> arguments) {
+    String name = call.name().toString();
+    checkScalarCall(call, name);
+    if (name.equals("coalesce") && !arguments.isEmpty()) {
+      return new BoundCoalesce(coercer.coerceToCommonType(arguments, "COALESCE"));
+    }
+    if (name.equals("greatest") || name.equals("least")) {
+      return calls.resolveCall(
+          name, coercer.coerceToCommonType(arguments, name.toUpperCase(Locale.ROOT)));
+    }
+    if (name.equals("nullif") && arguments.size() == 2) {
+      return comparisons.bindNullIf(arguments.get(0), arguments.get(1));
+    }
+    if (arguments.size() == 1 && SqlType.findByInternalName(name) instanceof SqlType target) {
+      return coercer.coerce(arguments.getFirst(), target, CastContext.EXPLICIT);
+    }
+    return calls.resolveCall(name, arguments);
+  }
+
+  private void checkScalarCall(Expression.FunctionCall call, String name) {
+    if (registry.isAggregate(name) && call.window() == null) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR, "aggregate functions are not allowed in this context");
+    }
+    if (registry.isSetFunction(name) || call.window() != null) {
+      throw SqlException.createUnsupported("a call of " + name + " in this context");
+    }
+    boolean hasAggregateClause =
+        call.star() || call.distinct() || !call.orderBy().isEmpty() || call.filter() != null;
+    if (hasAggregateClause && !registry.getScalarFunctions(name).isEmpty()) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, name + " is not an aggregate function");
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package io.kindb.sql.expression;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.expression.Casts.Cast;
+import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCategory;
+import io.kindb.sql.type.TypeCodec;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts bound expressions to other types. This is also where an untyped literal is parsed and an
+ * untyped parameter receives its type.
+ */
+public final class TypeCoercer {
+  private final FunctionRegistry registry;
+  private final ParameterTypes parameterTypes;
+
+  TypeCoercer(FunctionRegistry registry, ParameterTypes parameterTypes) {
+    this.registry = registry;
+    this.parameterTypes = parameterTypes;
+  }
+
+  /**
+   * Converts {@code expression} to {@code target}, or throws if {@code context} has no such cast.
+   */
+  public BoundExpression coerce(BoundExpression expression, SqlType target, CastContext context) {
+    return coerce(expression, new ModifiedType(target, -1), context);
+  }
+
+  /** Converts {@code expression} to {@code target} and applies the modifier. */
+  public BoundExpression coerce(
+      BoundExpression expression, ModifiedType target, CastContext context) {
+    BoundExpression converted = tryCoerce(expression, target.type(), context);
+    if (converted == null) {
+      throw new SqlException(
+          context == CastContext.EXPLICIT ? SqlState.CANNOT_COERCE : SqlState.DATATYPE_MISMATCH,
+          "cannot cast type "
+              + expression.type().getSqlName()
+              + " to "
+              + target.type().getSqlName());
+    }
+    return applyModifier(converted, target, context == CastContext.EXPLICIT);
+  }
+
+  /** Converts a value that is assigned to {@code column}. */
+  public BoundExpression coerceToColumn(BoundExpression expression, Column column) {
+    ModifiedType target = ModifiedType.of(column.type());
+    BoundExpression converted = tryCoerce(expression, target.type(), CastContext.ASSIGNMENT);
+    if (converted == null) {
+      throw new SqlException(
+              SqlState.DATATYPE_MISMATCH,
+              "column \"%s\" is of type %s but expression is of type %s"
+                  .formatted(
+                      column.name(), target.type().getSqlName(), expression.type().getSqlName()))
+          .withField(SqlException.Field.HINT, "You will need to rewrite or cast the expression.");
+    }
+    return applyModifier(converted, target, false);
+  }
+
+  /** Converts the argument of a construct, such as WHERE or LIMIT, that requires {@code target}. */
+  public BoundExpression coerceArgument(
+      BoundExpression expression, SqlType target, String construct) {
+    BoundExpression converted = tryCoerce(expression, target, CastContext.ASSIGNMENT);
+    if (converted == null) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of %s must be type %s, not type %s"
+              .formatted(construct, target.getSqlName(), expression.type().getSqlName()));
+    }
+    return converted;
+  }
+
+  /** Gives an untyped expression the type {@code text}, as a select list does. */
+  public BoundExpression resolveUnknown(BoundExpression expression) {
+    BoundExpression current =
+        expression instanceof BoundParameter parameter
+            ? parameterTypes.bindParameter(parameter.index() + 1)
+            : expression;
+    return current.type() == SqlType.UNKNOWN
+        ? coerce(current, SqlType.TEXT, CastContext.IMPLICIT)
+        : current;
+  }
+
+  /** Returns the type that the branches of a {@code construct} such as UNION or CASE convert to. */
+  public SqlType resolveCommonType(List<SqlType> types, String construct) {
+    SqlType commonType = findCommonType(types);
+    if (commonType == null) {
+      String names =
+          types.stream()
+              .filter(type -> type != SqlType.UNKNOWN)
+              .distinct()
+              .map(SqlType::getSqlName)
+              .collect(Collectors.joining(" and "));
+      boolean sharesCategory =
+          types.stream()
+                  .filter(type -> type != SqlType.UNKNOWN)
+                  .map(SqlType::getCategory)
+                  .distinct()
+                  .count()
+              == 1;
+      throw new SqlException(
+          sharesCategory ? SqlState.CANNOT_COERCE : SqlState.DATATYPE_MISMATCH,
+          construct + " types " + names + " cannot be matched");
+    }
+    return commonType;
+  }
+
+  /** Converts {@code expressions} to their common type. */
+  public List<BoundExpression> coerceToCommonType(
+      List<BoundExpression> expressions, String construct) {
+    SqlType commonType = resolveCommonType(getTypes(expressions), construct);
+    return expressions.stream()
+        .map(expression -> coerce(expression, commonType, CastContext.IMPLICIT))
+        .toList();
+  }
+
+  static List<SqlType> getTypes(List<BoundExpression> expressions) {
+    return expressions.stream().map(BoundExpression::type).toList();
+  }
+
+  /** Starts from the first known type, and widens it until it is preferred in its category. */
+  static @Nullable SqlType findCommonType(List<SqlType> types) {
+    SqlType candidate = SqlType.UNKNOWN;
+    for (SqlType type : types) {
+      if (candidate == SqlType.UNKNOWN
+          || (type != SqlType.UNKNOWN
+              && !candidate.isPreferred()
+              && Casts.isImplicit(candidate, type)
+              && !Casts.isImplicit(type, candidate))) {
+        candidate = type;
+      }
+    }
+    for (SqlType type : types) {
+      if (type != SqlType.UNKNOWN
+          && (type.getCategory() != candidate.getCategory()
+              || !Casts.isImplicit(type, candidate))) {
+        return null;
+      }
+    }
+    return candidate == SqlType.UNKNOWN ? SqlType.TEXT : candidate;
+  }
+
+  private @Nullable BoundExpression tryCoerce(
+      BoundExpression expression, SqlType target, CastContext context) {
+    SqlType source = expression.type();
+    if (source == target) {
+      return expression;
+    }
+    if (target.isObjectReference()) {
+      return tryResolveObject(expression, target, context);
+    }
+    if (source == SqlType.UNKNOWN && expression instanceof BoundParameter parameter) {
+      return tryCoerce(parameterTypes.inferType(parameter, target), target, context);
+    }
+    if (source == SqlType.UNKNOWN
+        && expression instanceof BoundConstant literal
+        && tryParseLiteral(literal, target) instanceof BoundConstant parsed) {
+      return parsed;
+    }
+    Cast cast = Casts.findCast(source, target);
+    if (cast == null || !context.permits(cast.context())) {
+      return null;
+    }
+    var converted = new BoundCast(expression, target, -1, cast.conversion());
+    return Casts.readsTimeZone(source, target) ? converted : ConstantFolder.fold(converted);
+  }
+
+  /** Parses a literal, which reports a malformed one now. Returns null if the time zone matters. */
+  private static @Nullable BoundConstant tryParseLiteral(BoundConstant literal, SqlType target) {
+    if (!(literal.value() instanceof String text)) {
+      return new BoundConstant(null, target);
+    }
+    TypeCodec codec = TypeCodec.of(target);
+    Object value = codec.parseText(text, ZoneOffset.UTC);
+    boolean dependsOnZone =
+        Casts.readsTimeZone(SqlType.UNKNOWN, target)
+            && !value.equals(codec.parseText(text, ZoneOffset.ofHours(1)));
+    return dependsOnZone ? null : new BoundConstant(value, target);
+  }
+
+  /** Converts a name or an OID to a {@code reg} type, through the function of the type's name. */
+  private @Nullable BoundExpression tryResolveObject(
+      BoundExpression expression, SqlType target, CastContext context) {
+    SqlType source = expression.type();
+    SqlType inputType =
+        source == SqlType.UNKNOWN || source.getCategory() == TypeCategory.STRING
+            ? SqlType.TEXT
+            : SqlType.OID;
+    BoundExpression input = tryCoerce(expression, inputType, CastContext.IMPLICIT);
+    if (input == null || (context != CastContext.EXPLICIT && !Casts.isImplicit(source, target))) {
+      return null;
+    }
+    for (ScalarFunction function : registry.getScalarFunctions(target.getInternalName())) {
+      if (function.signature().parameterTypes().equals(List.of(inputType))) {
+        return new BoundCall(function, List.of(input), target);
+      }
+    }
+    throw SqlException.createUnsupported(
+        "a cast from " + source.getSqlName() + " to " + target.getSqlName());
+  }
+
+  private static BoundExpression applyModifier(
+      BoundExpression expression, ModifiedType target, boolean truncates) {
+    if (target.modifier() < 0 || target.modifier() == expression.typeModifier()) {
+      return expression;
+    }
+    return ConstantFolder.fold(
+        new BoundCast(
+            expression,
+            target.type(),
+            target.modifier(),
+            (value, _) -> target.applyModifier(value, truncates)));
+  }
+}

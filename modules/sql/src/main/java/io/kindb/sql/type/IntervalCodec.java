@@ -1,0 +1,58 @@
+package io.kindb.sql.type;
+
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import java.time.ZoneId;
+
+/** The formats of {@code interval}. Output uses the {@code postgres} interval style. */
+final class IntervalCodec implements TypeCodec {
+  @Override
+  public Object parseText(String text, ZoneId zone) {
+    return new IntervalParser(text).parseInterval();
+  }
+
+  @Override
+  public String formatText(Object value, ZoneId zone) {
+    var interval = (Interval) value;
+    var output = new StringBuilder();
+    int previous = appendField(output, interval.months() / 12, "year", 0);
+    previous = appendField(output, interval.months() % 12, "mon", previous);
+    previous = appendField(output, interval.days(), "day", previous);
+    if (interval.micros() != 0 || output.isEmpty()) {
+      appendSeparator(output, interval.micros(), previous);
+      DateTimeCodec.appendTime(output.append(interval.micros() < 0 ? "-" : ""), interval.micros());
+    }
+    return output.toString();
+  }
+
+  @Override
+  public Object readBinary(ByteReader reader) {
+    long micros = reader.readLong();
+    int days = reader.readInt();
+    return new Interval(reader.readInt(), days, micros);
+  }
+
+  @Override
+  public void writeBinary(ByteWriter writer, Object value) {
+    var interval = (Interval) value;
+    writer.writeLong(interval.micros());
+    writer.writeInt(interval.days());
+    writer.writeInt(interval.months());
+  }
+
+  /** Appends a field unless it is zero, and returns the last amount that was appended. */
+  private static int appendField(
+      StringBuilder output, int amount, String unit, int previousAmount) {
+    if (amount == 0) {
+      return previousAmount;
+    }
+    appendSeparator(output, amount, previousAmount);
+    output.append(amount).append(' ').append(unit).append(amount == 1 ? "" : "s");
+    return amount;
+  }
+
+  /** A positive amount has an explicit sign after a negative one. */
+  private static void appendSeparator(StringBuilder output, long amount, int previousAmount) {
+    output.append(output.isEmpty() ? "" : " ").append(previousAmount < 0 && amount > 0 ? "+" : "");
+  }
+}

@@ -1,0 +1,210 @@
+package io.kindb.sql.type;
+
+import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.ValueCodec;
+import io.kindb.sql.ast.TypeName;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A type with its modifier, which is encoded as PostgreSQL's {@code atttypmod} and is -1 if absent.
+ * An array's modifier applies to its elements.
+ */
+public record ModifiedType(SqlType type, int modifier) {
+  /** What PostgreSQL adds to the modifier of a variable-length type. */
+  private static final int HEADER_SIZE = 4;
+
+  private static final int MAX_STRING_LENGTH = 10_485_760;
+  private static final int MAX_NUMERIC_PRECISION = 1000;
+  private static final int MAX_TIMESTAMP_PRECISION = 6;
+  private static final int NUMERIC_SCALE_BITS = 11;
+  private static final Set<String> UNSUPPORTED_TYPE_NAMES =
+      Set.of(
+          "time",
+          "timetz",
+          "money",
+          "inet",
+          "cidr",
+          "macaddr",
+          "macaddr8",
+          "bit",
+          "varbit",
+          "xml",
+          "point",
+          "line",
+          "lseg",
+          "box",
+          "path",
+          "polygon",
+          "circle",
+          "tsvector",
+          "tsquery",
+          "jsonpath",
+          "int4range",
+          "int8range",
+          "numrange",
+          "tsrange",
+          "tstzrange",
+          "daterange",
+          "pg_lsn",
+          "tid",
+          "xid",
+          "xid8",
+          "record",
+          "regprocedure",
+          "regoper",
+          "regconfig");
+
+  public static ModifiedType of(ColumnType columnType) {
+    return new ModifiedType(SqlType.of(columnType.dataType()), columnType.modifier());
+  }
+
+  /** Resolves a type as a statement names it, and validates its modifiers. */
+  public static ModifiedType resolve(TypeName name) {
+    SqlType type = SqlType.findByInternalName(name.name());
+    if (type == null) {
+      throw UNSUPPORTED_TYPE_NAMES.contains(name.name())
+          ? SqlException.createUnsupported("the type " + name.name())
+          : new SqlException(
+              SqlState.UNDEFINED_OBJECT, "type \"" + name.name() + "\" does not exist");
+    }
+    int modifier = name.modifiers().isEmpty() ? -1 : encodeModifier(type, name.modifiers());
+    return new ModifiedType(name.array() ? type.getArrayType() : type, modifier);
+  }
+
+  /** Returns the name as {@code format_type} prints it, such as {@code numeric(10,2)}. */
+  public String formatName() {
+    if (modifier < 0) {
+      return type.getSqlName();
+    }
+    if (type.isArray()) {
+      return new ModifiedType(type.getElementType(), modifier).formatName() + "[]";
+    }
+    return switch (type) {
+      case VARCHAR, CHAR -> type.getSqlName() + "(" + getMaxLength() + ")";
+      case NUMERIC -> "numeric(" + getPrecision() + "," + getScale() + ")";
+      case TIMESTAMP, TIMESTAMPTZ ->
+          type.getSqlName().replace("timestamp", "timestamp(" + modifier + ")");
+      default -> type.getSqlName();
+    };
+  }
+
+  /**
+   * Rounds or pads {@code value} to this type's modifier, or throws if it does not fit.
+   *
+   * @param truncates true for an explicit cast, which cuts off an overlong string
+   */
+  public Object applyModifier(Object value, boolean truncates) {
+    if (modifier < 0) {
+      return value;
+    }
+    return switch (value) {
+      case String text -> fitString(text, truncates);
+      case BigDecimal number -> fitNumeric(number);
+      case Long timestamp -> roundTimestamp(timestamp);
+      default -> {
+        var elementType = new ModifiedType(type.getElementType(), modifier);
+        yield ((List<?>) value)
+            .stream()
+                .map(
+                    element ->
+                        element == null ? null : elementType.applyModifier(element, truncates))
+                .toList();
+      }
+    };
+  }
+
+  private static int encodeModifier(SqlType type, List<Integer> modifiers) {
+    int first = modifiers.getFirst();
+    if (modifiers.size() > (type == SqlType.NUMERIC ? 2 : 1)) {
+      throw TypeErrors.createInvalidParameter("invalid type modifier");
+    }
+    return switch (type) {
+      case VARCHAR, CHAR ->
+          checkBounds(first, 1, MAX_STRING_LENGTH, "length for type " + type.getSqlName())
+              + HEADER_SIZE;
+      case NUMERIC -> {
+        int precision = checkBounds(first, 1, MAX_NUMERIC_PRECISION, "NUMERIC precision");
+        int scale =
+            checkBounds(
+                modifiers.size() == 2 ? modifiers.get(1) : 0,
+                -MAX_NUMERIC_PRECISION,
+                MAX_NUMERIC_PRECISION,
+                "NUMERIC scale");
+        yield (precision << Short.SIZE | (scale & ((1 << NUMERIC_SCALE_BITS) - 1))) + HEADER_SIZE;
+      }
+      case TIMESTAMP, TIMESTAMPTZ ->
+          checkBounds(
+              Math.min(first, MAX_TIMESTAMP_PRECISION),
+              0,
+              MAX_TIMESTAMP_PRECISION,
+              "TIMESTAMP precision");
+      case INTERVAL -> throw SqlException.createUnsupported("a precision for type interval");
+      default ->
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR,
+              "type modifier is not allowed for type \"" + type.getInternalName() + "\"");
+    };
+  }
+
+  private static int checkBounds(int value, int min, int max, String subject) {
+    if (value < min || value > max) {
+      throw TypeErrors.createInvalidParameter(
+          subject + " " + value + " must be between " + min + " and " + max);
+    }
+    return value;
+  }
+
+  private int getMaxLength() {
+    return modifier - HEADER_SIZE;
+  }
+
+  private int getPrecision() {
+    return (modifier - HEADER_SIZE) >> Short.SIZE;
+  }
+
+  /** Returns the low bits of the modifier, sign-extended. */
+  private int getScale() {
+    int unusedBits = Integer.SIZE - NUMERIC_SCALE_BITS;
+    return (modifier - HEADER_SIZE) << unusedBits >> unusedBits;
+  }
+
+  private String fitString(String text, boolean truncates) {
+    int length = text.codePointCount(0, text.length());
+    if (length <= getMaxLength()) {
+      return type == SqlType.CHAR ? text + " ".repeat(getMaxLength() - length) : text;
+    }
+    int end = text.offsetByCodePoints(0, getMaxLength());
+    if (!truncates && ValueCodec.stripPadding(text).length() > end) {
+      throw new SqlException(
+          SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + formatName());
+    }
+    return text.substring(0, end);
+  }
+
+  private BigDecimal fitNumeric(BigDecimal number) {
+    BigDecimal rounded = Numerics.round(number, getScale(), RoundingMode.HALF_UP);
+    int maxIntegerDigits = getPrecision() - getScale();
+    if (rounded.signum() != 0 && rounded.precision() - rounded.scale() > maxIntegerDigits) {
+      throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow")
+          .withField(
+              SqlException.Field.DETAIL,
+              "A field with precision %d, scale %d must round to an absolute value less than 10^%d."
+                  .formatted(getPrecision(), getScale(), maxIntegerDigits));
+    }
+    return rounded;
+  }
+
+  private long roundTimestamp(long timestamp) {
+    if (!DateTimes.isFiniteTimestamp(timestamp)) {
+      return timestamp;
+    }
+    long unitMicros = Math.powExact(10L, MAX_TIMESTAMP_PRECISION - modifier);
+    return Long.signum(timestamp)
+        * ((Math.abs(timestamp) + unitMicros / 2) / unitMicros * unitMicros);
+  }
+}

@@ -1,0 +1,68 @@
+package io.kindb.sql.type;
+
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+
+/** The formats of the types whose values are strings. Their binary form is their text in UTF-8. */
+record StringCodec(SqlType type) implements TypeCodec {
+  private static final int JSONB_FORMAT_VERSION = 1;
+  private static final int MAX_NAME_BYTES = 63;
+
+  @Override
+  public Object parseText(String text, ZoneId zone) {
+    return normalize(text);
+  }
+
+  @Override
+  public String formatText(Object value, ZoneId zone) {
+    return (String) value;
+  }
+
+  @Override
+  public Object readBinary(ByteReader reader) {
+    if (type == SqlType.JSONB && reader.readByte() != JSONB_FORMAT_VERSION) {
+      throw TypeErrors.createInvalidBinary(type);
+    }
+    return normalize(Utf8.decode(reader.readRaw(reader.getRemaining())));
+  }
+
+  @Override
+  public void writeBinary(ByteWriter writer, Object value) {
+    var text = (String) value;
+    if (type == SqlType.JSONB) {
+      writer.writeByte(JSONB_FORMAT_VERSION);
+    } else if (type == SqlType.INTERNAL_CHAR && text.isEmpty()) {
+      writer.writeByte(0);
+    }
+    writer.writeRaw(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private String normalize(String text) {
+    return switch (type) {
+      case JSONB -> JsonText.format(JsonText.parse(text));
+      case JSON -> {
+        JsonText.parse(text);
+        yield text;
+      }
+      case NAME -> truncateToBytes(text, MAX_NAME_BYTES);
+      case INTERNAL_CHAR -> truncateToBytes(text, 1);
+      case VOID -> "";
+      default -> text;
+    };
+  }
+
+  /** Returns the longest prefix of whole characters within {@code maxByteCount} bytes. */
+  private static String truncateToBytes(String text, int maxByteCount) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    if (bytes.length <= maxByteCount) {
+      return text;
+    }
+    int end = maxByteCount;
+    while ((bytes[end] & 0xC0) == 0x80) {
+      end--;
+    }
+    return new String(bytes, 0, end, StandardCharsets.UTF_8);
+  }
+}
