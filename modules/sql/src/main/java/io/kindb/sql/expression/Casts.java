@@ -31,7 +31,8 @@ final class Casts {
     if (target == SqlType.REGCLASS && (source == SqlType.TEXT || source == SqlType.VARCHAR)) {
       return true;
     }
-    return findCast(source, target) instanceof Cast cast && cast.context == CastContext.IMPLICIT;
+    Cast cast = findCast(source, target);
+    return cast != null && cast.context == CastContext.IMPLICIT;
   }
 
   /** Returns whether the cast between the types can depend on the session's time zone. */

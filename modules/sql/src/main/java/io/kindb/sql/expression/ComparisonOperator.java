@@ -45,7 +45,7 @@ public enum ComparisonOperator {
 
   /** Compares two values of {@code type}. Yields null if either is null. */
   @Nullable Boolean apply(SqlType type, @Nullable Object left, @Nullable Object right) {
-    return left == null || right == null
+    return (left == null || right == null)
         ? null
         : acceptsOrder(ValueOrder.compare(type, left, right));
   }

@@ -29,7 +29,8 @@ record FunctionCallBinder(
     if (name.equals("nullif") && arguments.size() == 2) {
       return comparisons.bindNullIf(arguments.get(0), arguments.get(1));
     }
-    if (arguments.size() == 1 && SqlType.findByInternalName(name) instanceof SqlType target) {
+    SqlType target = SqlType.findByInternalName(name);
+    if (target != null && arguments.size() == 1) {
       return coercer.coerce(arguments.getFirst(), target, CastContext.EXPLICIT);
     }
     return calls.resolveCall(name, arguments);

@@ -158,9 +158,11 @@ public final class TypeCoercer {
     if (source == SqlType.UNKNOWN && expression instanceof BoundParameter parameter) {
       return tryCoerce(parameterTypes.inferType(parameter, target), target, context);
     }
-    if (source == SqlType.UNKNOWN
-        && expression instanceof BoundConstant literal
-        && tryParseLiteral(literal, target) instanceof BoundConstant parsed) {
+    BoundConstant parsed =
+        (source == SqlType.UNKNOWN && expression instanceof BoundConstant literal)
+            ? tryParseLiteral(literal, target)
+            : null;
+    if (parsed != null) {
       return parsed;
     }
     Cast cast = Casts.findCast(source, target);

@@ -27,6 +27,7 @@ final class IntervalParser {
 
   private final String originalText;
   private final Set<TimeField> seenUnits = EnumSet.noneOf(TimeField.class);
+  private final Matcher matcher = QUANTITY.matcher("");
   private String remaining;
   private Interval result = Interval.ZERO;
 
@@ -53,20 +54,21 @@ final class IntervalParser {
   }
 
   private void readPart() {
-    if (consume(CLOCK_TIME) instanceof Matcher time) {
-      var minutes = new BigDecimal(time.group(1) + time.group(3));
-      var seconds = new BigDecimal(time.group(1) + Objects.requireNonNullElse(time.group(4), "0"));
+    if (consumeIf(CLOCK_TIME)) {
+      var minutes = new BigDecimal(matcher.group(1) + matcher.group(3));
+      var seconds =
+          new BigDecimal(matcher.group(1) + Objects.requireNonNullElse(matcher.group(4), "0"));
       if (Math.abs(minutes.intValue()) > 59 || Math.abs(seconds.intValue()) > 60) {
         throw createFieldRangeError();
       }
-      addQuantity(new BigDecimal(time.group(1) + time.group(2)), TimeField.HOUR);
+      addQuantity(new BigDecimal(matcher.group(1) + matcher.group(2)), TimeField.HOUR);
       addQuantity(minutes, TimeField.MINUTE);
       addQuantity(seconds, TimeField.SECOND);
-    } else if (consume(YEARS_AND_MONTHS) instanceof Matcher pair) {
-      addQuantity(new BigDecimal(pair.group(1) + pair.group(2)), TimeField.YEAR);
-      addQuantity(new BigDecimal(pair.group(1) + pair.group(3)), TimeField.MONTH);
-    } else if (consume(QUANTITY) instanceof Matcher quantity) {
-      addQuantity(new BigDecimal(quantity.group(1)), resolveUnit(quantity.group(2)));
+    } else if (consumeIf(YEARS_AND_MONTHS)) {
+      addQuantity(new BigDecimal(matcher.group(1) + matcher.group(2)), TimeField.YEAR);
+      addQuantity(new BigDecimal(matcher.group(1) + matcher.group(3)), TimeField.MONTH);
+    } else if (consumeIf(QUANTITY)) {
+      addQuantity(new BigDecimal(matcher.group(1)), resolveUnit(matcher.group(2)));
     } else {
       throw createSyntaxError();
     }
@@ -87,25 +89,27 @@ final class IntervalParser {
     remaining = remaining.substring(1);
     boolean isInTimePart = false;
     do {
-      Matcher quantity = consume(ISO_QUANTITY);
-      if (quantity == null) {
+      if (!consumeIf(ISO_QUANTITY)) {
         throw createSyntaxError();
       }
-      isInTimePart |= !quantity.group(1).isEmpty();
-      boolean isMonth = !isInTimePart && quantity.group(3).equals("m");
+      isInTimePart |= !matcher.group(1).isEmpty();
+      boolean isMonth = !isInTimePart && matcher.group(3).equals("m");
       addQuantity(
-          new BigDecimal(quantity.group(2)),
-          isMonth ? TimeField.MONTH : TimeField.findByName(quantity.group(3)));
+          new BigDecimal(matcher.group(2)),
+          isMonth ? TimeField.MONTH : TimeField.findByName(matcher.group(3)));
     } while (!remaining.isEmpty());
   }
 
-  private @Nullable Matcher consume(Pattern pattern) {
-    Matcher matcher = pattern.matcher(remaining);
-    if (!matcher.lookingAt()) {
-      return null;
+  /**
+   * If the remaining text starts with {@code pattern}, skips it and leaves its groups in the
+   * matcher.
+   */
+  private boolean consumeIf(Pattern pattern) {
+    boolean matches = matcher.usePattern(pattern).reset(remaining).lookingAt();
+    if (matches) {
+      remaining = remaining.substring(matcher.end());
     }
-    remaining = remaining.substring(matcher.end());
-    return matcher;
+    return matches;
   }
 
   private void addQuantity(BigDecimal amount, @Nullable TimeField unit) {
