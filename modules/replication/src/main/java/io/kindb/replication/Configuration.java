@@ -1,5 +1,7 @@
 package io.kindb.replication;
 
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.RecordCodec;
 import java.util.List;
 
 /**
@@ -10,6 +12,8 @@ import java.util.List;
  * @param learners the node ids that only receive the log
  */
 public record Configuration(long index, List<Integer> voters, List<Integer> learners) {
+  public static final Codec<Configuration> CODEC = RecordCodec.create(Configuration.class);
+
   public Configuration {
     voters = List.copyOf(voters);
     learners = List.copyOf(learners);

@@ -1,27 +1,56 @@
 package io.kindb.replication;
 
+import io.kindb.replication.host.Checkpointer;
+import io.kindb.replication.host.LoopCalls;
+import io.kindb.replication.host.LoopHost;
+import io.kindb.replication.host.NodeServices;
+import io.kindb.replication.peer.PeerMonitor;
+import io.kindb.replication.snapshot.SnapshotFile;
+import io.kindb.replication.store.RecoveredStore;
+import io.kindb.replication.store.StoreIdentity;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.storage.Storage;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** The replicas of one node, on all its event loops. Thread-safe. */
 public final class ReplicationNode implements AutoCloseable {
-  private final List<ReplicaHost> hosts;
+  private final NodeServices services;
+  private final PeerMonitor monitor;
+  private final List<LoopHost> hosts;
+  private final Consumer<InvalidStoreException> invalidStoreListener;
+  private final AtomicBoolean isInvalid = new AtomicBoolean();
 
-  private ReplicationNode(List<ReplicaHost> hosts) {
-    this.hosts = hosts;
+  private ReplicationNode(
+      NodeRuntime runtime,
+      Storage storage,
+      ReplicationOptions options,
+      StateMachine.Factory factory,
+      Consumer<InvalidStoreException> invalidStoreListener,
+      RecoveredStore store) {
+    this.invalidStoreListener = invalidStoreListener;
+    services = new NodeServices(runtime, storage, options, store.wal(), factory, this::invalidate);
+    monitor = new PeerMonitor(runtime, options, store, this::invalidate);
+    hosts =
+        runtime.getEventLoops().stream()
+            .map(loop -> new LoopHost(services, loop, monitor))
+            .toList();
   }
 
   /**
    * Recovers the node's replicas. Blocks on the disk, and may be called from any thread once the
-   * node has its identity. Each loop then creates its state machines and replays their logs in a
-   * task that this method submits, so it precedes every task that the caller submits afterwards.
+   * node has its identity, while no loop uses {@code storage}. Each loop then creates its state
+   * machines and replays their logs in a task that this method submits, so it precedes every task
+   * that the caller submits afterwards.
    *
-   * @param invalidStoreListener called at most once, on any event loop, when a peer proves that the
-   *     store was rolled back or a WAL read fails its checksum. No replica votes or leads
-   *     afterwards.
+   * @param invalidStoreListener called at most once, on event loop 0, when a peer proves that the
+   *     store was rolled back or a read fails its checksum. No replica votes or leads afterwards.
    * @throws InvalidStoreException if the store is corrupt
    */
   public static ReplicationNode open(
@@ -30,7 +59,23 @@ public final class ReplicationNode implements AutoCloseable {
       ReplicationOptions options,
       StateMachine.Factory stateMachineFactory,
       Consumer<InvalidStoreException> invalidStoreListener) {
-    return new ReplicationNode(List.of());
+    // A loop's random source belongs to its thread, and boot ids only need to differ between boots.
+    var random =
+        new SplittableRandom(runtime.getWallClockMicros() ^ runtime.getClock().nextTimestamp());
+    RecoveredStore store =
+        RecoveredStore.recover(
+            runtime.getDisk(), storage.getSession(runtime.getEventLoop(0)), options, random);
+    try {
+      SnapshotFile.deleteOtherFiles(runtime.getDisk(), store.listSnapshotFileIds());
+      var node =
+          new ReplicationNode(
+              runtime, storage, options, stateMachineFactory, invalidStoreListener, store);
+      node.start(store);
+      return node;
+    } catch (RuntimeException exception) {
+      store.wal().close();
+      throw exception;
+    }
   }
 
   public ReplicaHost getHost(EventLoop loop) {
@@ -39,5 +84,57 @@ public final class ReplicationNode implements AutoCloseable {
 
   /** Closes the WAL's files. Called after the event loops have stopped. */
   @Override
-  public void close() {}
+  public void close() {
+    services.wal().close();
+  }
+
+  private void start(RecoveredStore store) {
+    NodeRuntime runtime = services.runtime();
+    var pendingLoopCount = new AtomicInteger(hosts.size());
+    for (EventLoop loop : runtime.getEventLoops()) {
+      loop.execute(
+          () -> {
+            hosts.get(loop.getIndex()).start(store);
+            if (pendingLoopCount.decrementAndGet() == 0) {
+              runtime.getEventLoop(0).execute(() -> startNodeTasks(store));
+            }
+          });
+    }
+  }
+
+  /** Heartbeats start last, so peers do not count on a node that is still replaying. */
+  private void startNodeTasks(RecoveredStore store) {
+    if (isInvalid.get()) {
+      return;
+    }
+    monitor.start();
+    new Checkpointer(services, hosts, store.replayPosition()).start();
+    StoreIdentity identity = store.identity();
+    if (identity.isRestored()) {
+      NodeRuntime runtime = services.runtime();
+      LoopCalls.callAll(runtime, index -> hosts.get(index).awaitRestoreComplete())
+          .then(_ -> runtime.getEventLoop(0).executeBlocking(identity::markRestoreComplete))
+          .onValue(_ -> {});
+    }
+  }
+
+  private void invalidate(InvalidStoreException cause) {
+    if (isInvalid.getAndSet(true)) {
+      return;
+    }
+    NodeRuntime runtime = services.runtime();
+    runtime
+        .getEventLoop(0)
+        .execute(
+            () -> {
+              monitor.stop();
+              LoopCalls.callAll(runtime, this::stopHost)
+                  .onValue(_ -> invalidStoreListener.accept(cause));
+            });
+  }
+
+  private Promise<Unit> stopHost(int loopIndex) {
+    hosts.get(loopIndex).stop();
+    return Promise.done();
+  }
 }

@@ -22,5 +22,5 @@ public record ReplicationOptions(
     int snapshotChunkBytes,
     int maxConcurrentSnapshots) {
   public static final ReplicationOptions DEFAULT =
-      new ReplicationOptions(8 << 20, 64L << 20, 60_000, 512L << 20, 100, 700, 256 << 10, 4);
+      new ReplicationOptions(8 << 20, 64L << 20, 60_000, 256L << 20, 100, 700, 128 << 10, 4);
 }

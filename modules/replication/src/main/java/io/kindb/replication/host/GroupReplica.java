@@ -1,0 +1,286 @@
+package io.kindb.replication.host;
+
+import io.kindb.replication.Configuration;
+import io.kindb.replication.GroupStatus;
+import io.kindb.replication.Replica;
+import io.kindb.replication.StateMachine;
+import io.kindb.replication.raft.CatchUp;
+import io.kindb.replication.raft.EntryId;
+import io.kindb.replication.raft.Leader;
+import io.kindb.replication.raft.LogEntry;
+import io.kindb.replication.raft.RaftGroup;
+import io.kindb.replication.raft.RaftLog;
+import io.kindb.replication.raft.RaftMessage;
+import io.kindb.replication.snapshot.SnapshotHeader;
+import io.kindb.replication.snapshot.SnapshotSender;
+import io.kindb.replication.store.RecoveredReplica;
+import io.kindb.replication.store.ReplicaImage;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.storage.StorageSession;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A running replica: a Raft core and the state machine that it feeds.
+ *
+ * <p>Every event goes to the core first. {@link #processChanges} then brings the state machine up
+ * to date, so the state machine is never called from inside the core, and between events the
+ * applied index equals the commit index.
+ */
+final class GroupReplica implements Replica, SnapshotSender.Source {
+  /** The {@link ReplicaScheduler} queues that hold this replica. */
+  int queueMask;
+
+  private final LoopServices services;
+  private final GroupSlot slot;
+  private final RaftLog log;
+  private final RaftGroup raft;
+  private final LeaderRequests requests = new LeaderRequests();
+  private final StateMachine stateMachine;
+  private long appliedIndex;
+  private SortedSet<Integer> retainedNodeIds = new TreeSet<>();
+  private @Nullable Configuration retainedCommitted;
+  private @Nullable Configuration retainedLatest;
+
+  /** The leadership for which the state machine has had {@code onLeadershipGained}. */
+  private @Nullable Leader servingLeader;
+
+  private boolean isClosed;
+
+  /** Creates the state machine and replays the committed entries, blocking to read them. */
+  GroupReplica(LoopServices services, GroupSlot slot, RecoveredReplica recovered) {
+    this.services = services;
+    this.slot = slot;
+    RaftGroup.InitialState initial = recovered.createInitialState(services.isRestored);
+    log = initial.log();
+    var effects = new ReplicaEffects(services, this, slot.journal, slot.groupId);
+    raft = new RaftGroup(slot.groupId, services.localNodeId, effects, initial);
+    if (services.isDraining) {
+      raft.disableCampaigns();
+    }
+    ReplicaImage image = recovered.getImage();
+    appliedIndex = image.appliedId().index();
+    stateMachine = services.node.stateMachineFactory().createStateMachine(this, image.state());
+    while (appliedIndex < log.getCommitIndex()) {
+      applyEntry(recovered.readEntry(services.node.wal(), appliedIndex + 1));
+    }
+  }
+
+  @Override
+  public int getGroupId() {
+    return slot.groupId;
+  }
+
+  @Override
+  public EventLoop getEventLoop() {
+    return services.loop;
+  }
+
+  @Override
+  public StorageSession getStorage() {
+    return services.session;
+  }
+
+  @Override
+  public int getLeaderNodeId() {
+    return raft.getLeaderNodeId();
+  }
+
+  @Override
+  public long propose(byte[] command) {
+    if (servingLeader == null) {
+      throw new AssertionError("propose without leadership of groupId=" + slot.groupId);
+    }
+    services.scheduler.flushQueue.add(this);
+    return servingLeader.propose(command);
+  }
+
+  @Override
+  public Promise<Boolean> confirmLeadership() {
+    if (servingLeader == null) {
+      return Promise.of(false);
+    }
+    services.scheduler.flushQueue.add(this);
+    services.scheduler.confirmationQueue.add(this);
+    return requests.addConfirmation(servingLeader.getConfirmer().requestRound());
+  }
+
+  @Override
+  public EntryId getCompactedId() {
+    return log.getEntryId(log.getCompactedIndex());
+  }
+
+  @Override
+  public SnapshotHeader createSnapshotHeader() {
+    return new SnapshotHeader(
+        raft.getTerm(),
+        log.getEntryId(appliedIndex),
+        log.getCommittedConfiguration(),
+        stateMachine.serializeState());
+  }
+
+  @Override
+  public void finishSnapshot(CatchUp catchUp) {
+    updateRaft(_ -> catchUp.finish());
+  }
+
+  RaftGroup getRaft() {
+    return raft;
+  }
+
+  RaftLog getLog() {
+    return log;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  boolean hasMember(int nodeId) {
+    return retainedNodeIds.contains(nodeId);
+  }
+
+  GroupStatus getStatus() {
+    return new GroupStatus(
+        slot.groupId,
+        raft.getRole(),
+        raft.getTerm(),
+        raft.getLeaderNodeId(),
+        log.getCommittedConfiguration(),
+        appliedIndex,
+        log.getLastIndex());
+  }
+
+  ReplicaImage createImage() {
+    return new ReplicaImage(
+        ReplicaImage.Phase.ACTIVE,
+        slot.journal.getSequence(),
+        raft.getTerm(),
+        raft.getVotedForNodeId(),
+        log.getEntryId(appliedIndex),
+        log.getCommittedConfiguration(),
+        stateMachine.serializeState(),
+        log.getCachedEntries(appliedIndex + 1, Long.MAX_VALUE),
+        0);
+  }
+
+  Promise<Boolean> reconfigure(List<Integer> voters, int preferredLeaderNodeId) {
+    if (raft.getLeader() == null) {
+      return Promise.of(false);
+    }
+    services.scheduler.flushQueue.add(this);
+    return requests.setTarget(voters, preferredLeaderNodeId);
+  }
+
+  void handleMessage(int sourceNodeId, RaftMessage message) {
+    raft.handleMessage(sourceNodeId, message);
+    processChanges();
+  }
+
+  /** Runs {@code event} unless the replica is closed. Not for calls from a state machine. */
+  void updateRaft(Consumer<RaftGroup> event) {
+    if (!isClosed) {
+      event.accept(raft);
+      processChanges();
+    }
+  }
+
+  void flush() {
+    Leader leader = raft.getLeader();
+    if (leader != null) {
+      leader.flush();
+    }
+    processChanges();
+  }
+
+  void tick() {
+    raft.tick();
+    processChanges();
+  }
+
+  void checkConfirmations() {
+    if (servingLeader != null && requests.hasConfirmations()) {
+      servingLeader.getConfirmer().checkOverdue();
+      services.scheduler.confirmationQueue.add(this);
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    raft.close();
+    stopServing();
+    stateMachine.close();
+    retainPeers(new TreeSet<>());
+    requests.completeTarget(/* isLeader= */ false);
+  }
+
+  private void processChanges() {
+    Leader leader = raft.getLeader();
+    if (leader != null && requests.hasTarget()) {
+      requests.advanceTarget(leader);
+    }
+    if (servingLeader != null && !(servingLeader.equals(leader) && servingLeader.isServing())) {
+      stopServing();
+    }
+    while (appliedIndex < log.getCommitIndex()) {
+      applyEntry(log.getCachedEntry(appliedIndex + 1));
+    }
+    log.evictPayloads(services.walWriter.getDurablePosition());
+    if (leader != null && leader.isServing()) {
+      continueServing(leader);
+    }
+    requests.completeTarget(leader != null);
+    followConfiguration();
+    if (!isClosed && (raft.needsTick() || requests.hasTarget())) {
+      services.scheduler.tickQueue.add(this);
+    }
+  }
+
+  private void applyEntry(LogEntry entry) {
+    appliedIndex++;
+    if (entry.kind() == LogEntry.Kind.COMMAND) {
+      stateMachine.apply(appliedIndex, entry.payload());
+    }
+  }
+
+  private void continueServing(Leader leader) {
+    if (servingLeader == null) {
+      servingLeader = leader;
+      stateMachine.onLeadershipGained();
+    }
+    requests.completeConfirmations(leader.getConfirmer().getConfirmedRound(), true);
+  }
+
+  private void stopServing() {
+    if (servingLeader != null) {
+      servingLeader = null;
+      stateMachine.onLeadershipLost();
+      requests.completeConfirmations(Long.MAX_VALUE, false);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The log replaces a configuration when it changes.
+  private void followConfiguration() {
+    if (retainedCommitted != log.getCommittedConfiguration()
+        || retainedLatest != log.getLatestConfiguration()) {
+      retainedCommitted = log.getCommittedConfiguration();
+      retainedLatest = log.getLatestConfiguration();
+      retainPeers(log.listMembers());
+    }
+    EntryId removalId = raft.getRemovalId();
+    if (removalId != null) {
+      slot.removeReplica(removalId);
+    }
+  }
+
+  private void retainPeers(SortedSet<Integer> nodeIds) {
+    nodeIds.remove(services.localNodeId);
+    nodeIds.forEach(services.links::retainPeer);
+    retainedNodeIds.forEach(services.links::releasePeer);
+    retainedNodeIds = nodeIds;
+  }
+}

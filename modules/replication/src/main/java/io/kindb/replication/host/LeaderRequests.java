@@ -1,0 +1,75 @@
+package io.kindb.replication.host;
+
+import io.kindb.replication.raft.Leader;
+import io.kindb.runtime.Promise;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The promises that wait on one replica's leadership. */
+final class LeaderRequests {
+  private record Confirmation(long round, Promise<Boolean> promise) {}
+
+  private record Target(
+      List<Integer> voters, int preferredLeaderNodeId, Promise<Boolean> promise) {}
+
+  private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(2);
+  private @Nullable Target target;
+  private boolean isTargetReached;
+
+  /** Callers that share a round share a promise. */
+  Promise<Boolean> addConfirmation(long round) {
+    if (confirmations.isEmpty() || confirmations.getLast().round != round) {
+      confirmations.add(new Confirmation(round, new Promise<>()));
+    }
+    return confirmations.getLast().promise;
+  }
+
+  boolean hasConfirmations() {
+    return !confirmations.isEmpty();
+  }
+
+  void completeConfirmations(long maxRound, boolean isConfirmed) {
+    while (!confirmations.isEmpty() && confirmations.getFirst().round <= maxRound) {
+      confirmations.removeFirst().promise.complete(isConfirmed);
+    }
+  }
+
+  Promise<Boolean> setTarget(List<Integer> voters, int preferredLeaderNodeId) {
+    Target previous = target;
+    if (previous != null
+        && previous.voters.equals(voters)
+        && previous.preferredLeaderNodeId == preferredLeaderNodeId) {
+      return previous.promise;
+    }
+    var promise = new Promise<Boolean>();
+    target = new Target(voters, preferredLeaderNodeId, promise);
+    isTargetReached = false;
+    if (previous != null) {
+      previous.promise.complete(false);
+    }
+    return promise;
+  }
+
+  boolean hasTarget() {
+    return target != null;
+  }
+
+  /** Lets {@code leader} take a step. No callback runs until {@link #completeTarget}. */
+  void advanceTarget(Leader leader) {
+    isTargetReached =
+        target != null
+            && leader.advanceReconfiguration(target.voters, target.preferredLeaderNodeId);
+  }
+
+  /**
+   * Answers the reconfiguration if it is done, or if it cannot go on because leadership is lost.
+   */
+  void completeTarget(boolean isLeader) {
+    Target current = target;
+    if (current != null && (isTargetReached || !isLeader)) {
+      target = null;
+      current.promise.complete(isTargetReached);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.kindb.replication.host;
+
+import io.kindb.replication.raft.CatchUp;
+import io.kindb.replication.raft.LogEntry;
+import io.kindb.replication.raft.RaftContext;
+import io.kindb.replication.raft.RaftMessage;
+import io.kindb.replication.store.GroupJournal;
+import java.util.random.RandomGenerator;
+
+/** Carries out the effects of one replica's Raft core. */
+final class ReplicaEffects implements RaftContext {
+  private final LoopServices services;
+  private final GroupReplica replica;
+  private final GroupJournal journal;
+  private final int groupId;
+
+  ReplicaEffects(LoopServices services, GroupReplica replica, GroupJournal journal, int groupId) {
+    this.services = services;
+    this.replica = replica;
+    this.journal = journal;
+    this.groupId = groupId;
+  }
+
+  @Override
+  public void send(int nodeId, RaftMessage message) {
+    services.links.send(nodeId, groupId, message);
+  }
+
+  @Override
+  public void sendLazily(int nodeId, RaftMessage message) {
+    services.links.sendLazily(nodeId, groupId, message);
+    services.scheduler.tickQueue.requestRun();
+  }
+
+  @Override
+  public void sendWhenDurable(int nodeId, RaftMessage message) {
+    services.walWriter.runWhenDurable(
+        () -> {
+          if (nodeId != services.localNodeId) {
+            send(nodeId, message);
+          } else if (!replica.isClosed()) {
+            replica.handleMessage(nodeId, message);
+          }
+        });
+  }
+
+  @Override
+  public long persistEntry(long index, LogEntry entry, long commitIndex) {
+    return journal.appendEntry(index, entry, commitIndex);
+  }
+
+  @Override
+  public void persistVote(long term, int votedForNodeId) {
+    journal.appendVote(term, votedForNodeId);
+  }
+
+  @Override
+  public boolean isDiskBacklogged() {
+    return services.node.wal().isBacklogged();
+  }
+
+  @Override
+  public boolean isReachable(int nodeId) {
+    return services.links.isUp(nodeId);
+  }
+
+  @Override
+  public long getConfirmationCost(int nodeId) {
+    return services.links.getConfirmationCost(nodeId);
+  }
+
+  @Override
+  public void reportSlowPeer(int nodeId) {
+    services.links.reportSlowPeer(nodeId);
+  }
+
+  @Override
+  public void sendEntries(CatchUp catchUp) {
+    services.entrySender.sendEntries(replica, catchUp);
+  }
+
+  @Override
+  public void sendSnapshot(CatchUp catchUp) {
+    services.snapshotSender.sendSnapshot(replica, catchUp);
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return services.loop.getRandom();
+  }
+}

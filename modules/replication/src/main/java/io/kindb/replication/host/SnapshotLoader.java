@@ -1,0 +1,80 @@
+package io.kindb.replication.host;
+
+import io.kindb.replication.snapshot.GroupRange;
+import io.kindb.replication.snapshot.SnapshotFile;
+import io.kindb.runtime.Disk;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.storage.StorageSession;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Replaces a group's keys with those of a staged snapshot. One event loop loads one snapshot at a
+ * time, so that its other work never waits for more than one chunk.
+ */
+final class SnapshotLoader {
+  private final EventLoop loop;
+  private final Disk disk;
+  private final StorageSession session;
+  private final AtomicLong loadedBytes = new AtomicLong();
+  private final List<SnapshotFile> loadedFiles = new ArrayList<>();
+  private Promise<Unit> lastLoad = Promise.done();
+  private int pendingCount;
+
+  SnapshotLoader(EventLoop loop, Disk disk, StorageSession session) {
+    this.loop = loop;
+    this.disk = disk;
+    this.session = session;
+  }
+
+  Promise<Unit> loadInBackground(int groupId, long fileId) {
+    var file = new SnapshotFile(disk, fileId);
+    pendingCount++;
+    lastLoad =
+        lastLoad
+            .then(
+                _ -> {
+                  GroupRange.of(groupId).deleteAll(session);
+                  return file.loadInBackground(loop, session);
+                })
+            .andFinally(
+                () -> {
+                  pendingCount--;
+                  recordLoaded(file);
+                });
+    return lastLoad;
+  }
+
+  /** Blocks the loop, which is acceptable during start-up only. */
+  void loadNow(int groupId, long fileId) {
+    var file = new SnapshotFile(disk, fileId);
+    GroupRange.of(groupId).deleteAll(session);
+    file.load(session);
+    recordLoaded(file);
+  }
+
+  int getPendingCount() {
+    return pendingCount;
+  }
+
+  /** Returns how many bytes a restart would have to load again. Thread-safe. */
+  long getLoadedBytes() {
+    return loadedBytes.get();
+  }
+
+  /** Returns the files that a checkpoint that begins now makes obsolete. */
+  List<SnapshotFile> takeLoadedFiles() {
+    List<SnapshotFile> files = List.copyOf(loadedFiles);
+    loadedFiles.clear();
+    loadedBytes.set(0);
+    return files;
+  }
+
+  private void recordLoaded(SnapshotFile file) {
+    loadedFiles.add(file);
+    loadedBytes.addAndGet(file.getOffset());
+  }
+}

@@ -1,0 +1,32 @@
+package io.kindb.replication.peer;
+
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Topic;
+
+/**
+ * One node's periodic statement to a peer.
+ *
+ * @param sequence orders the heartbeats of one boot
+ * @param senderMark the sender's current mark
+ * @param recordedMark the highest mark that the sender has seen of the recipient
+ * @param verifiedMark the recipient's last {@code recordedMark}, which the sender has found in its
+ *     own history
+ * @param isHearing whether the sender has recently heard from the boot in {@code recordedMark}
+ * @param isNeeded whether the sender has a group with the recipient
+ */
+record Heartbeat(
+    int protocolVersion,
+    long sequence,
+    int loopCount,
+    StoreMark senderMark,
+    StoreMark recordedMark,
+    StoreMark verifiedMark,
+    boolean isHearing,
+    boolean isNeeded) {
+  /**
+   * The version of all replication messages. No others flow before heartbeats have agreed on it.
+   */
+  static final int PROTOCOL_VERSION = 1;
+
+  static final Topic<Heartbeat> TOPIC = new Topic<>(1, RecordCodec.create(Heartbeat.class));
+}

@@ -1,0 +1,59 @@
+package io.kindb.replication.peer;
+
+import io.kindb.replication.raft.RaftMessage;
+import io.kindb.replication.raft.RaftMessageCodec;
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.Topic;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Raft messages of many groups, from one event loop to one event loop of a peer. */
+public final class MessageBatch {
+  static final Codec<MessageBatch> CODEC = new BatchCodec();
+  static final Topic<MessageBatch> TOPIC = new Topic<>(2, CODEC);
+
+  final IntArrayList groupIds = new IntArrayList();
+  final List<RaftMessage> messages = new ArrayList<>();
+
+  /** A batch is valid only between the two processes for which it was made. */
+  StoreMark senderMark = StoreMark.NONE;
+
+  long recipientBootId;
+
+  public void addMessage(int groupId, RaftMessage message) {
+    groupIds.add(groupId);
+    messages.add(message);
+  }
+
+  public boolean isEmpty() {
+    return messages.isEmpty();
+  }
+
+  private static final class BatchCodec implements Codec<MessageBatch> {
+    @Override
+    public void write(ByteWriter writer, MessageBatch batch) {
+      writer.writeLong(batch.senderMark.bootId());
+      writer.writeVarLong(batch.senderMark.walPosition());
+      writer.writeLong(batch.recipientBootId);
+      writer.writeVarInt(batch.messages.size());
+      for (int i = 0; i < batch.messages.size(); i++) {
+        writer.writeVarInt(batch.groupIds.getInt(i));
+        RaftMessageCodec.INSTANCE.write(writer, batch.messages.get(i));
+      }
+    }
+
+    @Override
+    public MessageBatch read(ByteReader reader) {
+      var batch = new MessageBatch();
+      batch.senderMark = new StoreMark(reader.readLong(), reader.readVarLong());
+      batch.recipientBootId = reader.readLong();
+      for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+        batch.addMessage(reader.readVarInt(), RaftMessageCodec.INSTANCE.read(reader));
+      }
+      return batch;
+    }
+  }
+}

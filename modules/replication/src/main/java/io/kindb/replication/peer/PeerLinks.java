@@ -1,0 +1,187 @@
+package io.kindb.replication.peer;
+
+import io.kindb.replication.raft.RaftMessage;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's links to peers. It sends at most one batch per peer loop and turn. */
+public final class PeerLinks {
+  /** Receives the events of one loop's links. Messages arrive only from peers that are up. */
+  public interface Listener {
+    void handleMessage(int sourceNodeId, int groupId, RaftMessage message);
+
+    void handlePeerUp(int nodeId);
+
+    void handlePeerDown(int nodeId);
+  }
+
+  private static final long SLOW_PEER_PENALTY_MILLIS = 1_000;
+
+  private final EventLoop loop;
+  private final PeerMonitor monitor;
+  private final Listener listener;
+  private final BulkTransfer bulkTransfer;
+  private final Int2ObjectOpenHashMap<PeerLink> liveLinks = new Int2ObjectOpenHashMap<>();
+  private final IntOpenHashSet failedNodeIds = new IntOpenHashSet();
+  private final Int2IntOpenHashMap referenceCounts = new Int2IntOpenHashMap();
+  private final List<PeerLink> linksToFlush = new ArrayList<>();
+  private final Runnable flushTask = this::flush;
+
+  PeerLinks(EventLoop loop, PeerMonitor monitor, Listener listener) {
+    this.loop = loop;
+    this.monitor = monitor;
+    this.listener = listener;
+    bulkTransfer =
+        new BulkTransfer(
+            loop, (nodeId, bytes) -> handleBatch(nodeId, MessageBatch.CODEC.decode(bytes)));
+  }
+
+  /** Starts to receive. Called on the loop. */
+  public void start() {
+    loop.getMessenger()
+        .subscribe(MessageBatch.TOPIC, (nodeId, _, batch) -> handleBatch(nodeId, batch));
+    bulkTransfer.start();
+  }
+
+  /** Keeps the link to {@code nodeId} monitored until a matching {@link #releasePeer}. */
+  public void retainPeer(int nodeId) {
+    if (referenceCounts.addTo(nodeId, 1) == 0) {
+      monitor.changeReferenceCount(nodeId, 1);
+    }
+  }
+
+  public void releasePeer(int nodeId) {
+    if (referenceCounts.addTo(nodeId, -1) == 1) {
+      referenceCounts.remove(nodeId);
+      monitor.changeReferenceCount(nodeId, -1);
+    }
+  }
+
+  public boolean isUp(int nodeId) {
+    return liveLinks.containsKey(nodeId);
+  }
+
+  /** A link that is still being established is neither up nor failed. */
+  public boolean hasFailed(int nodeId) {
+    return failedNodeIds.contains(nodeId);
+  }
+
+  /** Sends at the end of the turn, or drops the message if the link is not up. */
+  public void send(int nodeId, int groupId, RaftMessage message) {
+    PeerLink link = liveLinks.get(nodeId);
+    if (link != null) {
+      link.addMessage(groupId, message);
+      requestFlush(link);
+    }
+  }
+
+  /** Holds a message until the next other one to that peer, or until {@link #flushLazyMessages}. */
+  public void sendLazily(int nodeId, int groupId, RaftMessage message) {
+    PeerLink link = liveLinks.get(nodeId);
+    if (link != null) {
+      link.addMessage(groupId, message);
+    }
+  }
+
+  public void flushLazyMessages() {
+    liveLinks.values().forEach(this::requestFlush);
+  }
+
+  /** Returns the peer's loop for {@code groupId}. The link must be up. */
+  public int getPeerShard(int nodeId, int groupId) {
+    return groupId % liveLinks.get(nodeId).boot.loopCount;
+  }
+
+  /**
+   * Sends a batch of any size, in fragments that let other traffic pass. All its groups must have
+   * {@code shard} on a peer that is up. Completes when the peer has handled it.
+   */
+  public Promise<Unit> sendInBulk(int nodeId, int shard, MessageBatch batch) {
+    liveLinks.get(nodeId).addressBatch(batch, monitor.getLocalMark());
+    return loop.executeBlocking(() -> MessageBatch.CODEC.encode(batch))
+        .then(bytes -> bulkTransfer.send(nodeId, shard, bytes));
+  }
+
+  /** Prefers a peer that has not been slow lately, then one that gets a packet anyway. */
+  public long getConfirmationCost(int nodeId) {
+    PeerLink link = liveLinks.get(nodeId);
+    if (link == null) {
+      return Long.MAX_VALUE;
+    }
+    return link.slowAtMillis != 0 ? Math.abs(link.slowAtMillis) + 2 : link.isFlushRequested ? 0 : 1;
+  }
+
+  public void reportSlowPeer(int nodeId) {
+    PeerLink link = liveLinks.get(nodeId);
+    if (link != null) {
+      if (link.slowAtMillis == 0) {
+        loop.schedule(SLOW_PEER_PENALTY_MILLIS, () -> link.slowAtMillis = 0);
+      }
+      link.slowAtMillis = loop.getMonotonicMillis();
+    }
+  }
+
+  /** Sets the live process of a peer, or null if the peer has failed. Thread-safe. */
+  void postChange(int nodeId, @Nullable PeerBoot boot) {
+    loop.execute(
+        () -> {
+          closeLink(nodeId);
+          if (boot == null) {
+            failedNodeIds.add(nodeId);
+          } else {
+            liveLinks.put(nodeId, new PeerLink(nodeId, boot));
+            listener.handlePeerUp(nodeId);
+          }
+        });
+  }
+
+  /** Forgets a peer that is no longer monitored. Thread-safe. */
+  void postRemoval(int nodeId) {
+    loop.execute(() -> closeLink(nodeId));
+  }
+
+  private void closeLink(int nodeId) {
+    failedNodeIds.remove(nodeId);
+    if (liveLinks.remove(nodeId) != null) {
+      listener.handlePeerDown(nodeId);
+    }
+  }
+
+  private void handleBatch(int nodeId, MessageBatch batch) {
+    PeerLink link = liveLinks.get(nodeId);
+    if (link == null
+        || link.boot.bootId != batch.senderMark.bootId()
+        || batch.recipientBootId != monitor.getLocalMark().bootId()) {
+      return;
+    }
+    link.boot.recordMessage(batch.senderMark.walPosition());
+    for (int i = 0; i < batch.messages.size(); i++) {
+      listener.handleMessage(nodeId, batch.groupIds.getInt(i), batch.messages.get(i));
+    }
+  }
+
+  private void requestFlush(PeerLink link) {
+    if (!link.isFlushRequested) {
+      link.isFlushRequested = true;
+      if (linksToFlush.isEmpty()) {
+        loop.executeAtEndOfTurn(flushTask);
+      }
+      linksToFlush.add(link);
+    }
+  }
+
+  private void flush() {
+    StoreMark localMark = monitor.getLocalMark();
+    for (int i = 0; i < linksToFlush.size(); i++) {
+      linksToFlush.get(i).sendBatches(loop.getMessenger(), localMark);
+    }
+    linksToFlush.clear();
+  }
+}

@@ -1,0 +1,199 @@
+package io.kindb.replication.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.replication.InvalidStoreException;
+import io.kindb.replication.ReplicationOptions;
+import io.kindb.replication.store.RecoveredStore;
+import io.kindb.replication.store.StoreIdentity;
+import io.kindb.replication.wal.WriteAheadLog;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The node's failure detector and its check for lost writes (I4). It runs on event loop 0.
+ *
+ * <p>A link goes down when the peer is silent, when its connection closes, when it has restarted,
+ * or when it says that it does not hear this node. The last makes a one-way partition symmetric.
+ */
+public final class PeerMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
+  private static final int SAVE_INTERVAL_TICKS = 10;
+  private static final int RETENTION_TICKS = 50;
+
+  private final EventLoop loop;
+  private final int loopCount;
+  private final long intervalMillis;
+  private final int timeoutTicks;
+  private final WriteAheadLog wal;
+  private final StoreIdentity identity;
+  private final PeerMarkFile markFile;
+  private final Consumer<InvalidStoreException> invalidStoreListener;
+  private final List<PeerLinks> loopLinks = new ArrayList<>();
+  private final SortedMap<Integer, PeerState> peers = new TreeMap<>();
+  private long heartbeatSequence;
+  private long tickCount;
+  private boolean isRunning;
+
+  /** Blocks to read the stored marks of the peers. */
+  public PeerMonitor(
+      NodeRuntime runtime,
+      ReplicationOptions options,
+      RecoveredStore store,
+      Consumer<InvalidStoreException> invalidStoreListener) {
+    loop = runtime.getEventLoop(0);
+    loopCount = runtime.getEventLoops().size();
+    intervalMillis = options.heartbeatIntervalMillis();
+    timeoutTicks = (int) Math.ceilDiv(options.failureTimeoutMillis(), intervalMillis);
+    wal = store.wal();
+    identity = store.identity();
+    this.invalidStoreListener = invalidStoreListener;
+    markFile = new PeerMarkFile(runtime.getDisk());
+    markFile.getSavedMarks().forEach((nodeId, mark) -> peers.put(nodeId, new PeerState(mark)));
+  }
+
+  /** Creates the links of one event loop. Called for every loop before {@link #start}. */
+  public PeerLinks createLinks(EventLoop linkLoop, PeerLinks.Listener listener) {
+    var links = new PeerLinks(linkLoop, this, listener);
+    loopLinks.add(links);
+    return links;
+  }
+
+  /** Starts the heartbeats. Until then the node appears to be down. */
+  public void start() {
+    isRunning = true;
+    loop.getMessenger().subscribe(Heartbeat.TOPIC, this::handleHeartbeat);
+    loop.getMessenger().addDisconnectListener(this::handleDisconnect);
+    tick();
+  }
+
+  /** Stops the heartbeats for good, and takes all links down. */
+  public void stop() {
+    peers.keySet().forEach(this::handleDisconnect);
+    isRunning = false;
+  }
+
+  /** Returns this node's current mark. Thread-safe. */
+  StoreMark getLocalMark() {
+    return new StoreMark(identity.getBootId(), wal.getDurablePosition());
+  }
+
+  /** Reports that a loop has its first group with a peer, or no longer has any. Thread-safe. */
+  void changeReferenceCount(int nodeId, int delta) {
+    loop.execute(
+        () -> {
+          PeerState peer = findOrCreatePeer(nodeId);
+          peer.referenceCount += delta;
+          if (isRunning && peer.getLiveBoot() == null) {
+            sendHeartbeat(nodeId, peer);
+          }
+        });
+  }
+
+  private void handleHeartbeat(int nodeId, int sourceShard, Heartbeat heartbeat) {
+    if (!isRunning || !verifyHeartbeat(nodeId, heartbeat)) {
+      return;
+    }
+    PeerState peer = heartbeat.isNeeded() ? findOrCreatePeer(nodeId) : peers.get(nodeId);
+    if (peer == null) {
+      return;
+    }
+    if (heartbeat.isNeeded()) {
+      peer.unneededTicks = 0;
+    }
+    if (peer.handleHeartbeat(heartbeat, identity.getBootId())) {
+      sendHeartbeat(nodeId, peer);
+    }
+    publishChange(nodeId, peer, /* hasFailed= */ false);
+  }
+
+  private boolean verifyHeartbeat(int nodeId, Heartbeat heartbeat) {
+    if (heartbeat.protocolVersion() != Heartbeat.PROTOCOL_VERSION) {
+      LOGGER.warn("nodeId={} has protocolVersion={}", nodeId, heartbeat.protocolVersion());
+      return false;
+    }
+    StoreMark mark = heartbeat.recordedMark();
+    if (identity.hasHistory(mark.bootId(), mark.walPosition())) {
+      return true;
+    }
+    stop();
+    invalidStoreListener.accept(
+        new InvalidStoreException(
+            "the store was rolled back: nodeId=%d has seen bootId=%x at WAL position=%d"
+                .formatted(nodeId, mark.bootId(), mark.walPosition())));
+    return false;
+  }
+
+  private void handleDisconnect(int nodeId) {
+    PeerState peer = peers.get(nodeId);
+    if (isRunning && peer != null) {
+      peer.stopHearing();
+      publishChange(nodeId, peer, /* hasFailed= */ true);
+    }
+  }
+
+  private void tick() {
+    if (!isRunning) {
+      return;
+    }
+    for (int nodeId : List.copyOf(peers.keySet())) {
+      tickPeer(nodeId, requireNonNull(peers.get(nodeId)));
+    }
+    if (++tickCount % SAVE_INTERVAL_TICKS == 0) {
+      var marks = new TreeMap<Integer, StoreMark>();
+      peers.forEach((nodeId, peer) -> marks.put(nodeId, peer.getRecordedMark()));
+      markFile.saveMarks(loop, marks);
+    }
+    loop.schedule(intervalMillis, this::tick);
+  }
+
+  private void tickPeer(int nodeId, PeerState peer) {
+    peer.unneededTicks = peer.referenceCount > 0 ? 0 : peer.unneededTicks + 1;
+    if (peer.unneededTicks > RETENTION_TICKS) {
+      peers.remove(nodeId);
+      loopLinks.forEach(links -> links.postRemoval(nodeId));
+      return;
+    }
+    if (peer.countTick(timeoutTicks)) {
+      handleDisconnect(nodeId);
+    }
+    sendHeartbeat(nodeId, peer);
+  }
+
+  private void publishChange(int nodeId, PeerState peer, boolean hasFailed) {
+    PeerBoot boot = peer.getLiveBoot();
+    if (Objects.equals(boot, peer.publishedBoot) && (!hasFailed || peer.isFailurePublished)) {
+      return;
+    }
+    LOGGER.debug("nodeId={} is {}", nodeId, boot == null ? "down" : "up");
+    peer.publishedBoot = boot;
+    peer.isFailurePublished = boot == null;
+    loopLinks.forEach(links -> links.postChange(nodeId, boot));
+  }
+
+  private PeerState findOrCreatePeer(int nodeId) {
+    return peers.computeIfAbsent(nodeId, _ -> new PeerState(StoreMark.NONE));
+  }
+
+  private void sendHeartbeat(int nodeId, PeerState peer) {
+    var heartbeat =
+        new Heartbeat(
+            Heartbeat.PROTOCOL_VERSION,
+            ++heartbeatSequence,
+            loopCount,
+            getLocalMark(),
+            peer.getRecordedMark(),
+            peer.getVerifiedMark(),
+            peer.isHearing(),
+            peer.referenceCount > 0);
+    loop.getMessenger().send(Heartbeat.TOPIC, nodeId, 0, heartbeat);
+  }
+}

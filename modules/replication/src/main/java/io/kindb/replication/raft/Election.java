@@ -1,0 +1,184 @@
+package io.kindb.replication.raft;
+
+import io.kindb.replication.raft.RaftMessage.LeaderQuery;
+import io.kindb.replication.raft.RaftMessage.VoteGranted;
+import io.kindb.replication.raft.RaftMessage.VoteRequest;
+import io.kindb.runtime.Network;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Campaigns for leadership and answers other campaigns. It runs while the replica knows no leader.
+ *
+ * <p>A term is raised only after a majority has granted a pre-vote, or on the leader's request. All
+ * followers notice a failure at about the same time, so on the first attempt a pre-candidate yields
+ * only to a longer log or a higher priority. Later attempts rely on random timeouts.
+ */
+final class Election {
+  private enum Phase {
+    WAITING,
+    PRE_VOTE,
+    VOTE
+  }
+
+  private static final int MIN_TIMEOUT_TICKS = 4;
+  private static final int MAX_BACKOFF_FACTOR = 6;
+
+  private final RaftState state;
+  private final RestoreGuard restoreGuard;
+  private final Set<Integer> grantingNodeIds = new TreeSet<>();
+  private Phase phase = Phase.WAITING;
+  private int remainingTicks;
+  private int attemptCount;
+  private boolean isCampaignEnabled = true;
+
+  Election(RaftState state, RestoreGuard restoreGuard) {
+    this.state = state;
+    this.restoreGuard = restoreGuard;
+  }
+
+  boolean isCampaigning() {
+    return phase != Phase.WAITING;
+  }
+
+  void disableCampaigns() {
+    isCampaignEnabled = false;
+  }
+
+  /** Ends the campaign because a leader is known. */
+  void finish() {
+    phase = Phase.WAITING;
+    attemptCount = 0;
+  }
+
+  /** Abandons the campaign, and starts the next one after a timeout plus {@code extraTicks}. */
+  void postpone(int extraTicks) {
+    phase = Phase.WAITING;
+    int minTicks = MIN_TIMEOUT_TICKS * Math.clamp(attemptCount, 1, MAX_BACKOFF_FACTOR);
+    remainingTicks = extraTicks + minTicks + state.context.getRandom().nextInt(minTicks);
+  }
+
+  void tick() {
+    if (--remainingTicks <= 0) {
+      startPreVote();
+    }
+  }
+
+  /** Starts a pre-vote. A replica that may not lead asks its peers for the leader instead. */
+  void startPreVote() {
+    attemptCount++;
+    postpone(0);
+    if (!canLead()) {
+      state.sendToPeers(state.log.listMembers(), new LeaderQuery(state.getTerm()));
+      return;
+    }
+    phase = Phase.PRE_VOTE;
+    grantingNodeIds.clear();
+    state.sendToPeers(getVoters(), createRequest());
+    if (recordGrant(state.localNodeId)) {
+      startVote();
+    }
+  }
+
+  /** Raises the term and requests votes, if this replica may lead. Returns whether it did. */
+  boolean startVote() {
+    if (!canLead()) {
+      return false;
+    }
+    postpone(MIN_TIMEOUT_TICKS);
+    phase = Phase.VOTE;
+    grantingNodeIds.clear();
+    state.saveVote(state.getTerm() + 1, state.localNodeId);
+    RaftMessage request = createRequest();
+    for (int nodeId : getVoters()) {
+      state.context.sendWhenDurable(
+          nodeId, nodeId == state.localNodeId ? new VoteGranted(state.getTerm(), false) : request);
+    }
+    return true;
+  }
+
+  /** Repeats a running pre-vote to a peer that has just become able to answer it. */
+  void repeatPreVote(int nodeId) {
+    if (phase == Phase.PRE_VOTE && getVoters().contains(nodeId)) {
+      attemptCount = 1;
+      remainingTicks = Math.min(remainingTicks, 2 * MIN_TIMEOUT_TICKS);
+      state.context.send(nodeId, createRequest());
+    }
+  }
+
+  void handlePreVoteRequest(int candidateNodeId, EntryId candidateLastId) {
+    int logOrder = candidateLastId.compareTo(state.log.getLastEntryId());
+    boolean losesTie =
+        logOrder == 0
+            && attemptCount == 1
+            && computePriority(candidateNodeId) < computePriority(state.localNodeId);
+    if (phase == Phase.PRE_VOTE && (logOrder < 0 || losesTie)) {
+      // The candidate may have ignored the first request because it still had a leader.
+      state.context.send(candidateNodeId, createRequest());
+    } else if (isUpToDate(candidateLastId)) {
+      if (phase != Phase.VOTE) {
+        postpone(0);
+      }
+      state.context.send(candidateNodeId, new VoteGranted(state.getTerm(), true));
+    }
+  }
+
+  void handleVoteRequest(int candidateNodeId, EntryId candidateLastId) {
+    if (state.getVotedForNodeId() == Network.NO_NODE && isUpToDate(candidateLastId)) {
+      state.saveVote(state.getTerm(), candidateNodeId);
+      postpone(MIN_TIMEOUT_TICKS);
+    }
+    if (state.getVotedForNodeId() == candidateNodeId) {
+      state.context.sendWhenDurable(candidateNodeId, new VoteGranted(state.getTerm(), false));
+    }
+  }
+
+  /** Counts a vote or pre-vote of the current term. Returns true if the election is won. */
+  boolean handleGrant(int voterNodeId, boolean isPreVote) {
+    if (phase != (isPreVote ? Phase.PRE_VOTE : Phase.VOTE) || !recordGrant(voterNodeId)) {
+      return false;
+    }
+    if (isPreVote) {
+      startVote();
+    }
+    return !isPreVote;
+  }
+
+  private boolean recordGrant(int nodeId) {
+    if (getVoters().contains(nodeId)) {
+      grantingNodeIds.add(nodeId);
+    }
+    return grantingNodeIds.size() > getVoters().size() / 2;
+  }
+
+  /**
+   * A voter whose removal is uncommitted may have the only copy of that entry and so the longest
+   * log. It must campaign for the group to make progress, but its own vote does not count.
+   */
+  private boolean canLead() {
+    return isCampaignEnabled
+        && restoreGuard.isSatisfiedBy(state.log.getLastEntryId())
+        && (getVoters().contains(state.localNodeId)
+            || state.log.getCommittedConfiguration().isVoter(state.localNodeId));
+  }
+
+  private boolean isUpToDate(EntryId candidateLastId) {
+    return candidateLastId.compareTo(state.log.getLastEntryId()) >= 0
+        && restoreGuard.isSatisfiedBy(candidateLastId);
+  }
+
+  /** Differs between groups, so that a failed node's leaderships spread over the survivors. */
+  private long computePriority(int nodeId) {
+    return HashCommon.murmurHash3(((long) state.groupId << 32) | nodeId);
+  }
+
+  private VoteRequest createRequest() {
+    return new VoteRequest(state.getTerm(), phase == Phase.PRE_VOTE, state.log.getLastEntryId());
+  }
+
+  private List<Integer> getVoters() {
+    return state.log.getLatestConfiguration().voters();
+  }
+}

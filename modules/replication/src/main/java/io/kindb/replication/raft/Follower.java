@@ -1,0 +1,83 @@
+package io.kindb.replication.raft;
+
+import io.kindb.replication.raft.RaftMessage.Append;
+import io.kindb.replication.raft.RaftMessage.AppendAccepted;
+import io.kindb.replication.raft.RaftMessage.AppendRejected;
+import io.kindb.replication.raft.RaftMessage.LeaderQuery;
+import java.util.List;
+
+/** Accepts the log of one leader in one term. Learners use it too. */
+final class Follower {
+  private static final int COMMIT_QUERY_TICKS = 6;
+
+  private final RaftState state;
+  private final RaftLog log;
+  private final int leaderNodeId;
+
+  /** The log is known to agree with the leader's up to here. */
+  private long matchIndex;
+
+  private int stalledTicks;
+
+  Follower(RaftState state, int leaderNodeId) {
+    this.state = state;
+    this.log = state.log;
+    this.leaderNodeId = leaderNodeId;
+  }
+
+  int getLeaderNodeId() {
+    return leaderNodeId;
+  }
+
+  void handleAppend(Append append) {
+    List<LogEntry> entries = append.entries();
+    if (!entries.isEmpty() && state.context.isDiskBacklogged()) {
+      return;
+    }
+    if (!log.matchesEntry(append.previousTerm(), append.previousIndex())) {
+      rejectAppend(append);
+      return;
+    }
+    long index = append.previousIndex();
+    for (int i = 0; i < entries.size(); i++) {
+      LogEntry entry = entries.get(i);
+      index++;
+      if (!log.matchesEntry(entry.term(), index)) {
+        state.saveEntry(index, entry);
+      }
+    }
+    matchIndex = Math.max(matchIndex, Math.max(index, log.getCommitIndex()));
+    advanceCommitIndex(append.commitIndex(), append.replicatedIndex());
+    state.context.sendWhenDurable(leaderNodeId, new AppendAccepted(state.getTerm(), matchIndex));
+  }
+
+  void advanceCommitIndex(long leaderCommitIndex, long replicatedIndex) {
+    long commitIndex = Math.min(leaderCommitIndex, matchIndex);
+    if (commitIndex > log.getCommitIndex()) {
+      log.advanceCommitIndex(commitIndex);
+      stalledTicks = 0;
+    }
+    log.advanceReplicatedIndex(replicatedIndex);
+  }
+
+  boolean needsTick() {
+    return log.getCommitIndex() < log.getLastIndex();
+  }
+
+  /** Asks for the commit index when the notice that should have carried it is overdue. */
+  void tick() {
+    if (needsTick() && ++stalledTicks % COMMIT_QUERY_TICKS == 0) {
+      state.context.send(leaderNodeId, new LeaderQuery(state.getTerm()));
+    }
+  }
+
+  /** The hint skips all entries whose term is too high to be in the leader's log. */
+  private void rejectAppend(Append append) {
+    long hintIndex =
+        Math.max(
+            log.getCommitIndex(), log.findLastIndex(append.previousIndex(), append.previousTerm()));
+    state.context.sendWhenDurable(
+        leaderNodeId,
+        new AppendRejected(state.getTerm(), append.previousIndex(), log.getEntryId(hintIndex)));
+  }
+}

@@ -1,0 +1,226 @@
+package io.kindb.replication.raft;
+
+import io.kindb.replication.Configuration;
+import io.kindb.replication.raft.RaftMessage.AppendAccepted;
+import io.kindb.replication.raft.RaftMessage.TimeoutNow;
+import io.kindb.runtime.Network;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's leadership of one term.
+ *
+ * <p>Entries go to the followers while the local disk is still writing them. The leader counts its
+ * own copy only when its self-addressed acknowledgement arrives, like any other member's.
+ */
+public final class Leader {
+  private static final int TRANSFER_TIMEOUT_TICKS = 10;
+  private static final int MAX_TRANSFER_LAG = 256;
+
+  private final RaftState state;
+  private final RaftLog log;
+  private final Members members;
+  private final LeadershipConfirmer confirmer;
+  private final long termStartIndex;
+
+  /** The leader serves once this entry is committed. */
+  private long servingIndex;
+
+  private long flushedIndex;
+  private @Nullable MemberProgress transferTarget;
+  private int transferTicks;
+
+  Leader(RaftState state) {
+    this.state = state;
+    log = state.log;
+    members = new Members(state);
+    confirmer = new LeadershipConfirmer(state, members);
+    termStartIndex = appendEntry(LogEntry.Kind.NO_OP, new byte[0]);
+    servingIndex = termStartIndex;
+  }
+
+  /** Returns whether all earlier proposals are committed and no transfer is running. */
+  public boolean isServing() {
+    return transferTarget == null && log.getCommitIndex() >= servingIndex;
+  }
+
+  public LeadershipConfirmer getConfirmer() {
+    return confirmer;
+  }
+
+  /** Appends {@code command} and returns its index. It is sent by the next {@link #flush}. */
+  public long propose(byte[] command) {
+    return appendEntry(LogEntry.Kind.COMMAND, command);
+  }
+
+  /** Sends the entries and the confirmation round that have accumulated. */
+  public void flush() {
+    if (flushedIndex < log.getLastIndex()) {
+      flushedIndex = log.getLastIndex();
+      state.context.sendWhenDurable(
+          state.localNodeId, new AppendAccepted(state.getTerm(), flushedIndex));
+      for (MemberProgress peer : members.getPeers()) {
+        peer.sendEntries();
+      }
+    }
+    confirmer.flush();
+  }
+
+  /** Starts a transfer if {@code nodeId} is a voter that has caught up. Returns whether it did. */
+  public boolean transferLeadership(int nodeId) {
+    MemberProgress peer = members.findPeer(nodeId);
+    if (!isServing() || peer == null || !peer.isVoter || !peer.isCaughtUp(MAX_TRANSFER_LAG)) {
+      return false;
+    }
+    transferTarget = peer;
+    transferTicks = 0;
+    continueTransfer();
+    return true;
+  }
+
+  /** Starts a transfer to a random one of {@code nodeIds} that is able to take over. */
+  public void transferLeadershipToAny(List<Integer> nodeIds) {
+    var candidates = new ArrayList<>(nodeIds);
+    Collections.shuffle(candidates, state.context.getRandom());
+    for (int nodeId : candidates) {
+      if (transferLeadership(nodeId)) {
+        return;
+      }
+    }
+  }
+
+  /**
+   * Takes the next step towards a target, if one is possible now. Returns true if it is reached.
+   *
+   * <p>One configuration change is in the log at a time, and only after an entry of this term has
+   * committed. Otherwise two leaders could use configurations whose majorities do not intersect.
+   */
+  public boolean advanceReconfiguration(List<Integer> voters, int preferredLeaderNodeId) {
+    if (!isServing() || log.hasUncommittedConfiguration()) {
+      return false;
+    }
+    Configuration next = new MembershipPlanner(state, members, voters).planNextConfiguration();
+    if (next != null) {
+      appendEntry(LogEntry.Kind.CONFIGURATION, Configuration.CODEC.encode(next));
+      members.updateFromLog();
+      flush();
+      return false;
+    }
+    Configuration current = log.getLatestConfiguration();
+    if (!current.voters().containsAll(voters)) {
+      return false;
+    }
+    if (!voters.contains(state.localNodeId)) {
+      if (!transferLeadership(preferredLeaderNodeId)) {
+        transferLeadershipToAny(voters);
+      }
+      return false;
+    }
+    if (preferredLeaderNodeId != Network.NO_NODE && preferredLeaderNodeId != state.localNodeId) {
+      transferLeadership(preferredLeaderNodeId);
+      return false;
+    }
+    return current.voters().size() == voters.size();
+  }
+
+  /** Returns the node that clients should try: the target during a transfer. */
+  int getExpectedLeaderNodeId() {
+    return transferTarget == null ? state.localNodeId : transferTarget.nodeId;
+  }
+
+  void handleAccepted(int nodeId, long matchIndex) {
+    MemberProgress peer = members.findPeer(nodeId);
+    if (peer != null) {
+      peer.handleAccepted(matchIndex);
+      peer.sendEntries();
+    } else if (nodeId == state.localNodeId) {
+      members.local.matchIndex = matchIndex;
+    }
+    advanceCommitIndex();
+    advanceReplicatedIndex();
+    if (peer != null && peer.equals(transferTarget)) {
+      continueTransfer();
+    }
+  }
+
+  @Nullable MemberProgress findPeer(int nodeId) {
+    return members.findPeer(nodeId);
+  }
+
+  boolean needsTick() {
+    for (MemberProgress peer : members.getPeers()) {
+      if (peer.needsTick()) {
+        return true;
+      }
+    }
+    return !isServing() || !members.local.isVoter || log.hasUncommittedConfiguration();
+  }
+
+  void tick() {
+    for (MemberProgress peer : members.getPeers()) {
+      peer.tick();
+    }
+    if (transferTarget != null && ++transferTicks > TRANSFER_TIMEOUT_TICKS) {
+      transferTarget = null;
+      servingIndex = log.getLastIndex();
+    }
+    continueTransfer();
+    if (!members.local.isVoter) {
+      transferLeadershipToAny(log.getLatestConfiguration().voters());
+    }
+  }
+
+  /** Cancels all catch-ups, because the leadership has ended. */
+  void close() {
+    for (MemberProgress peer : members.getPeers()) {
+      peer.forgetLog();
+    }
+  }
+
+  private long appendEntry(LogEntry.Kind kind, byte[] payload) {
+    long index = log.getLastIndex() + 1;
+    state.saveEntry(index, new LogEntry(state.getTerm(), kind, payload));
+    return index;
+  }
+
+  private void advanceCommitIndex() {
+    long index = members.computeQuorumValue(member -> member.matchIndex);
+    if (index > members.local.matchIndex && state.context.isDiskBacklogged()) {
+      // Slows the clients down, which bounds the memory that waits for the local disk.
+      index = members.local.matchIndex;
+    }
+    if (index >= termStartIndex && index > log.getCommitIndex()) {
+      boolean wasReconfiguring = log.hasUncommittedConfiguration();
+      log.advanceCommitIndex(index);
+      if (wasReconfiguring) {
+        members.updateFromLog();
+      }
+    }
+  }
+
+  /** Notices wait for all reachable peers, so that one notice usually carries both indexes. */
+  private void advanceReplicatedIndex() {
+    long replicatedIndex = log.getCommitIndex();
+    boolean isAwaitingPeer = false;
+    for (MemberProgress peer : members.getPeers()) {
+      if (peer.matchIndex < log.getCommitIndex()) {
+        replicatedIndex = Math.min(replicatedIndex, peer.matchIndex);
+        isAwaitingPeer |= peer.isReachable();
+      }
+    }
+    log.advanceReplicatedIndex(replicatedIndex);
+    if (!isAwaitingPeer) {
+      for (MemberProgress peer : members.getPeers()) {
+        peer.sendCommitNotice();
+      }
+    }
+  }
+
+  private void continueTransfer() {
+    if (transferTarget != null && transferTarget.matchIndex == log.getLastIndex()) {
+      state.context.send(transferTarget.nodeId, new TimeoutNow(state.getTerm()));
+    }
+  }
+}

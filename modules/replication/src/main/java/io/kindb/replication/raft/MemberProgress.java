@@ -1,0 +1,242 @@
+package io.kindb.replication.raft;
+
+import io.kindb.replication.raft.RaftMessage.Append;
+import io.kindb.replication.raft.RaftMessage.CommitNotice;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader knows about one member's log, and the sending of entries to it.
+ *
+ * <p>Transitions: PIPELINING to PROBING on a rejection; PROBING to PIPELINING when a probe is
+ * accepted; either to CATCHING_UP when the cache cannot serve the member, and back when that ends.
+ * The leader's own instance only holds {@link #matchIndex}.
+ */
+final class MemberProgress {
+  private enum Mode {
+    PIPELINING,
+    PROBING,
+    CATCHING_UP
+  }
+
+  private static final int MAX_APPEND_BYTES = 256 << 10;
+  private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 32;
+  private static final int PROBE_INTERVAL_TICKS = 2;
+
+  /** An initial voter that has no replica is probably about to bootstrap it. */
+  private static final int BOOTSTRAP_PROBE_COUNT = 30;
+
+  final int nodeId;
+  boolean isVoter;
+  long matchIndex;
+  long requestedRound;
+  long confirmedRound;
+
+  private final RaftState state;
+  private final RaftLog log;
+  private Mode mode = Mode.PIPELINING;
+  private @Nullable CatchUp catchUp;
+  private long nextIndex;
+  private long sentCommitIndex;
+  private long sentReplicatedIndex;
+  private int stalledTicks;
+  private int absentCount;
+
+  // Bytes in flight are released in two parts: those up to olderEndIndex, and the rest.
+  private long olderEndIndex;
+  private long olderBytes;
+  private long newerBytes;
+
+  MemberProgress(RaftState state, int nodeId, long nextIndex) {
+    this.state = state;
+    this.log = state.log;
+    this.nodeId = nodeId;
+    this.nextIndex = nextIndex;
+  }
+
+  boolean isReachable() {
+    return state.isReachable(nodeId);
+  }
+
+  /** Returns whether the member is reachable and lacks at most {@code maxLag} committed entries. */
+  boolean isCaughtUp(long maxLag) {
+    return mode != Mode.PROBING
+        && matchIndex >= log.getCommittedConfiguration().index()
+        && matchIndex + maxLag >= log.getCommitIndex()
+        && isReachable();
+  }
+
+  /** Sends new entries, as far as the window allows. */
+  void sendEntries() {
+    while (nextIndex <= log.getLastIndex()
+        && mode == Mode.PIPELINING
+        && olderBytes + newerBytes < MAX_IN_FLIGHT_BYTES
+        && isReachable()) {
+      if (nextIndex <= log.getCompactedIndex()) {
+        requestSnapshot();
+      } else if (nextIndex < log.getFirstCachedIndex()) {
+        state.context.sendEntries(beginCatchUp());
+      } else {
+        sendCachedEntries(log.getCachedEntries(nextIndex, MAX_APPEND_BYTES));
+      }
+    }
+  }
+
+  private void sendCachedEntries(List<LogEntry> entries) {
+    if (entries.getLast().payload().length > MAX_IN_FLIGHT_BYTES) {
+      state.context.sendEntries(beginCatchUp());
+    } else {
+      state.context.send(nodeId, createAppend(entries));
+      nextIndex += entries.size();
+    }
+  }
+
+  /** Sends an append without entries. Its response reveals which entries were lost. */
+  void sendProbe() {
+    if (mode == Mode.CATCHING_UP) {
+      return;
+    }
+    if (nextIndex <= log.getCompactedIndex()) {
+      resetToProbing();
+    }
+    stalledTicks = 0;
+    state.context.send(nodeId, createAppend(List.of()));
+  }
+
+  void sendCommitNotice() {
+    if (mode == Mode.PIPELINING && isNoticeDue()) {
+      sentCommitIndex = log.getCommitIndex();
+      sentReplicatedIndex = log.getReplicatedIndex();
+      state.context.sendLazily(
+          nodeId, new CommitNotice(state.getTerm(), sentCommitIndex, sentReplicatedIndex));
+    }
+  }
+
+  void handleAccepted(long index) {
+    if (index > matchIndex) {
+      matchIndex = index;
+      stalledTicks = 0;
+    }
+    if (index >= olderEndIndex) {
+      olderBytes = index >= nextIndex - 1 ? 0 : newerBytes;
+      newerBytes = 0;
+      olderEndIndex = nextIndex - 1;
+    }
+    if (mode != Mode.CATCHING_UP && index >= nextIndex - 1) {
+      mode = Mode.PIPELINING;
+      nextIndex = matchIndex + 1;
+    }
+  }
+
+  void handleRejected(long previousIndex, EntryId hint) {
+    boolean isStale =
+        mode == Mode.PROBING ? previousIndex != nextIndex - 1 : previousIndex <= matchIndex;
+    if (isStale || mode == Mode.CATCHING_UP) {
+      return;
+    }
+    resetToProbing();
+    nextIndex = Math.max(matchIndex, log.findLastIndex(hint.index(), hint.term())) + 1;
+    if (nextIndex <= log.getCompactedIndex()) {
+      requestSnapshot();
+    } else {
+      sendProbe();
+    }
+  }
+
+  void handleAbsent() {
+    if (mode != Mode.CATCHING_UP) {
+      forgetLog();
+      if (!isVoter || ++absentCount > BOOTSTRAP_PROBE_COUNT) {
+        requestSnapshot();
+      }
+    }
+  }
+
+  /** Assumes nothing about the member's log any more, and cancels a catch-up. */
+  void forgetLog() {
+    matchIndex = 0;
+    resetToProbing();
+  }
+
+  boolean needsTick() {
+    return switch (mode) {
+      case PIPELINING -> (matchIndex < log.getLastIndex() || isNoticeDue()) && isReachable();
+      case PROBING -> isReachable();
+      case CATCHING_UP -> false;
+    };
+  }
+
+  void tick() {
+    sendCommitNotice();
+    if (needsTick() && ++stalledTicks >= PROBE_INTERVAL_TICKS) {
+      sendProbe();
+    }
+  }
+
+  boolean isWaitingFor(CatchUp request) {
+    return request.equals(catchUp);
+  }
+
+  @Nullable Append createCatchUpAppend(List<LogEntry> entries) {
+    return nextIndex > log.getCompactedIndex() ? createAppend(entries) : null;
+  }
+
+  void resumePipeline(long newNextIndex) {
+    catchUp = null;
+    mode = Mode.PIPELINING;
+    nextIndex = Math.max(newNextIndex, matchIndex + 1);
+    if (nextIndex == matchIndex + 1) {
+      clearWindow();
+    }
+    sendEntries();
+  }
+
+  void resetToProbing() {
+    catchUp = null;
+    mode = Mode.PROBING;
+    nextIndex = log.getLastIndex() + 1;
+    clearWindow();
+  }
+
+  private void clearWindow() {
+    olderEndIndex = 0;
+    olderBytes = 0;
+    newerBytes = 0;
+  }
+
+  /** A snapshot must name its recipient as a member, so it waits for that entry to commit. */
+  private void requestSnapshot() {
+    if (log.getCommittedConfiguration().isMember(nodeId)) {
+      state.context.sendSnapshot(beginCatchUp());
+    } else {
+      resetToProbing();
+    }
+  }
+
+  private CatchUp beginCatchUp() {
+    mode = Mode.CATCHING_UP;
+    catchUp = new CatchUp(this, nextIndex);
+    return catchUp;
+  }
+
+  private boolean isNoticeDue() {
+    return sentCommitIndex < log.getCommitIndex() || sentReplicatedIndex < log.getReplicatedIndex();
+  }
+
+  private Append createAppend(List<LogEntry> entries) {
+    for (int i = 0; i < entries.size(); i++) {
+      newerBytes += ENTRY_OVERHEAD_BYTES + (long) entries.get(i).payload().length;
+    }
+    sentCommitIndex = log.getCommitIndex();
+    sentReplicatedIndex = log.getReplicatedIndex();
+    long previousIndex = nextIndex - 1;
+    return new Append(
+        state.getTerm(),
+        previousIndex,
+        log.getTerm(previousIndex),
+        entries,
+        sentCommitIndex,
+        sentReplicatedIndex);
+  }
+}

@@ -1,0 +1,87 @@
+package io.kindb.replication.raft;
+
+import io.kindb.replication.Configuration;
+import java.util.SortedSet;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's {@link MemberProgress} for every member of the committed and latest configurations.
+ */
+final class Members {
+  final MemberProgress local;
+  private final RaftState state;
+  private MemberProgress[] peers = {};
+  private int quorumSize;
+
+  Members(RaftState state) {
+    this.state = state;
+    local = new MemberProgress(state, state.localNodeId, 0);
+    updateFromLog();
+  }
+
+  /** Returns the members other than the leader. The caller must not modify the array. */
+  MemberProgress[] getPeers() {
+    return peers;
+  }
+
+  @Nullable MemberProgress findPeer(int nodeId) {
+    for (MemberProgress peer : peers) {
+      if (peer.nodeId == nodeId) {
+        return peer;
+      }
+    }
+    return null;
+  }
+
+  /** Returns how many peers make a majority of the voters together with the leader. */
+  int getRequiredPeerCount() {
+    return local.isVoter ? quorumSize - 1 : quorumSize;
+  }
+
+  /** Follows a change of either configuration, and notifies the members that it removed. */
+  void updateFromLog() {
+    SortedSet<Integer> nodeIds = state.log.listMembers();
+    nodeIds.remove(state.localNodeId);
+    for (MemberProgress peer : peers) {
+      if (!nodeIds.contains(peer.nodeId)) {
+        peer.forgetLog();
+        state.sendRemovalNotice(peer.nodeId);
+      }
+    }
+    peers = nodeIds.stream().map(this::findOrCreatePeer).toArray(MemberProgress[]::new);
+    Configuration configuration = state.log.getLatestConfiguration();
+    local.isVoter = configuration.isVoter(local.nodeId);
+    for (MemberProgress peer : peers) {
+      peer.isVoter = configuration.isVoter(peer.nodeId);
+    }
+    quorumSize = configuration.voters().size() / 2 + 1;
+  }
+
+  /** Returns the greatest number that {@code value} reaches on a majority of the voters. */
+  long computeQuorumValue(ToLongFunction<MemberProgress> value) {
+    long best = selectQuorumValue(value, value.applyAsLong(local), 0);
+    for (MemberProgress peer : peers) {
+      best = selectQuorumValue(value, value.applyAsLong(peer), best);
+    }
+    return best;
+  }
+
+  private long selectQuorumValue(ToLongFunction<MemberProgress> value, long candidate, long best) {
+    if (candidate <= best) {
+      return best;
+    }
+    int voterCount = local.isVoter && value.applyAsLong(local) >= candidate ? 1 : 0;
+    for (MemberProgress peer : peers) {
+      if (peer.isVoter && value.applyAsLong(peer) >= candidate) {
+        voterCount++;
+      }
+    }
+    return voterCount >= quorumSize ? candidate : best;
+  }
+
+  private MemberProgress findOrCreatePeer(int nodeId) {
+    MemberProgress peer = findPeer(nodeId);
+    return peer != null ? peer : new MemberProgress(state, nodeId, state.log.getLastIndex() + 1);
+  }
+}

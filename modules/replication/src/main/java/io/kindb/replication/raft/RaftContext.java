@@ -1,0 +1,38 @@
+package io.kindb.replication.raft;
+
+import java.util.random.RandomGenerator;
+
+/** The effects of one replica. No method calls back into the replica before it returns. */
+public interface RaftContext {
+  /** Sends at the end of the turn. The message is dropped if the peer is unreachable. */
+  void send(int nodeId, RaftMessage message);
+
+  /** Sends with the next other message to {@code nodeId}, or after one tick. */
+  void sendLazily(int nodeId, RaftMessage message);
+
+  /** Sends once everything persisted so far is durable. {@code nodeId} may be the local node. */
+  void sendWhenDurable(int nodeId, RaftMessage message);
+
+  /** Persists an entry that replaces those from {@code index} on, and returns its WAL position. */
+  long persistEntry(long index, LogEntry entry, long commitIndex);
+
+  void persistVote(long term, int votedForNodeId);
+
+  /** Returns whether so much is waiting for the disk that the replica must not take on more. */
+  boolean isDiskBacklogged();
+
+  boolean isReachable(int nodeId);
+
+  /** Ranks a peer as the recipient of a leadership confirmation. Lower is better. */
+  long getConfirmationCost(int nodeId);
+
+  /** Reports that a peer was slow to confirm leadership, which raises its cost. */
+  void reportSlowPeer(int nodeId);
+
+  /** Sends the entries that {@code catchUp} needs, which are not cached or are very large. */
+  void sendEntries(CatchUp catchUp);
+
+  void sendSnapshot(CatchUp catchUp);
+
+  RandomGenerator getRandom();
+}

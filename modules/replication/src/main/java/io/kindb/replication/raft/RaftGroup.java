@@ -1,0 +1,340 @@
+package io.kindb.replication.raft;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.replication.Configuration;
+import io.kindb.replication.GroupStatus;
+import io.kindb.replication.raft.RaftMessage.Append;
+import io.kindb.replication.raft.RaftMessage.AppendAccepted;
+import io.kindb.replication.raft.RaftMessage.AppendRejected;
+import io.kindb.replication.raft.RaftMessage.CommitNotice;
+import io.kindb.replication.raft.RaftMessage.ConfirmRequest;
+import io.kindb.replication.raft.RaftMessage.ConfirmResponse;
+import io.kindb.replication.raft.RaftMessage.LeaderQuery;
+import io.kindb.replication.raft.RaftMessage.LogQuery;
+import io.kindb.replication.raft.RaftMessage.LogReport;
+import io.kindb.replication.raft.RaftMessage.RemovalNotice;
+import io.kindb.replication.raft.RaftMessage.ReplicaAbsent;
+import io.kindb.replication.raft.RaftMessage.StaleTerm;
+import io.kindb.replication.raft.RaftMessage.TimeoutNow;
+import io.kindb.replication.raft.RaftMessage.VoteGranted;
+import io.kindb.replication.raft.RaftMessage.VoteRequest;
+import io.kindb.runtime.Network;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's Raft protocol: the entry point for events, and the transitions between roles.
+ *
+ * <p>The replica has a {@link Leader}, or a {@link Follower} of a reachable leader, or neither, in
+ * which case its {@link Election} runs. It leaves a leader when it sees a higher term, when the
+ * leader's node becomes unreachable, or when that node itself asks for a leader. A leader steps
+ * down when it sees a higher term or cannot reach a majority.
+ */
+public final class RaftGroup {
+  private final RaftState state;
+  private final RaftLog log;
+  private final RestoreGuard restoreGuard;
+  private final Election election;
+  private @Nullable Leader leader;
+  private @Nullable Follower follower;
+  private @Nullable EntryId removalId;
+  private long checkedConfigurationIndex;
+
+  /** The durable state of a replica, and whether its store was restored from a copy. */
+  public record InitialState(RaftLog log, long term, int votedForNodeId, boolean isRestored) {}
+
+  public RaftGroup(int groupId, int localNodeId, RaftContext context, InitialState initial) {
+    log = initial.log();
+    state =
+        new RaftState(groupId, localNodeId, context, log, initial.term(), initial.votedForNodeId());
+    restoreGuard = new RestoreGuard(state, initial.isRestored());
+    election = new Election(state, restoreGuard);
+  }
+
+  /** Campaigns at once. */
+  public void startAsCandidate() {
+    election.startPreVote();
+  }
+
+  /** Asks for the leader, and campaigns after an election timeout plus {@code extraTicks}. */
+  public void startAsFollower(int extraTicks) {
+    election.postpone(extraTicks);
+    queryMembership(log.listMembers());
+  }
+
+  /** Asks {@code nodeIds} to send a removal notice if this replica is no longer a member. */
+  public void queryMembership(Collection<Integer> nodeIds) {
+    if (leader == null) {
+      state.sendToPeers(nodeIds, new LeaderQuery(state.getTerm()));
+    }
+  }
+
+  public void disableCampaigns() {
+    election.disableCampaigns();
+  }
+
+  public long getTerm() {
+    return state.getTerm();
+  }
+
+  public int getVotedForNodeId() {
+    return state.getVotedForNodeId();
+  }
+
+  /** Returns the leadership of the current term if this replica holds it. */
+  public @Nullable Leader getLeader() {
+    return leader;
+  }
+
+  public int getLeaderNodeId() {
+    if (leader != null) {
+      return leader.getExpectedLeaderNodeId();
+    }
+    return follower != null ? follower.getLeaderNodeId() : Network.NO_NODE;
+  }
+
+  public GroupStatus.Role getRole() {
+    if (leader != null) {
+      return GroupStatus.Role.LEADER;
+    }
+    if (election.isCampaigning()) {
+      return GroupStatus.Role.CANDIDATE;
+    }
+    boolean isVoter = log.getLatestConfiguration().isVoter(state.localNodeId);
+    return isVoter ? GroupStatus.Role.FOLLOWER : GroupStatus.Role.LEARNER;
+  }
+
+  /** Returns whether the log may lack entries that were lost when the store was restored. */
+  public boolean isRestoreIncomplete() {
+    return !restoreGuard.isSatisfiedBy(log.getLastEntryId());
+  }
+
+  /** Returns a committed entry as of which this replica is proven not to be a member, if any. */
+  public @Nullable EntryId getRemovalId() {
+    Configuration configuration = log.getCommittedConfiguration();
+    if (configuration.index() != checkedConfigurationIndex
+        && leader == null
+        && !log.hasUncommittedConfiguration()) {
+      checkedConfigurationIndex = configuration.index();
+      if (!configuration.isMember(state.localNodeId)) {
+        removalId = log.getEntryId(log.getCommitIndex());
+      }
+    }
+    return removalId;
+  }
+
+  public boolean needsTick() {
+    return leader != null ? leader.needsTick() : follower == null || follower.needsTick();
+  }
+
+  public void tick() {
+    if (leader != null) {
+      leader.tick();
+      if (!leader.isServing() || log.hasUncommittedConfiguration()) {
+        checkQuorum();
+      }
+    } else if (follower != null) {
+      follower.tick();
+    } else if (restoreGuard.isAwaitingReports()) {
+      restoreGuard.tick();
+    } else {
+      election.tick();
+    }
+  }
+
+  /** The peer may have restarted and has missed messages, so a leader probes it from scratch. */
+  public void handlePeerUp(int nodeId) {
+    MemberProgress peer = findPeer(nodeId);
+    if (peer != null) {
+      peer.forgetLog();
+      peer.sendProbe();
+    }
+    election.repeatPreVote(nodeId);
+  }
+
+  public void handlePeerDown(int nodeId) {
+    MemberProgress peer = findPeer(nodeId);
+    if (peer != null) {
+      peer.resetToProbing();
+      checkQuorum();
+    } else if (isFollowing(nodeId)) {
+      follower = null;
+      election.startPreVote();
+    }
+  }
+
+  public void handleMessage(int sourceNodeId, RaftMessage message) {
+    if (message.term() > state.getTerm()) {
+      state.saveVote(message.term(), Network.NO_NODE);
+      abandonLeader();
+    }
+    if (message.term() == state.getTerm() && !restoreGuard.isAwaitingReports()) {
+      handleCurrentMessage(sourceNodeId, message);
+    } else {
+      handleInAnyTerm(sourceNodeId, message);
+    }
+  }
+
+  /** Ends the replica's part in the group. No event may follow. */
+  public void close() {
+    abandonLeader();
+  }
+
+  private void handleCurrentMessage(int source, RaftMessage message) {
+    switch (message) {
+      case Append append -> followLeader(source).handleAppend(append);
+      case AppendAccepted accepted -> {
+        if (leader != null) {
+          leader.handleAccepted(source, accepted.matchIndex());
+        }
+      }
+      case CommitNotice notice ->
+          followLeader(source).advanceCommitIndex(notice.commitIndex(), notice.replicatedIndex());
+      case ConfirmRequest request ->
+          state.context.send(source, new ConfirmResponse(request.term(), request.round()));
+      case ConfirmResponse _, AppendRejected _, ReplicaAbsent _ -> handleResponse(source, message);
+      case VoteRequest request -> handleVoteRequest(source, request);
+      case VoteGranted granted -> {
+        if (election.handleGrant(source, granted.isPreVote())) {
+          becomeLeader();
+        }
+      }
+      case TimeoutNow _ -> {
+        if (leader == null && election.startVote()) {
+          follower = null;
+        }
+      }
+      case LeaderQuery _ -> {
+        handleLeaderlessPeer(source);
+        election.repeatPreVote(source);
+      }
+      case RemovalNotice _, LogQuery _, LogReport _, StaleTerm _ ->
+          handleInAnyTerm(source, message);
+    }
+  }
+
+  private void handleResponse(int source, RaftMessage response) {
+    MemberProgress peer = findPeer(source);
+    if (leader == null || peer == null) {
+      return;
+    }
+    if (response instanceof ConfirmResponse confirmation) {
+      leader.getConfirmer().handleResponse(peer, confirmation.round());
+    } else if (response instanceof AppendRejected rejected) {
+      peer.handleRejected(rejected.previousIndex(), rejected.hint());
+    } else {
+      peer.handleAbsent();
+    }
+  }
+
+  /** Handles what is valid whatever its term, and tells the sender of a stale request so. */
+  private void handleInAnyTerm(int source, RaftMessage message) {
+    switch (message) {
+      case RemovalNotice notice -> handleRemovalNotice(notice.committedId());
+      case LogQuery _ ->
+          state.context.send(source, new LogReport(state.getTerm(), log.getLastEntryId()));
+      case LogReport report -> restoreGuard.handleReport(source, report.lastEntryId());
+      case Append _, ConfirmRequest _, VoteRequest _, LeaderQuery _ -> {
+        if (message.term() < state.getTerm()) {
+          state.context.send(source, new StaleTerm(state.getTerm()));
+          informPeer(source);
+        }
+      }
+      case AppendAccepted _,
+          AppendRejected _,
+          CommitNotice _,
+          ConfirmResponse _,
+          VoteGranted _,
+          TimeoutNow _,
+          StaleTerm _,
+          ReplicaAbsent _ -> {}
+    }
+  }
+
+  private void handleVoteRequest(int source, VoteRequest request) {
+    if (!request.isPreVote()) {
+      election.handleVoteRequest(source, request.lastEntryId());
+      return;
+    }
+    handleLeaderlessPeer(source);
+    if (leader == null && follower == null) {
+      election.handlePreVoteRequest(source, request.lastEntryId());
+    }
+  }
+
+  private void handleLeaderlessPeer(int nodeId) {
+    if (isFollowing(nodeId)) {
+      abandonLeader();
+    }
+    informPeer(nodeId);
+  }
+
+  private void informPeer(int nodeId) {
+    MemberProgress peer = findPeer(nodeId);
+    if (peer != null) {
+      peer.sendProbe();
+    } else if (!log.listMembers().contains(nodeId)) {
+      state.sendRemovalNotice(nodeId);
+    }
+  }
+
+  /**
+   * A notice is void if this log has a configuration that may be committed after it: the replica
+   * may have been added again, and its acknowledgements since then may have been counted.
+   */
+  private void handleRemovalNotice(EntryId committedId) {
+    long configurationIndex = log.getLatestConfiguration().index();
+    boolean isSuperseded =
+        log.hasUncommittedConfiguration()
+            ? log.getEntryId(configurationIndex).compareTo(committedId) > 0
+            : configurationIndex > committedId.index();
+    if (!isSuperseded) {
+      removalId = committedId;
+    }
+  }
+
+  private Follower followLeader(int nodeId) {
+    if (follower == null) {
+      checkInvariant(
+          leader == null,
+          "nodeId=%d and nodeId=%d both lead groupId=%d in term=%d",
+          nodeId,
+          state.localNodeId,
+          state.groupId,
+          state.getTerm());
+      election.finish();
+      follower = new Follower(state, nodeId);
+    }
+    return follower;
+  }
+
+  private void becomeLeader() {
+    election.finish();
+    leader = new Leader(state);
+    leader.flush();
+  }
+
+  private void checkQuorum() {
+    if (!state.isMajorityReachable(log.getLatestConfiguration().voters())) {
+      abandonLeader();
+    }
+  }
+
+  private void abandonLeader() {
+    if (leader != null) {
+      leader.close();
+    }
+    leader = null;
+    follower = null;
+    election.postpone(0);
+  }
+
+  private boolean isFollowing(int nodeId) {
+    return follower != null && follower.getLeaderNodeId() == nodeId;
+  }
+
+  private @Nullable MemberProgress findPeer(int nodeId) {
+    return leader == null ? null : leader.findPeer(nodeId);
+  }
+}

@@ -1,0 +1,257 @@
+package io.kindb.replication.raft;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.replication.Configuration;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * The in-memory index of one group's log.
+ *
+ * <p>It knows the term and the WAL position of every entry in {@code (compactedIndex, lastIndex]},
+ * and caches the payloads of a suffix that includes every uncommitted entry. Invariant: {@code
+ * compactedIndex <= commitIndex <= lastIndex}.
+ */
+public final class RaftLog {
+  /** The WAL position of an entry that was restored from a checkpoint. Below every real one. */
+  public static final long NO_POSITION = -1;
+
+  // Entries of one term form a run. The first run includes compactedIndex.
+  private final LongArrayList runStartIndexes = new LongArrayList(1);
+  private final LongArrayList runTerms = new LongArrayList(1);
+  private final LongArrayList walPositions = new LongArrayList();
+  private final ArrayList<LogEntry> cachedEntries = new ArrayList<>();
+  private final ArrayList<Configuration> uncommittedConfigurations = new ArrayList<>();
+  private Configuration committedConfiguration;
+  private Configuration latestConfiguration;
+  private long compactedIndex;
+  private long commitIndex;
+  private long replicatedIndex;
+  private long lastIndex;
+  private long lastTerm;
+
+  /** Creates an empty log that follows the committed entry {@code base}. */
+  public RaftLog(EntryId base, Configuration configuration) {
+    compactedIndex = base.index();
+    commitIndex = base.index();
+    lastIndex = base.index();
+    lastTerm = base.term();
+    runStartIndexes.add(lastIndex);
+    runTerms.add(lastTerm);
+    committedConfiguration = configuration;
+    latestConfiguration = configuration;
+  }
+
+  public long getCompactedIndex() {
+    return compactedIndex;
+  }
+
+  public long getCommitIndex() {
+    return commitIndex;
+  }
+
+  /** Returns an index up to which every member was seen to have the log. */
+  public long getReplicatedIndex() {
+    return replicatedIndex;
+  }
+
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  public long getFirstCachedIndex() {
+    return lastIndex + 1 - cachedEntries.size();
+  }
+
+  public Configuration getCommittedConfiguration() {
+    return committedConfiguration;
+  }
+
+  /** Returns the configuration in force: a configuration applies as soon as it is appended. */
+  public Configuration getLatestConfiguration() {
+    return latestConfiguration;
+  }
+
+  /** Returns the members of the committed and of the latest configuration. */
+  public SortedSet<Integer> listMembers() {
+    var nodeIds = new TreeSet<>(committedConfiguration.voters());
+    nodeIds.addAll(committedConfiguration.learners());
+    nodeIds.addAll(latestConfiguration.voters());
+    nodeIds.addAll(latestConfiguration.learners());
+    return nodeIds;
+  }
+
+  public long getTerm(long index) {
+    if (index == lastIndex) {
+      return lastTerm;
+    }
+    if (index < compactedIndex || index > lastIndex) {
+      throw new AssertionError(
+          "index=%d is outside [%d, %d]".formatted(index, compactedIndex, lastIndex));
+    }
+    int run = runTerms.size() - 1;
+    while (runStartIndexes.getLong(run) > index) {
+      run--;
+    }
+    return runTerms.getLong(run);
+  }
+
+  public EntryId getEntryId(long index) {
+    return new EntryId(getTerm(index), index);
+  }
+
+  public EntryId getLastEntryId() {
+    return new EntryId(lastTerm, lastIndex);
+  }
+
+  /** Returns whether this log agrees with the current leader's, which has this entry, up to it. */
+  public boolean matchesEntry(long term, long index) {
+    return index <= commitIndex || (index <= lastIndex && getTerm(index) == term);
+  }
+
+  /**
+   * Returns the greatest index up to {@code maxIndex} whose term is at most {@code maxTerm}, or a
+   * number below the compacted index if the log has none.
+   */
+  long findLastIndex(long maxIndex, long maxTerm) {
+    long index = Math.min(maxIndex, lastIndex);
+    for (int run = runTerms.size() - 1; run >= 0 && runTerms.getLong(run) > maxTerm; run--) {
+      index = Math.min(index, runStartIndexes.getLong(run) - 1);
+    }
+    return index;
+  }
+
+  public long getWalPosition(long index) {
+    return walPositions.getLong((int) (index - compactedIndex - 1));
+  }
+
+  public LogEntry getCachedEntry(long index) {
+    return cachedEntries.get((int) (index - getFirstCachedIndex()));
+  }
+
+  /** Returns the cached entries from {@code firstIndex} until they reach {@code maxBytes}. */
+  public List<LogEntry> getCachedEntries(long firstIndex, long maxBytes) {
+    if (firstIndex == lastIndex) {
+      return List.of(cachedEntries.getLast());
+    }
+    var entries = new ArrayList<LogEntry>();
+    long sizeBytes = 0;
+    for (long index = firstIndex; index <= lastIndex && sizeBytes < maxBytes; index++) {
+      LogEntry entry = getCachedEntry(index);
+      entries.add(entry);
+      sizeBytes += entry.payload().length;
+    }
+    return entries;
+  }
+
+  /** Stores {@code entry} at {@code index}, and discards every entry that was at or after it. */
+  public void putEntry(long index, LogEntry entry, long walPosition) {
+    if (index != lastIndex + 1) {
+      truncateFrom(index);
+    }
+    lastIndex = index;
+    if (entry.term() != lastTerm) {
+      lastTerm = entry.term();
+      runStartIndexes.add(index);
+      runTerms.add(lastTerm);
+    }
+    walPositions.add(walPosition);
+    cachedEntries.add(entry);
+    if (entry.kind() == LogEntry.Kind.CONFIGURATION) {
+      latestConfiguration = Configuration.CODEC.decode(entry.payload());
+      uncommittedConfigurations.add(latestConfiguration);
+    }
+  }
+
+  private void truncateFrom(long index) {
+    checkInvariant(
+        commitIndex < index && index <= lastIndex,
+        "index=%d is outside (commitIndex=%d, lastIndex=%d]",
+        index,
+        commitIndex,
+        lastIndex);
+    cachedEntries.subList((int) (index - getFirstCachedIndex()), cachedEntries.size()).clear();
+    walPositions.size((int) (index - compactedIndex - 1));
+    while (runStartIndexes.topLong() >= index) {
+      runStartIndexes.popLong();
+      runTerms.popLong();
+    }
+    lastTerm = runTerms.topLong();
+    uncommittedConfigurations.removeIf(configuration -> configuration.index() >= index);
+    latestConfiguration =
+        uncommittedConfigurations.isEmpty()
+            ? committedConfiguration
+            : uncommittedConfigurations.getLast();
+  }
+
+  /** Raises the commit index to at least {@code index}, which must be in the log. */
+  public void advanceCommitIndex(long index) {
+    if (index > lastIndex) {
+      throw new AssertionError("commitIndex=%d exceeds lastIndex=%d".formatted(index, lastIndex));
+    }
+    commitIndex = Math.max(commitIndex, index);
+    while (hasUncommittedConfiguration()
+        && uncommittedConfigurations.getFirst().index() <= commitIndex) {
+      committedConfiguration = uncommittedConfigurations.removeFirst();
+    }
+  }
+
+  public boolean hasUncommittedConfiguration() {
+    return latestConfiguration.index() != committedConfiguration.index();
+  }
+
+  void advanceReplicatedIndex(long index) {
+    replicatedIndex = Math.max(replicatedIndex, Math.min(index, commitIndex));
+  }
+
+  /** Drops the payloads of the committed entries whose WAL position is below {@code position}. */
+  public void evictPayloads(long position) {
+    long firstCachedIndex = getFirstCachedIndex();
+    long endIndex = commitIndex + 1;
+    while (endIndex > firstCachedIndex && getWalPosition(endIndex - 1) >= position) {
+      endIndex--;
+    }
+    dropCachedEntriesBefore(endIndex);
+  }
+
+  /**
+   * Forgets the committed entries up to {@code index}. A member that needs them gets a snapshot.
+   */
+  public void compactThrough(long index) {
+    long newCompactedIndex = Math.min(index, commitIndex);
+    if (newCompactedIndex <= compactedIndex) {
+      return;
+    }
+    dropCachedEntriesBefore(newCompactedIndex + 1);
+    walPositions.removeElements(0, (int) (newCompactedIndex - compactedIndex));
+    walPositions.trim();
+    cachedEntries.trimToSize();
+    compactedIndex = newCompactedIndex;
+    while (runTerms.size() > 1 && runStartIndexes.getLong(1) <= compactedIndex) {
+      runStartIndexes.removeLong(0);
+      runTerms.removeLong(0);
+    }
+  }
+
+  /** Forgets the committed entries whose WAL position is below {@code position}. */
+  public void compactBelowPosition(long position) {
+    long index = compactedIndex;
+    while (index < commitIndex && getWalPosition(index + 1) < position) {
+      index++;
+    }
+    compactThrough(index);
+  }
+
+  private void dropCachedEntriesBefore(long index) {
+    int entryCount = (int) (index - getFirstCachedIndex());
+    if (entryCount == cachedEntries.size()) {
+      cachedEntries.clear();
+    } else if (entryCount > 0) {
+      cachedEntries.subList(0, entryCount).clear();
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.kindb.replication.raft;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.runtime.Network;
+import java.util.Collection;
+import java.util.List;
+
+/** The state that all roles of one replica share. Changes to its durable part go through here. */
+final class RaftState {
+  final int groupId;
+  final int localNodeId;
+  final RaftContext context;
+  final RaftLog log;
+  private long term;
+  private int votedForNodeId;
+
+  RaftState(
+      int groupId, int localNodeId, RaftContext context, RaftLog log, long term, int votedFor) {
+    this.groupId = groupId;
+    this.localNodeId = localNodeId;
+    this.context = context;
+    this.log = log;
+    this.term = term;
+    this.votedForNodeId = votedFor;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  int getVotedForNodeId() {
+    return votedForNodeId;
+  }
+
+  void saveVote(long newTerm, int nodeId) {
+    checkInvariant(
+        newTerm > term || (newTerm == term && votedForNodeId == Network.NO_NODE),
+        "vote in term=%d follows votedForNodeId=%d in term=%d for groupId=%d",
+        newTerm,
+        votedForNodeId,
+        term,
+        groupId);
+    term = newTerm;
+    votedForNodeId = nodeId;
+    context.persistVote(term, nodeId);
+  }
+
+  void saveEntry(long index, LogEntry entry) {
+    log.putEntry(index, entry, context.persistEntry(index, entry, log.getCommitIndex()));
+  }
+
+  boolean isReachable(int nodeId) {
+    return nodeId == localNodeId || context.isReachable(nodeId);
+  }
+
+  boolean isMajorityReachable(List<Integer> voters) {
+    return voters.stream().filter(this::isReachable).count() > voters.size() / 2;
+  }
+
+  void sendToPeers(Collection<Integer> nodeIds, RaftMessage message) {
+    for (int nodeId : nodeIds) {
+      if (nodeId != localNodeId) {
+        context.send(nodeId, message);
+      }
+    }
+  }
+
+  void sendRemovalNotice(int nodeId) {
+    context.send(nodeId, new RaftMessage.RemovalNotice(term, log.getEntryId(log.getCommitIndex())));
+  }
+}

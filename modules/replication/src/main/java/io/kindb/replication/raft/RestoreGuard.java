@@ -1,0 +1,70 @@
+package io.kindb.replication.raft;
+
+import io.kindb.runtime.Network;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Keeps a replica whose store was restored from a copy from contradicting promises that it has
+ * forgotten (I4).
+ *
+ * <p>Every term and entry that the replica helped to decide is known to some other member of each
+ * majority. The replica therefore takes no part until a majority that excludes it has reported its
+ * terms and logs. After that it supports only candidates whose log covers all the reports.
+ */
+final class RestoreGuard {
+  private static final int QUERY_INTERVAL_TICKS = 4;
+
+  private final RaftState state;
+  private final Set<Integer> reportingNodeIds = new TreeSet<>();
+  private EntryId requiredEntryId = new EntryId(0, 0);
+  private boolean isAwaitingReports;
+  private int tickCount;
+
+  RestoreGuard(RaftState state, boolean isRestored) {
+    this.state = state;
+    isAwaitingReports = isRestored && !hasEnoughReports();
+  }
+
+  boolean isAwaitingReports() {
+    return isAwaitingReports;
+  }
+
+  /**
+   * Returns whether a log that ends at {@code lastEntryId} has all that may have been forgotten.
+   */
+  boolean isSatisfiedBy(EntryId lastEntryId) {
+    return !isAwaitingReports && lastEntryId.compareTo(requiredEntryId) >= 0;
+  }
+
+  void tick() {
+    if (tickCount++ % QUERY_INTERVAL_TICKS == 0) {
+      state.sendToPeers(getVoters(), new RaftMessage.LogQuery(state.getTerm()));
+    }
+  }
+
+  void handleReport(int nodeId, EntryId lastEntryId) {
+    if (!isAwaitingReports || !getVoters().contains(nodeId)) {
+      return;
+    }
+    reportingNodeIds.add(nodeId);
+    requiredEntryId = Collections.max(List.of(requiredEntryId, lastEntryId));
+    isAwaitingReports = !hasEnoughReports();
+    if (!isAwaitingReports && state.getVotedForNodeId() == Network.NO_NODE) {
+      // The replica may have voted in this term already.
+      state.saveVote(state.getTerm(), state.localNodeId);
+    }
+  }
+
+  /** A group of one or two voters has no majority without this replica; all others must report. */
+  private boolean hasEnoughReports() {
+    int otherVoterCount = getVoters().size() - (getVoters().contains(state.localNodeId) ? 1 : 0);
+    return reportingNodeIds.size() >= Math.min(otherVoterCount, getVoters().size() / 2 + 1);
+  }
+
+  private List<Integer> getVoters() {
+    return state.log.getLatestConfiguration().voters();
+  }
+}

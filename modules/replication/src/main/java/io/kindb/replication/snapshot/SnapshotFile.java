@@ -1,0 +1,114 @@
+package io.kindb.replication.snapshot;
+
+import io.kindb.replication.InvalidStoreException;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Disk;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.storage.StorageSession;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The staged chunks of one snapshot, followed by four zero bytes. It is the redo record of an
+ * installation, and is kept until a checkpoint has made the installed keys durable. Methods block
+ * unless they return a promise.
+ */
+public final class SnapshotFile {
+  private static final String DIRECTORY = "snapshots";
+  private static final byte[] END_MARKER = new byte[Integer.BYTES];
+
+  private final Disk disk;
+  private final String name;
+  private Disk.@Nullable DiskFile file;
+  private long offset;
+
+  public SnapshotFile(Disk disk, long fileId) {
+    this.disk = disk;
+    this.name = DIRECTORY + "/" + HexFormat.of().toHexDigits(fileId);
+  }
+
+  /** Deletes every staged file except those of {@code keptFileIds}. */
+  public static void deleteOtherFiles(Disk disk, List<Long> keptFileIds) {
+    var names = new ArrayList<>(disk.listFiles(DIRECTORY));
+    keptFileIds.forEach(fileId -> names.remove(new SnapshotFile(disk, fileId).name));
+    names.forEach(disk::deleteFile);
+  }
+
+  /** Returns the number of bytes written or read so far. */
+  public long getOffset() {
+    return offset;
+  }
+
+  /** Writes the file's keys to {@code session}, one chunk a turn. */
+  public Promise<Unit> loadInBackground(EventLoop loop, StorageSession session) {
+    return Promise.repeatWhile(
+        () -> loop.executeBlocking(this::readChunk).map(chunk -> loadChunk(chunk, session)));
+  }
+
+  /** Writes the file's keys to {@code session} on the calling thread. */
+  public void load(StorageSession session) {
+    while (loadChunk(readChunk(), session)) {
+      session.submit();
+    }
+  }
+
+  public void delete() {
+    close();
+    disk.deleteFile(name);
+  }
+
+  void appendChunk(byte[] chunk) {
+    getFile().write(offset, chunk, 0, chunk.length);
+    offset += chunk.length;
+  }
+
+  void finishWriting() {
+    appendChunk(END_MARKER);
+    getFile().sync();
+    close();
+  }
+
+  private static boolean loadChunk(byte[] chunk, StorageSession session) {
+    if (chunk.length > 0) {
+      SnapshotChunks.putPairs(chunk, session);
+    }
+    return chunk.length > 0;
+  }
+
+  /** Returns an empty array at the end of the file. */
+  private byte[] readChunk() {
+    byte[] header = getFile().read(offset, Integer.BYTES);
+    if (Arrays.equals(header, END_MARKER) && offset + header.length == getFile().getSizeBytes()) {
+      close();
+      return new byte[0];
+    }
+    int length = header.length == Integer.BYTES ? Bytes.getInt(header, 0) : 0;
+    byte[] chunk =
+        getFile().read(offset, Math.clamp(getFile().getSizeBytes(), 0, Math.max(0, length)));
+    if (!SnapshotChunks.isIntact(chunk)) {
+      close();
+      throw new InvalidStoreException(name + " is corrupt at offset=" + offset);
+    }
+    offset += length;
+    return chunk;
+  }
+
+  private Disk.DiskFile getFile() {
+    if (file == null) {
+      file = disk.openFile(name);
+    }
+    return file;
+  }
+
+  private void close() {
+    if (file != null) {
+      file.close();
+      file = null;
+    }
+  }
+}

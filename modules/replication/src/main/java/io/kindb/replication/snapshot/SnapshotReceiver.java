@@ -1,0 +1,141 @@
+package io.kindb.replication.snapshot;
+
+import io.kindb.replication.raft.EntryId;
+import io.kindb.replication.snapshot.SnapshotRequest.Chunk;
+import io.kindb.replication.snapshot.SnapshotRequest.Finish;
+import io.kindb.replication.snapshot.SnapshotRequest.Offer;
+import io.kindb.runtime.Disk;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Stages the incoming snapshots of one event loop: a limited number, and one per group. */
+public final class SnapshotReceiver {
+  /** The loop's replicas. */
+  public interface Target {
+    /** Returns whether the group lacks {@code entryId} here and could install a snapshot now. */
+    boolean needsSnapshot(int groupId, EntryId entryId);
+
+    /** Takes over the complete, durable file and returns true, or declines the snapshot. */
+    boolean installSnapshot(int groupId, SnapshotHeader header, long fileId);
+  }
+
+  private final EventLoop loop;
+  private final Disk disk;
+  private final int maxTransferCount;
+  private final Target target;
+  private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
+
+  public SnapshotReceiver(EventLoop loop, Disk disk, int maxTransferCount, Target target) {
+    this.loop = loop;
+    this.disk = disk;
+    this.maxTransferCount = maxTransferCount;
+    this.target = target;
+  }
+
+  public void start() {
+    loop.getMessenger().serve(SnapshotRequest.SERVICE, (_, request) -> handleRequest(request));
+  }
+
+  private Promise<Boolean> handleRequest(SnapshotRequest request) {
+    Transfer transfer = transfers.get(request.transferId());
+    return switch (request) {
+      case Offer offer -> Promise.of(transfer != null || acceptOffer(offer));
+      case Chunk chunk -> transfer == null ? Promise.of(false) : transfer.handleChunk(chunk);
+      case Finish finish -> transfer == null ? Promise.of(false) : transfer.handleFinish(finish);
+    };
+  }
+
+  /** A new offer for a group replaces the previous transfer, whose sender may be gone. */
+  private boolean acceptOffer(Offer offer) {
+    if (!target.needsSnapshot(offer.groupId(), offer.compactedId())) {
+      return false;
+    }
+    for (Transfer transfer : List.copyOf(transfers.values())) {
+      if (transfer.offer.groupId() == offer.groupId() && !transfer.isFinishing) {
+        transfer.abandon();
+      }
+    }
+    if (transfers.size() >= maxTransferCount) {
+      return false;
+    }
+    transfers.put(offer.transferId(), new Transfer(offer));
+    return true;
+  }
+
+  private final class Transfer {
+    private final Offer offer;
+
+    /** Not the transfer id: a duplicated offer must not reopen a file that is being installed. */
+    private final long fileId = loop.getRandom().nextLong();
+
+    private final SnapshotFile file = new SnapshotFile(disk, fileId);
+    private EventLoop.Timer expiry = scheduleExpiry();
+    private Promise<Boolean> lastStep = Promise.of(true);
+    private long sizeBytes;
+    private boolean isFinishing;
+
+    Transfer(Offer offer) {
+      this.offer = offer;
+    }
+
+    /** A duplicate gets the answer of the latest step. */
+    Promise<Boolean> handleChunk(Chunk chunk) {
+      if (chunk.offset() != sizeBytes || isFinishing) {
+        return lastStep;
+      }
+      if (!SnapshotChunks.isIntact(chunk.bytes())) {
+        abandon();
+        return Promise.of(false);
+      }
+      sizeBytes += chunk.bytes().length;
+      expiry.cancel();
+      expiry = scheduleExpiry();
+      return runFileStep(() -> file.appendChunk(chunk.bytes()));
+    }
+
+    Promise<Boolean> handleFinish(Finish finish) {
+      if (finish.sizeBytes() != sizeBytes || isFinishing) {
+        return lastStep;
+      }
+      isFinishing = true;
+      expiry.cancel();
+      runFileStep(file::finishWriting).onValue(_ -> install(finish.header()));
+      return lastStep;
+    }
+
+    void abandon() {
+      expiry.cancel();
+      transfers.remove(offer.transferId());
+      runFileStep(file::delete);
+    }
+
+    private void install(SnapshotHeader header) {
+      if (target.installSnapshot(offer.groupId(), header, fileId)) {
+        transfers.remove(offer.transferId());
+      } else {
+        abandon();
+      }
+    }
+
+    /** Runs {@code step} on a worker after the previous one. A disk failure stops the node. */
+    private Promise<Boolean> runFileStep(Runnable step) {
+      lastStep =
+          lastStep.then(
+              _ ->
+                  loop.executeBlocking(
+                      () -> {
+                        step.run();
+                        return true;
+                      }));
+      lastStep.onValue(_ -> {});
+      return lastStep;
+    }
+
+    private EventLoop.Timer scheduleExpiry() {
+      return loop.schedule(SnapshotSender.STEP_TIMEOUT_MILLIS, this::abandon);
+    }
+  }
+}

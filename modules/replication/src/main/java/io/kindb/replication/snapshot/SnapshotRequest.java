@@ -1,0 +1,28 @@
+package io.kindb.replication.snapshot;
+
+import io.kindb.replication.raft.EntryId;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Service;
+import io.kindb.runtime.Tag;
+
+/** The steps of one transfer, in order. The response is false if the transfer is not to go on. */
+sealed interface SnapshotRequest {
+  Service<SnapshotRequest, Boolean> SERVICE =
+      new Service<>(
+          4, RecordCodec.create(SnapshotRequest.class), RecordCodec.create(Boolean.class));
+
+  /** Returns a random number that also names the recipient's file. */
+  long transferId();
+
+  /** A recipient that has {@code compactedId} can catch up from the sender's log, and declines. */
+  @Tag(1)
+  record Offer(long transferId, int groupId, EntryId compactedId) implements SnapshotRequest {}
+
+  /** {@code bytes} is a chunk in the format of {@link SnapshotChunks}. */
+  @Tag(2)
+  record Chunk(long transferId, long offset, byte[] bytes) implements SnapshotRequest {}
+
+  @Tag(3)
+  record Finish(long transferId, long sizeBytes, SnapshotHeader header)
+      implements SnapshotRequest {}
+}

@@ -1,0 +1,82 @@
+package io.kindb.replication.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.replication.InvalidStoreException;
+import io.kindb.replication.ReplicationOptions;
+import io.kindb.replication.wal.WriteAheadLog;
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.Disk;
+import io.kindb.storage.StorageReader;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** What a node finds on its disk at start-up. {@code replicas} is keyed by group id. */
+public record RecoveredStore(
+    WriteAheadLog wal,
+    StoreIdentity identity,
+    long replayPosition,
+    SortedMap<Integer, RecoveredReplica> replicas) {
+
+  /** Blocks to read the checkpoint and the WAL. Throws {@link InvalidStoreException}. */
+  public static RecoveredStore recover(
+      Disk disk, StorageReader reader, ReplicationOptions options, RandomGenerator random) {
+    int salt = StoreIdentity.readOrCreateSalt(disk, random);
+    long replayPosition = CheckpointStore.readReplayPosition(disk, reader);
+    var replicas = new TreeMap<Integer, RecoveredReplica>();
+    CheckpointStore.readImages(
+        reader, (groupId, image) -> replicas.put(groupId, new RecoveredReplica(image, true)));
+    WriteAheadLog wal =
+        WriteAheadLog.open(
+            disk,
+            options,
+            salt,
+            replayPosition,
+            (position, content) -> replayRecord(replicas, position, content));
+    try {
+      StoreIdentity identity = StoreIdentity.recordBoot(disk, random, wal.getDurablePosition());
+      return new RecoveredStore(wal, identity, replayPosition, replicas);
+    } catch (RuntimeException exception) {
+      wal.close();
+      throw exception;
+    }
+  }
+
+  /** Returns the staged snapshots whose installation must be repeated. */
+  public List<Long> listSnapshotFileIds() {
+    return replicas.values().stream()
+        .map(RecoveredReplica::getImage)
+        .filter(image -> image.phase() == ReplicaImage.Phase.INSTALLING)
+        .map(ReplicaImage::snapshotFileId)
+        .toList();
+  }
+
+  private static void replayRecord(
+      Map<Integer, RecoveredReplica> replicas, long position, ByteReader content) {
+    int type = content.readByte();
+    int groupId = content.readVarInt();
+    long sequence = content.readVarLong();
+    RecoveredReplica replica = replicas.get(groupId);
+    long expectedSequence = replica == null ? 1 : replica.getSequence() + 1;
+    if (sequence < expectedSequence) {
+      return;
+    }
+    if (sequence > expectedSequence) {
+      throw new InvalidStoreException(
+          "WAL record at position=%d of groupId=%d has sequence=%d, expected %d"
+              .formatted(position, groupId, sequence, expectedSequence));
+    }
+    switch (type) {
+      case GroupJournal.ENTRY -> requireNonNull(replica).replayEntry(position, content);
+      case GroupJournal.VOTE -> requireNonNull(replica).replayVote(content);
+      case GroupJournal.IMAGE -> {
+        ReplicaImage image = ReplicaImage.FORMAT.decode(content.readRaw(content.getRemaining()));
+        replicas.put(groupId, new RecoveredReplica(image, false));
+      }
+      default -> throw new IllegalStateException("unknown WAL record type=" + type);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.kindb.replication.wal;
+
+import io.kindb.runtime.Bytes;
+
+/**
+ * The layout of frames and records.
+ *
+ * <pre>
+ * frame:  position (8) | version (1) | body length (4) | body CRC (4) | header CRC (4) | records
+ * record: content length (4) | content CRC (4) | content
+ * </pre>
+ *
+ * <p>A frame names its own position, which tells it from the older frames in a reused file. The
+ * header CRC is salted per store, so neither user data nor another store's file can pass for a
+ * frame.
+ */
+final class FrameFormat {
+  static final int HEADER_BYTES = 21;
+  static final int RECORD_HEADER_BYTES = 8;
+
+  private static final int VERSION = 1;
+  private static final int VERSION_OFFSET = 8;
+  private static final int BODY_LENGTH_OFFSET = 9;
+  private static final int BODY_CHECKSUM_OFFSET = 13;
+  private static final int HEADER_CHECKSUM_OFFSET = 17;
+
+  private final int salt;
+
+  FrameFormat(int salt) {
+    this.salt = salt;
+  }
+
+  /** Fills in the header that precedes the records in {@code frame}. */
+  void writeHeader(byte[] frame, int frameLength, long position) {
+    int bodyLength = frameLength - HEADER_BYTES;
+    Bytes.setLong(frame, 0, position);
+    frame[VERSION_OFFSET] = VERSION;
+    Bytes.setInt(frame, BODY_LENGTH_OFFSET, bodyLength);
+    Bytes.setInt(frame, BODY_CHECKSUM_OFFSET, Checksums.compute(frame, HEADER_BYTES, bodyLength));
+    Bytes.setInt(frame, HEADER_CHECKSUM_OFFSET, computeHeaderChecksum(frame, 0));
+  }
+
+  /** Returns the position of the frame at {@code offset}, or -1 if no valid header is there. */
+  long readPosition(byte[] bytes, int offset) {
+    if (bytes.length - offset < HEADER_BYTES
+        || Bytes.getInt(bytes, offset + HEADER_CHECKSUM_OFFSET)
+            != computeHeaderChecksum(bytes, offset)) {
+      return -1;
+    }
+    int version = bytes[offset + VERSION_OFFSET];
+    if (version != VERSION) {
+      throw new IllegalStateException(
+          "WAL frame has version=%d, expected %d".formatted(version, VERSION));
+    }
+    return Bytes.getLong(bytes, offset);
+  }
+
+  /** Returns the length of the intact frame for {@code position} at {@code offset}, or -1. */
+  int readFrameLength(byte[] bytes, int offset, long position) {
+    if (readPosition(bytes, offset) != position) {
+      return -1;
+    }
+    int bodyLength = Bytes.getInt(bytes, offset + BODY_LENGTH_OFFSET);
+    boolean isIntact =
+        bodyLength <= bytes.length - offset - HEADER_BYTES
+            && Bytes.getInt(bytes, offset + BODY_CHECKSUM_OFFSET)
+                == Checksums.compute(bytes, offset + HEADER_BYTES, bodyLength);
+    return isIntact ? HEADER_BYTES + bodyLength : -1;
+  }
+
+  /**
+   * Searches for a header after {@code offset} in a segment that starts at {@code basePosition}.
+   */
+  boolean hasLaterFrame(byte[] segment, int offset, long basePosition) {
+    for (int next = offset + 1; next + HEADER_BYTES <= segment.length; next++) {
+      if (Bytes.getLong(segment, next) == basePosition + next && readPosition(segment, next) >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int computeHeaderChecksum(byte[] bytes, int offset) {
+    return Checksums.compute(bytes, offset, HEADER_CHECKSUM_OFFSET) ^ salt;
+  }
+}

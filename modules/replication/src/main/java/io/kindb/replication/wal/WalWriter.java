@@ -1,0 +1,87 @@
+package io.kindb.replication.wal;
+
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Unit;
+import java.util.ArrayDeque;
+import java.util.zip.CRC32C;
+
+/** One event loop's access to the {@link WriteAheadLog}. Not thread-safe. */
+public final class WalWriter {
+  private record Waiter(long position, Runnable action) {}
+
+  private final WriteAheadLog wal;
+  private final EventLoop loop;
+  private final ByteWriter prefix = new ByteWriter();
+  private final CRC32C checksum = new CRC32C();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private long lastPosition = -1;
+  private long durablePosition;
+  private boolean isSyncScheduled;
+
+  public WalWriter(WriteAheadLog wal, EventLoop loop) {
+    this.wal = wal;
+    this.loop = loop;
+    durablePosition = wal.getDurablePosition();
+  }
+
+  /** Returns the buffer for the first part of a record, which {@link #finishRecord} completes. */
+  public ByteWriter beginRecord() {
+    prefix.truncate(FrameFormat.RECORD_HEADER_BYTES);
+    return prefix;
+  }
+
+  /** Appends the record, with {@code payload} as its last part, and returns its position. */
+  public long finishRecord(byte[] payload) {
+    int prefixLength = prefix.getSize() - FrameFormat.RECORD_HEADER_BYTES;
+    checksum.reset();
+    checksum.update(prefix.getBuffer(), FrameFormat.RECORD_HEADER_BYTES, prefixLength);
+    checksum.update(payload);
+    Bytes.setInt(prefix.getBuffer(), 0, prefixLength + payload.length);
+    Bytes.setInt(prefix.getBuffer(), Integer.BYTES, (int) checksum.getValue());
+    lastPosition = wal.appendRecord(this, prefix, payload);
+    if (!isSyncScheduled) {
+      isSyncScheduled = true;
+      loop.executeAtEndOfTurn(this::startSync);
+    }
+    return lastPosition;
+  }
+
+  /** Runs {@code action} in a later task, once all of this loop's records so far are durable. */
+  public void runWhenDurable(Runnable action) {
+    if (waiters.isEmpty() && lastPosition < durablePosition) {
+      notifyDurable();
+    }
+    waiters.add(new Waiter(lastPosition, action));
+  }
+
+  /** Returns a position below which all records are durable and can be read. */
+  public long getDurablePosition() {
+    return durablePosition;
+  }
+
+  /** Called on any thread after a frame with records of this loop has been synced. */
+  void notifyDurable() {
+    loop.execute(this::runWaiters);
+  }
+
+  private void startSync() {
+    isSyncScheduled = false;
+    if (wal.claimSync()) {
+      loop.executeBlocking(this::syncPendingFrames).onValue(_ -> {});
+    }
+  }
+
+  private Unit syncPendingFrames() {
+    wal.syncPendingFrames();
+    return Unit.VALUE;
+  }
+
+  private void runWaiters() {
+    durablePosition = wal.getDurablePosition();
+    while (!waiters.isEmpty() && waiters.getFirst().position < durablePosition) {
+      waiters.removeFirst().action.run();
+    }
+  }
+}
