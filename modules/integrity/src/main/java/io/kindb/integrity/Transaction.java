@@ -8,7 +8,7 @@ import java.util.List;
  * A transaction block. Its writes stay in the gateway until {@link #commit}.
  *
  * <p>A statement that writes must finish before the next one starts. A read-only statement may stay
- * open, as a suspended portal does, and does not see the writes of later statements.
+ * open, as a suspended portal does, and its open cursors do not see later writes.
  */
 public interface Transaction {
   /** Runs {@code body} and checks the immediate constraints. A failure undoes its writes. */

@@ -3,6 +3,7 @@ package io.kindb.txn;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
+import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
@@ -83,7 +84,12 @@ public final class IntentSet {
             response -> {
               RetryException.throwIfFenced(response);
               if (response instanceof PartitionResponse.Aborted aborted) {
-                throw RetryException.forAbort(aborted.reason(), target.key);
+                boolean deleted =
+                    aborted.reason() == AbortReason.ROW_ABSENT
+                        || aborted.reason() == AbortReason.TOMBSTONE;
+                throw deleted
+                    ? new RetryException(RetryException.Reason.WRITE_CONFLICT)
+                    : RetryException.forAbort(aborted.reason(), target.key);
               }
               intents.put(target.key, new Intent(target, (IntentGranted) response));
               if (renewalTimer == null) {

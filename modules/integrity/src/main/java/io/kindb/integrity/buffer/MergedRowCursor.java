@@ -1,0 +1,102 @@
+package io.kindb.integrity.buffer;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.RowCursor;
+import io.kindb.integrity.ScanRange;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.read.KeyCursor;
+import io.kindb.txn.read.KeyRange;
+import io.kindb.txn.read.KeyReader;
+import io.kindb.txn.read.KeyValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges a scan of committed rows with the transaction's own. Entries of all partitions are merged
+ * before they are confirmed, so an ordered scan with a limit reads only the rows that it returns.
+ */
+final class MergedRowCursor implements RowCursor {
+  private final KeyReader keys;
+  private final WriteBuffer buffer;
+  private final int visibleChangeCount;
+  private final TableSchema table;
+  private final @Nullable IndexSchema index;
+  private final boolean ordered;
+  private final KeyCursor storedKeys;
+
+  /** The transaction's rows that have not been returned yet, in scan order. */
+  private final NavigableMap<byte[], Row> ownRows;
+
+  private int fetchSize;
+
+  MergedRowCursor(KeyReader keys, WriteBuffer buffer, ScanRange range) {
+    this.keys = keys;
+    this.buffer = buffer;
+    visibleChangeCount = buffer.getSize();
+    table = range.table();
+    index = range.index();
+    ordered = range.order() != ScanRange.Order.UNORDERED;
+    fetchSize = Math.max(1, range.expectedRowCount());
+    KeyRange keyRange = ScanKeys.computeKeyRange(range);
+    storedKeys = KeyCursor.open(keys, keyRange, ordered);
+    NavigableMap<byte[], Row> ascendingRows = buffer.findRows(table, index, keyRange);
+    ownRows = keyRange.descending() ? ascendingRows.descendingMap() : ascendingRows;
+  }
+
+  @Override
+  public Promise<List<Row>> fetchRows() {
+    var rows = new ArrayList<Row>();
+    return Promise.repeatWhile(
+            () -> storedKeys.fetchKeys(fetchSize).then(page -> addPage(page, rows)))
+        .map(_ -> rows);
+  }
+
+  /** Yields whether another page is needed because this one had no visible row. */
+  private Promise<Boolean> addPage(List<KeyValue> page, List<Row> rows) {
+    fetchSize = (int) Math.min(Integer.MAX_VALUE, 2L * fetchSize);
+    if (page.isEmpty()) {
+      moveRows(ownRows, rows);
+      return Promise.of(false);
+    }
+    if (index == null) {
+      for (KeyValue item : page) {
+        addRow(item.key(), RowReader.decodeRow(table, item.key(), item.rowValue()), rows);
+      }
+      return Promise.of(rows.isEmpty());
+    }
+    return RowReader.fetchEntryRows(keys, table, page)
+        .map(
+            storedRows -> {
+              for (int position = 0; position < page.size(); position++) {
+                byte[] entryKey = page.get(position).key();
+                byte[] rowKey = Keys.getRowKey(entryKey, table.getId());
+                Row row = RowReader.decodeRow(table, rowKey, storedRows.get(position).value());
+                addRow(
+                    entryKey, row != null && index.confirmEntry(entryKey, row) ? row : null, rows);
+              }
+              return rows.isEmpty();
+            });
+  }
+
+  private void addRow(byte[] scanKey, @Nullable Row row, List<Row> rows) {
+    if (ordered && !ownRows.isEmpty()) {
+      moveRows(ownRows.headMap(scanKey, true), rows);
+    }
+    if (row != null && buffer.findChange(row.key(), visibleChangeCount) == null) {
+      rows.add(row);
+    }
+  }
+
+  private static void moveRows(Map<byte[], Row> source, List<Row> rows) {
+    if (!source.isEmpty()) {
+      rows.addAll(source.values());
+      source.clear();
+    }
+  }
+}

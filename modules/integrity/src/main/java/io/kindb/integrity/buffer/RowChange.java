@@ -1,0 +1,43 @@
+package io.kindb.integrity.buffer;
+
+import io.kindb.catalog.Row;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of a {@link WriteBuffer}: the state of a row key after a write.
+ *
+ * @param base the committed row that the transaction replaces; null if the key is assumed to be
+ *     free, or after a blind delete
+ * @param row the current row, or null if it is deleted
+ * @param rekeyed whether a primary-key update moved a row to or from this key
+ * @param position the index of this change in the buffer
+ * @param previous the preceding change of the same key
+ */
+public record RowChange(
+    Kind kind,
+    int tableId,
+    byte[] key,
+    @Nullable Row base,
+    @Nullable Row row,
+    byte @Nullable [] payload,
+    boolean rekeyed,
+    int statementNumber,
+    int position,
+    @Nullable RowChange previous) {
+  /** What the commit does with the key. */
+  public enum Kind {
+    PUT,
+    /** Nothing is written, but the row must still be {@code base}. */
+    LOCK,
+    /** The row becomes a tombstone, which deletes or nulls its children after the commit. */
+    DELETE,
+    /** As {@link #DELETE}, for a row that was not read. */
+    BLIND_DELETE,
+    /** The row is removed, and the transaction itself changes its children. */
+    REMOVE;
+
+    public boolean createsTombstone() {
+      return this == DELETE || this == BLIND_DELETE;
+    }
+  }
+}

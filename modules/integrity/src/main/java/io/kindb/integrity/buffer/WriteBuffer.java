@@ -1,0 +1,220 @@
+package io.kindb.integrity.buffer;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.buffer.RowChange.Kind;
+import io.kindb.txn.read.KeyRange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The uncommitted changes of one transaction, as a log. A savepoint is a length of the log.
+ *
+ * <p>Invariant: {@code latestChanges} holds the last change of each key, and {@code rowsByEntry}
+ * holds the entries of the live rows among them, for the indexes that have been searched so far.
+ */
+public final class WriteBuffer {
+  private final WriteQuota quota;
+  private final List<RowChange> log = new ArrayList<>();
+  private final NavigableMap<byte[], RowChange> latestChanges =
+      new TreeMap<>(KeyRange.LOGICAL_ORDER);
+  private final NavigableMap<byte[], Row> rowsByEntry = new TreeMap<>(KeyRange.LOGICAL_ORDER);
+  private final SortedMap<Integer, List<IndexSchema>> searchedIndexesByTableId = new TreeMap<>();
+  private final SortedMap<Integer, Integer> tombstoneCountsByTableId = new TreeMap<>();
+  private int liveRowCount;
+  private long rowCount;
+  private long byteCount;
+  private int statementNumber;
+
+  public WriteBuffer(WriteQuota quota) {
+    this.quota = quota;
+  }
+
+  public int getSize() {
+    return log.size();
+  }
+
+  public boolean hasLiveRows() {
+    return liveRowCount > 0;
+  }
+
+  /** Later changes belong to a new statement. */
+  public void beginStatement() {
+    statementNumber++;
+  }
+
+  /** Throws unless the transaction may grow by this much. */
+  public void checkCapacity(long extraRowCount, long extraByteCount) {
+    quota.reserve(rowCount + extraRowCount, byteCount + extraByteCount);
+  }
+
+  public @Nullable RowChange findChange(byte[] key) {
+    return latestChanges.get(key);
+  }
+
+  /** Returns the last change of {@code key} among the first {@code size} changes. */
+  public @Nullable RowChange findChange(byte[] key, int size) {
+    RowChange change = size == 0 ? null : latestChanges.get(key);
+    while (change != null && change.position() >= size) {
+      change = change.previous();
+    }
+    return change;
+  }
+
+  /** Returns the tables in which the commit would create tombstones. */
+  public Set<Integer> getTombstoneTableIds() {
+    return tombstoneCountsByTableId.keySet();
+  }
+
+  /**
+   * Appends a change of {@code key}.
+   *
+   * @param observedRow the row that the writer saw at the key, which is the base of a first change
+   * @param put the new row, for {@link Kind#PUT}
+   */
+  public void append(
+      Kind kind,
+      int tableId,
+      byte[] key,
+      @Nullable Row observedRow,
+      RowWrite.@Nullable Put put,
+      boolean rekeyed) {
+    RowChange previous = latestChanges.get(key);
+    Row row = put != null ? put.row() : kind == Kind.LOCK ? observedRow : null;
+    var change =
+        new RowChange(
+            kind,
+            tableId,
+            key,
+            previous == null ? observedRow : previous.base(),
+            row,
+            put == null ? null : put.payload(),
+            rekeyed || (put != null && previous != null && previous.rekeyed()),
+            statementNumber,
+            log.size(),
+            previous);
+    log.add(change);
+    latestChanges.put(key, change);
+    updateLookups(previous, false);
+    updateLookups(change, true);
+    updateSize(change, 1);
+    checkCapacity(0, 0);
+  }
+
+  /** Undoes all changes after the first {@code size}. */
+  public void truncate(int size) {
+    while (log.size() > size) {
+      RowChange change = log.removeLast();
+      RowChange previous = change.previous();
+      if (previous == null) {
+        latestChanges.remove(change.key());
+      } else {
+        latestChanges.put(change.key(), previous);
+      }
+      updateLookups(change, false);
+      updateLookups(previous, true);
+      updateSize(change, -1);
+    }
+  }
+
+  /** Returns the memory reservation to the node. The buffer is not used afterwards. */
+  public void close() {
+    quota.release();
+  }
+
+  /**
+   * Returns the net effect of the changes after the first {@code size}, in the order of writing.
+   */
+  public List<RowDelta> collectDeltas(Schema schema, int size) {
+    var deltas = new ArrayList<RowDelta>(log.size() - size);
+    boolean keysAreDistinct = log.size() == latestChanges.size();
+    for (RowChange change : log.subList(size, log.size())) {
+      if (keysAreDistinct || latestChanges.get(change.key()).position() == change.position()) {
+        RowChange earlier = findChange(change.key(), size);
+        Row oldRow = earlier == null ? change.base() : earlier.row();
+        deltas.add(new RowDelta(schema.getTable(change.tableId()), oldRow, change));
+      }
+    }
+    return deltas;
+  }
+
+  /**
+   * Returns a copy of the live rows in {@code range}, by row key or by their entry in {@code
+   * index}.
+   */
+  public NavigableMap<byte[], Row> findRows(
+      TableSchema table, @Nullable IndexSchema index, KeyRange range) {
+    if (liveRowCount == 0 || range.isEmpty()) {
+      return Collections.emptyNavigableMap();
+    }
+    if (index != null) {
+      addSearchedIndex(table, index);
+      return new TreeMap<>(rowsByEntry.subMap(range.startKey(), range.endKey()));
+    }
+    var rows = new TreeMap<byte[], Row>(KeyRange.LOGICAL_ORDER);
+    for (RowChange change : latestChanges.subMap(range.startKey(), range.endKey()).values()) {
+      if (change.row() != null) {
+        rows.put(change.key(), change.row());
+      }
+    }
+    return rows;
+  }
+
+  private void addSearchedIndex(TableSchema table, IndexSchema index) {
+    List<IndexSchema> indexes =
+        searchedIndexesByTableId.computeIfAbsent(table.getId(), _ -> new ArrayList<>());
+    for (IndexSchema searched : indexes) {
+      if (searched.getIndex().id() == index.getIndex().id()) {
+        return;
+      }
+    }
+    indexes.add(index);
+    byte[] tablePrefix = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, table.getId());
+    for (Row row : findRows(table, null, KeyRange.forPrefix(tablePrefix, 0)).values()) {
+      updateEntry(index, row, true);
+    }
+  }
+
+  private void updateLookups(@Nullable RowChange change, boolean present) {
+    if (change == null) {
+      return;
+    }
+    int step = present ? 1 : -1;
+    Row row = change.row();
+    if (row != null) {
+      liveRowCount += step;
+      for (IndexSchema index : searchedIndexesByTableId.getOrDefault(change.tableId(), List.of())) {
+        updateEntry(index, row, present);
+      }
+    } else if (change.kind().createsTombstone()
+        && tombstoneCountsByTableId.merge(change.tableId(), step, Integer::sum) == 0) {
+      tombstoneCountsByTableId.remove(change.tableId());
+    }
+  }
+
+  private void updateEntry(IndexSchema index, Row row, boolean present) {
+    byte[] entryKey = index.computeEntryKey(row);
+    if (entryKey != null && present) {
+      rowsByEntry.put(entryKey, row);
+    } else if (entryKey != null) {
+      rowsByEntry.remove(entryKey);
+    }
+  }
+
+  /** A primary-key update counts as one row. */
+  private void updateSize(RowChange change, int sign) {
+    byte[] payload = change.payload();
+    rowCount += change.kind() == Kind.REMOVE && change.rekeyed() ? 0 : sign;
+    byteCount += (long) sign * (change.key().length + (payload == null ? 0 : payload.length));
+  }
+}

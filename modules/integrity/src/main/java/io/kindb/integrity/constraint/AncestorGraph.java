@@ -1,0 +1,156 @@
+package io.kindb.integrity.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.buffer.KeyMatches;
+import io.kindb.integrity.buffer.RowChange;
+import io.kindb.integrity.buffer.RowReader;
+import io.kindb.integrity.buffer.WriteQuota;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Parallel;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parent keys, and the rows that they reach through cascading edges, read one level per round trip.
+ * Each key is read once, so diamonds and cycles terminate. The walk continues through a row that
+ * the transaction itself deletes, with the references that the row had.
+ */
+final class AncestorGraph {
+  /** One referenced key. Its other fields are set by {@link #load}. */
+  static final class Node {
+    final Edge edge;
+    final byte[] key;
+    final List<Node> parents = new ArrayList<>(2);
+    KeyMatches matches = NOT_LOADED;
+
+    boolean walked;
+
+    private Node(Edge edge, byte[] key) {
+      this.edge = edge;
+      this.key = key;
+    }
+
+    @Nullable Row getRow() {
+      return matches.getRows().isEmpty() ? null : matches.getRows().getFirst();
+    }
+
+    /** Returns the transaction's change that has taken the key away from its row, if any. */
+    @Nullable RowChange getOwnRemoval() {
+      return getRow() != null || matches.getOwnChanges().isEmpty()
+          ? null
+          : matches.getOwnChanges().getFirst();
+    }
+  }
+
+  private static final KeyMatches NOT_LOADED = new KeyMatches();
+
+  private final WriteScope scope;
+  private final RowReader reader;
+  private final Predicate<Edge> isCascade;
+  private final SortedMap<byte[], Node> nodes = new TreeMap<>(Bytes.ORDER);
+  private List<Node> unloadedNodes = new ArrayList<>();
+  private List<Node> unexpandedNodes = new ArrayList<>();
+
+  AncestorGraph(WriteScope scope, Predicate<Edge> isCascade) {
+    this.scope = scope;
+    this.reader = scope.createRowReader();
+    this.isCascade = isCascade;
+  }
+
+  Collection<Node> getNodes() {
+    return nodes.values();
+  }
+
+  /** Adds one parent key, and with {@code walk} its ancestors too. */
+  Node addKey(Edge edge, byte[] parentKey, boolean walk) {
+    Node node = nodes.get(parentKey);
+    if (node == null) {
+      node = new Node(edge, parentKey);
+      nodes.put(parentKey, node);
+      unloadedNodes.add(node);
+    }
+    if (walk && !node.walked) {
+      node.walked = true;
+      unexpandedNodes.add(node);
+    }
+    return node;
+  }
+
+  /** Adds all ancestors of {@code row}, and returns the nodes of its parents. */
+  List<Node> addAncestors(TableSchema table, Row row) {
+    var parents = new ArrayList<Node>(2);
+    for (Edge edge : table.getParentEdges()) {
+      byte[] parentKey = isCascade.test(edge) ? Edges.computeParentKey(edge, row) : null;
+      if (parentKey != null) {
+        parents.add(addKey(edge, parentKey, true));
+      }
+    }
+    return parents;
+  }
+
+  Promise<Unit> load() {
+    return Promise.repeatWhile(
+        () -> {
+          WriteQuota.checkRowCount(nodes.size());
+          return readLevel().map(_ -> expandLevel());
+        });
+  }
+
+  private Promise<List<Unit>> readLevel() {
+    var rowNodes = new ArrayList<Node>();
+    var rowKeys = new ArrayList<byte[]>();
+    var indexNodes = new ArrayList<Node>();
+    for (Node node : unloadedNodes) {
+      if (node.edge.getForeignKey().referencesPrimaryKey()) {
+        rowNodes.add(node);
+        rowKeys.add(node.key);
+      } else {
+        indexNodes.add(node);
+      }
+    }
+    unloadedNodes = new ArrayList<>();
+    Promise<Unit> rowsRead =
+        reader
+            .matchRowKeys(scope.schema(), rowKeys)
+            .map(
+                results -> {
+                  for (int index = 0; index < results.size(); index++) {
+                    rowNodes.get(index).matches = results.get(index);
+                  }
+                  return Unit.VALUE;
+                });
+    return Promise.all(List.of(rowsRead, Parallel.forEach(indexNodes, this::readIndexNode)));
+  }
+
+  private Promise<KeyMatches> readIndexNode(Node node) {
+    return reader
+        .matchPrefix(
+            node.edge.getParent(), requireNonNull(Edges.findParentIndex(node.edge)), node.key)
+        .map(matches -> node.matches = matches);
+  }
+
+  /** Returns whether another level follows. */
+  private boolean expandLevel() {
+    List<Node> level = unexpandedNodes;
+    unexpandedNodes = new ArrayList<>();
+    for (Node node : level) {
+      RowChange removal = node.getOwnRemoval();
+      Row row = removal == null ? node.getRow() : removal.base();
+      if (row != null) {
+        node.parents.addAll(addAncestors(node.edge.getParent(), row));
+      }
+    }
+    return !unexpandedNodes.isEmpty();
+  }
+}

@@ -1,0 +1,37 @@
+package io.kindb.integrity.constraint;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import java.util.function.Predicate;
+
+/**
+ * Which changes to check, and how.
+ *
+ * @param startPosition the buffer position of the first change to check
+ * @param assumedAbsent tests whether ON CONFLICT relied on a key being free. If such a key is
+ *     taken, the statement is evaluated again instead of failing.
+ */
+public record CheckRequest(
+    CheckMode mode, int startPosition, ConstraintTiming timing, Predicate<byte[]> assumedAbsent) {
+  CheckRequest withMode(CheckMode newMode) {
+    return new CheckRequest(newMode, startPosition, timing, assumedAbsent);
+  }
+
+  boolean isCommit() {
+    return mode != CheckMode.STATEMENT;
+  }
+
+  boolean isOptimistic() {
+    return mode == CheckMode.OPTIMISTIC_COMMIT;
+  }
+
+  /** Returns whether the check of {@code edge} is left to the commit. */
+  boolean defersCheck(Edge edge) {
+    return !isCommit() && timing.isDeferred(edge.getForeignKey());
+  }
+
+  /** Returns whether references on {@code edge} refuse the removal of their parent key now. */
+  boolean isBlocking(Edge edge, DeleteBehavior behavior) {
+    return behavior.isBlocking() && !(behavior == DeleteBehavior.NO_ACTION && defersCheck(edge));
+  }
+}

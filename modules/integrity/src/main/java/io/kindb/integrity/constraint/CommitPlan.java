@@ -1,0 +1,133 @@
+package io.kindb.integrity.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.integrity.buffer.KeyMatches;
+import io.kindb.integrity.buffer.RowChange;
+import io.kindb.integrity.buffer.RowChange.Kind;
+import io.kindb.integrity.buffer.RowDelta;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.Bytes;
+import io.kindb.txn.CommitRequest;
+import io.kindb.txn.IntentSet;
+import io.kindb.txn.RetryException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Collects the conditions that the checks rely on, and adds the buffered rows with their index
+ * entries. Each row key has one condition: that of a written row is at least as strong as a
+ * key-share lock, so the checks add none for such a row.
+ */
+final class CommitPlan {
+  private final SortedMap<byte[], Condition> keyShareConditions = new TreeMap<>(Bytes.ORDER);
+  private final List<Condition> rangeConditions = new ArrayList<>(0);
+  private final List<byte[]> staleEntryKeys = new ArrayList<>(0);
+
+  /** Requires a live row, with {@code keyStamp} unless that is {@link Condition#ANY}. */
+  void requireLive(byte[] key, long keyStamp) {
+    var condition =
+        new Condition.RowLive(key, LockMode.KEY_SHARE, Condition.ANY, keyStamp, Condition.ANY);
+    Condition existing = keyShareConditions.putIfAbsent(key, condition);
+    if (existing instanceof Condition.RowLive live && live.keyStamp() == Condition.ANY) {
+      keyShareConditions.put(key, condition);
+    } else if (existing != null
+        && !(existing instanceof Condition.RowLive live
+            && (keyStamp == Condition.ANY || keyStamp == live.keyStamp()))) {
+      throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
+    }
+  }
+
+  void requireAbsent(byte[] key) {
+    if (keyShareConditions.put(key, new Condition.RowAbsent(key, LockMode.KEY_SHARE))
+        instanceof Condition.RowLive) {
+      throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
+    }
+  }
+
+  void requireNoEntries(byte[] prefix) {
+    rangeConditions.add(new Condition.NoEntries(prefix, List.of()));
+  }
+
+  /**
+   * Requires that {@code prefix} has no entries but those that were read, and removes stale ones.
+   */
+  void requireNoOtherEntries(byte[] prefix, KeyMatches matches) {
+    rangeConditions.add(new Condition.NoEntries(prefix, matches.getEntryKeys()));
+    staleEntryKeys.addAll(matches.getStaleEntryKeys());
+  }
+
+  CommitRequest createRequest(Schema schema, List<RowDelta> deltas, IntentSet intents) {
+    var request = new CommitRequest(FenceTag.forTransaction(schema.getVersion()));
+    for (RowDelta delta : deltas) {
+      request.addCondition(createRowCondition(delta, intents.getToken(delta.change().key())));
+      addWrites(request, delta);
+    }
+    keyShareConditions.values().forEach(request::addCondition);
+    rangeConditions.forEach(request::addCondition);
+    staleEntryKeys.forEach(key -> request.addWrite(new Write.RemoveEntry(key)));
+    return request;
+  }
+
+  private static Condition createRowCondition(RowDelta delta, long intentToken) {
+    RowChange change = delta.change();
+    Row base = change.base();
+    if (base == null && change.kind() != Kind.BLIND_DELETE) {
+      return new Condition.RowAbsent(change.key(), LockMode.EXCLUSIVE);
+    }
+    long version = base == null ? Condition.ANY : base.version();
+    return new Condition.RowLive(
+        change.key(), delta.getLockMode(), version, Condition.ANY, intentToken);
+  }
+
+  private static void addWrites(CommitRequest request, RowDelta delta) {
+    RowChange change = delta.change();
+    switch (change.kind()) {
+      case LOCK -> {}
+      case DELETE, BLIND_DELETE -> request.addWrite(new Write.DeleteRow(change.key()));
+      case PUT -> {
+        request.addWrite(new Write.PutRow(change.key(), requireNonNull(change.payload())));
+        addEntryWrites(request, delta);
+      }
+      case REMOVE -> {
+        if (change.base() != null) {
+          request.addWrite(new Write.RemoveRow(change.key()));
+          addEntryWrites(request, delta);
+        }
+      }
+    }
+  }
+
+  /** An index that is delete-only loses the old entry and gets no new one. */
+  private static void addEntryWrites(CommitRequest request, RowDelta delta) {
+    Row oldRow = delta.oldRow();
+    Row newRow = delta.getNewRow();
+    if (oldRow != null
+        && newRow != null
+        && oldRow.creationStamp() == newRow.creationStamp()
+        && Arrays.equals(oldRow.columnStamps(), newRow.columnStamps())) {
+      return;
+    }
+    for (IndexSchema index : delta.table().getIndexes()) {
+      byte[] oldEntry = oldRow == null ? null : index.computeEntryKey(oldRow);
+      byte[] newEntry = newRow == null ? null : index.computeEntryKey(newRow);
+      if (!Arrays.equals(oldEntry, newEntry)) {
+        if (oldEntry != null) {
+          request.addWrite(new Write.RemoveEntry(oldEntry));
+        }
+        if (newEntry != null && index.getIndex().state().isWritable()) {
+          request.addWrite(new Write.PutEntry(newEntry));
+        }
+      }
+    }
+  }
+}

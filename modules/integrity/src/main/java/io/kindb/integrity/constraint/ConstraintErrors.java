@@ -1,0 +1,170 @@
+package io.kindb.integrity.constraint;
+
+import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.DataType;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlException.Field;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.RowEvaluator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Creates constraint violations with PostgreSQL's wording and error fields. */
+public final class ConstraintErrors {
+  private final RowEvaluator evaluator;
+
+  public ConstraintErrors(RowEvaluator evaluator) {
+    this.evaluator = evaluator;
+  }
+
+  /** Formats columns of a row as {@code (a, b)=(1, 2)}. */
+  public String formatKey(Table table, List<Integer> columnIds, @Nullable Object[] values) {
+    String names =
+        columnIds.stream()
+            .map(id -> table.columns().get(id).name())
+            .collect(Collectors.joining(", "));
+    return "(%s)=(%s)".formatted(names, formatValues(table, columnIds, values));
+  }
+
+  /** {@code index} is null for the primary key. */
+  SqlException createDuplicateKey(TableSchema tableSchema, @Nullable IndexSchema index, Row row) {
+    Table table = tableSchema.getTable();
+    String name = index == null ? table.primaryKeyName() : index.getIndex().name();
+    List<Integer> columnIds =
+        index == null ? table.primaryKeyColumnIds() : index.getIndex().columnIds();
+    return create(
+        SqlState.UNIQUE_VIOLATION,
+        "duplicate key value violates unique constraint \"%s\"".formatted(name),
+        "Key %s already exists.".formatted(formatKey(table, columnIds, row.values())),
+        table,
+        name);
+  }
+
+  SqlException createMissingParent(Edge edge, Row child) {
+    String key =
+        formatKey(
+            edge.getChild().getTable(), edge.getForeignKey().childColumnIds(), child.values());
+    return createInvalidReference(
+        edge,
+        "Key %s is not present in table \"%s\"."
+            .formatted(key, edge.getParent().getTable().name()));
+  }
+
+  SqlException createMixedNulls(Edge edge) {
+    return createInvalidReference(
+        edge, "MATCH FULL does not allow mixing of null and nonnull key values.");
+  }
+
+  SqlException createStillReferenced(Edge edge, Row parent) {
+    Table parentTable = edge.getParent().getTable();
+    Table childTable = edge.getChild().getTable();
+    ForeignKey foreignKey = edge.getForeignKey();
+    return create(
+        SqlState.FOREIGN_KEY_VIOLATION,
+        "update or delete on table \"%s\" violates foreign key constraint \"%s\" on table \"%s\""
+            .formatted(parentTable.name(), foreignKey.name(), childTable.name()),
+        "Key %s is still referenced from table \"%s\"."
+            .formatted(
+                formatKey(parentTable, foreignKey.parentColumnIds(), parent.values()),
+                childTable.name()),
+        childTable,
+        foreignKey.name());
+  }
+
+  /** Throws if a referential action has given a row values that its table does not allow. */
+  void checkActionResult(Table table, @Nullable Object[] values) {
+    for (Column column : table.columns()) {
+      Object value = values[column.id()];
+      if (value != null) {
+        checkRange(column.type(), value);
+      } else if (column.notNull() && column.state().isWritable()) {
+        throw new SqlException(
+                SqlState.NOT_NULL_VIOLATION,
+                "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                    .formatted(column.name(), table.name()))
+            .withField(Field.DETAIL, describeFailingRow(table, values))
+            .withField(Field.TABLE, table.name())
+            .withField(Field.COLUMN, column.name());
+      }
+    }
+    for (CheckConstraint check : table.checks()) {
+      if (check.state().isWritable() && !evaluator.compileCheck(table, check).test(values)) {
+        throw create(
+            SqlState.CHECK_VIOLATION,
+            "new row for relation \"%s\" violates check constraint \"%s\""
+                .formatted(table.name(), check.name()),
+            describeFailingRow(table, values),
+            table,
+            check.name());
+      }
+    }
+  }
+
+  /** A referencing column may be narrower than the column that it references. */
+  private static void checkRange(ColumnType type, Object value) {
+    DataType dataType = type.dataType();
+    if (value instanceof Long number
+        && ((dataType == DataType.SMALLINT && number != number.shortValue())
+            || (dataType == DataType.INTEGER && number != number.intValue()))) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, dataType.getSqlName() + " out of range");
+    }
+    int maxLength = type.modifier() - Integer.BYTES;
+    if (value instanceof String text
+        && dataType == DataType.VARCHAR
+        && maxLength > 0
+        && text.codePointCount(0, text.length()) > maxLength) {
+      throw new SqlException(
+          SqlState.STRING_DATA_RIGHT_TRUNCATION,
+          "value too long for type %s(%d)".formatted(dataType.getSqlName(), maxLength));
+    }
+  }
+
+  private String describeFailingRow(Table table, @Nullable Object[] values) {
+    List<Integer> columnIds =
+        table.columns().stream().filter(Column::isVisible).map(Column::id).toList();
+    return "Failing row contains (%s).".formatted(formatValues(table, columnIds, values));
+  }
+
+  private String formatValues(Table table, List<Integer> columnIds, @Nullable Object[] values) {
+    var texts = new ArrayList<String>();
+    for (int columnId : columnIds) {
+      Object value = values[columnId];
+      texts.add(
+          value == null
+              ? "null"
+              : evaluator.formatValue(table.columns().get(columnId).type(), value));
+    }
+    return String.join(", ", texts);
+  }
+
+  private static SqlException createInvalidReference(Edge edge, String detail) {
+    Table table = edge.getChild().getTable();
+    String name = edge.getForeignKey().name();
+    return create(
+        SqlState.FOREIGN_KEY_VIOLATION,
+        "insert or update on table \"%s\" violates foreign key constraint \"%s\""
+            .formatted(table.name(), name),
+        detail,
+        table,
+        name);
+  }
+
+  private static SqlException create(
+      SqlState state, String message, String detail, Table table, String constraintName) {
+    return new SqlException(state, message)
+        .withField(Field.DETAIL, detail)
+        .withField(Field.TABLE, table.name())
+        .withField(Field.CONSTRAINT, constraintName);
+  }
+}

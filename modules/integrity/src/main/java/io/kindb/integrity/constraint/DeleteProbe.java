@@ -1,0 +1,129 @@
+package io.kindb.integrity.constraint;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.buffer.KeyMatches;
+import io.kindb.integrity.buffer.RowReader;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Parallel;
+import io.kindb.txn.read.KeyRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches the subtrees of deleted rows for blocking references. It reads only the edges that are
+ * blocking or lead to one. Before a commit, the caller holds an intent on each root: no blocker can
+ * then appear below it (I10), so the walk takes no locks.
+ *
+ * <p>Pages are read in parallel from a stack, so memory grows with the depth of the subtree and not
+ * with its size. The exception is a cycle of tables, whose visited keys must be remembered.
+ */
+final class DeleteProbe {
+  private static final int PAGES_PER_ROUND = 128;
+  private static final int PAGE_SIZE = 256;
+  private static final int MAX_VISITED_KEY_COUNT = 2_000_000;
+
+  /** The references to {@code parent} on one edge: those in {@code remainder}, or else all. */
+  private record Task(Edge edge, Row parent, @Nullable KeyRange remainder, int statementNumber) {}
+
+  private final WriteScope scope;
+  private final CheckRequest request;
+  private final RowReader reader;
+  private final Deque<Task> tasks = new ArrayDeque<>();
+  private final Map<Integer, Boolean> cyclicByTableId = new HashMap<>();
+  private final Set<ByteBuffer> visitedKeys = new HashSet<>();
+
+  DeleteProbe(WriteScope scope, CheckRequest request) {
+    this.scope = scope;
+    this.request = request;
+    reader = scope.createRowReader();
+  }
+
+  /** Returns whether the probe needs to descend through {@code edge}. */
+  static boolean leadsToBlockingEdge(Edge edge) {
+    return edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+        && edge.getChild().reachesBlockingEdge();
+  }
+
+  /**
+   * Adds a row that statement {@code statementNumber} deletes. Its first edge is searched first.
+   */
+  void addRow(TableSchema table, Row row, int statementNumber) {
+    for (Edge edge : table.getChildEdges().reversed()) {
+      if (request.isBlocking(edge, edge.getDeleteBehavior()) || leadsToBlockingEdge(edge)) {
+        tasks.push(new Task(edge, row, null, statementNumber));
+      }
+    }
+  }
+
+  /** Fails with the violation or the {@link RetryException} of the first blocker. */
+  Promise<Unit> run() {
+    return Promise.repeatWhile(
+        () -> {
+          var round = new ArrayList<Task>();
+          while (round.size() < PAGES_PER_ROUND && !tasks.isEmpty()) {
+            round.add(tasks.pop());
+          }
+          return Parallel.forEach(round, this::runTask).map(_ -> !tasks.isEmpty());
+        });
+  }
+
+  private Promise<Unit> runTask(Task task) {
+    TableSchema childTable = task.edge.getChild();
+    IndexSchema index = task.edge.getReverseIndex();
+    if (task.remainder != null) {
+      return reader
+          .matchNextPage(childTable, index, task.remainder, PAGE_SIZE)
+          .then(page -> handlePage(task, page));
+    }
+    byte[] prefix = task.edge.computeChildrenPrefix(task.parent.values());
+    return prefix == null
+        ? Promise.done()
+        : reader.matchFirstPage(childTable, index, prefix).then(page -> handlePage(task, page));
+  }
+
+  private Promise<Unit> handlePage(Task task, KeyMatches page) {
+    if (page.getRemainder() != null) {
+      tasks.push(new Task(task.edge, task.parent, page.getRemainder(), task.statementNumber));
+    }
+    DeleteBehavior behavior = task.edge.getDeleteBehavior();
+    if (behavior.isBlocking()) {
+      return new DoomCheck(scope)
+          .checkBlockers(task.edge, behavior, task.parent, page.getRows(), task.statementNumber);
+    }
+    for (Row child : page.getRows()) {
+      if (markVisited(task.edge.getChild(), child)) {
+        addRow(task.edge.getChild(), child, task.statementNumber);
+      }
+    }
+    return Promise.done();
+  }
+
+  /** Returns whether {@code row} still has to be searched. */
+  private boolean markVisited(TableSchema table, Row row) {
+    if (!cyclicByTableId.computeIfAbsent(
+        table.getId(), id -> Edges.findAffectedTableIds(table).contains(id))) {
+      return true;
+    }
+    if (visitedKeys.size() >= MAX_VISITED_KEY_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "delete must search more than %d rows of self-referencing tables for blocking references"
+              .formatted(MAX_VISITED_KEY_COUNT));
+    }
+    return visitedKeys.add(ByteBuffer.wrap(row.key()));
+  }
+}

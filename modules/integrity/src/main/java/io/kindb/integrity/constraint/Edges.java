@@ -1,0 +1,102 @@
+package io.kindb.integrity.constraint;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Keys and rules that are derived from foreign-key edges. */
+public final class Edges {
+  private Edges() {}
+
+  /** Returns the UNIQUE index that the edge references, or null for the primary key. */
+  public static @Nullable IndexSchema findParentIndex(Edge edge) {
+    ForeignKey foreignKey = edge.getForeignKey();
+    return foreignKey.referencesPrimaryKey()
+        ? null
+        : edge.getParent().getIndex(foreignKey.parentIndexId());
+  }
+
+  /**
+   * Returns the row key, or the prefix in the referenced UNIQUE index, of the parent of {@code
+   * child}. Returns null if a referencing column is NULL.
+   */
+  public static byte @Nullable [] computeParentKey(Edge edge, Row child) {
+    IndexSchema index = findParentIndex(edge);
+    KeyCodec codec = index == null ? edge.getParent().getPrimaryKeyCodec() : index.getKeyCodec();
+    return encodeWithoutNulls(
+        codec, edge.getReverseIndex().getKeyCodec().extractValues(child.values()));
+  }
+
+  /** Returns the key of a row in a unique key, or null if it has a NULL and so cannot conflict. */
+  public static byte @Nullable [] computeUniqueKey(KeyCodec codec, @Nullable Object[] rowValues) {
+    return encodeWithoutNulls(codec, codec.extractValues(rowValues));
+  }
+
+  /** Returns whether a tombstone in {@code table} may have children to delete or null. */
+  public static boolean hasCascadeSteps(TableSchema table) {
+    for (Edge edge : table.getChildEdges()) {
+      if (isCascadeStep(edge.getDeleteBehavior())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean isCascadeStep(DeleteBehavior behavior) {
+    return behavior == DeleteBehavior.CASCADE || behavior == DeleteBehavior.SET_NULL;
+  }
+
+  /**
+   * Returns what an update of the referenced key does. No action runs before it is public (I15).
+   */
+  static DeleteBehavior getUpdateBehavior(Edge edge) {
+    DeleteBehavior deleteBehavior = edge.getDeleteBehavior();
+    if (deleteBehavior == DeleteBehavior.IGNORE || deleteBehavior == DeleteBehavior.GUARD) {
+      return deleteBehavior;
+    }
+    return switch (edge.getForeignKey().onUpdate()) {
+      case NO_ACTION -> DeleteBehavior.NO_ACTION;
+      case RESTRICT -> DeleteBehavior.RESTRICT;
+      case CASCADE -> DeleteBehavior.CASCADE;
+      case SET_NULL -> DeleteBehavior.SET_NULL;
+    };
+  }
+
+  /** Returns the ids of the tables whose rows a tombstone in {@code table} can delete or null. */
+  static Set<Integer> findAffectedTableIds(TableSchema table) {
+    var affectedIds = new HashSet<Integer>();
+    var deletedIds = new HashSet<Integer>();
+    var queue = new ArrayDeque<>(List.of(table));
+    while (!queue.isEmpty()) {
+      for (Edge edge : queue.remove().getChildEdges()) {
+        if (isCascadeStep(edge.getDeleteBehavior())) {
+          affectedIds.add(edge.getChild().getId());
+        }
+        if (edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+            && deletedIds.add(edge.getChild().getId())) {
+          queue.add(edge.getChild());
+        }
+      }
+    }
+    return affectedIds;
+  }
+
+  private static byte @Nullable [] encodeWithoutNulls(
+      KeyCodec codec, @Nullable Object[] keyValues) {
+    for (Object value : keyValues) {
+      if (value == null) {
+        return null;
+      }
+    }
+    return codec.encodePrefix(keyValues);
+  }
+}

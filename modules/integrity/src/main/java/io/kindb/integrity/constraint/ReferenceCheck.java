@@ -1,0 +1,168 @@
+package io.kindb.integrity.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.buffer.RowChange;
+import io.kindb.integrity.buffer.RowChange.Kind;
+import io.kindb.integrity.buffer.RowDelta;
+import io.kindb.integrity.constraint.AncestorGraph.Node;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.RetryException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that new references have parents, and applies the ancestor check (I10) to: a new reference
+ * on a blocking edge; both parents of a changed reference on a cascading edge; and a new key that
+ * dangling references may already point to.
+ */
+final class ReferenceCheck {
+  private record Reference(RowChange child, Edge edge, Node parent) {}
+
+  private final WriteScope scope;
+  private final CheckRequest request;
+  private final CommitPlan plan;
+  private final List<Reference> references = new ArrayList<>(0);
+  private @Nullable AncestorGraph graph;
+
+  ReferenceCheck(WriteScope scope, CheckRequest request, CommitPlan plan) {
+    this.scope = scope;
+    this.request = request;
+    this.plan = plan;
+  }
+
+  Promise<Unit> checkDeltas(List<RowDelta> deltas) {
+    for (RowDelta delta : deltas) {
+      Kind kind = delta.change().kind();
+      if ((kind == Kind.PUT || kind == Kind.REMOVE) && delta.changesKeyColumns()) {
+        addDelta(delta);
+      }
+    }
+    AncestorGraph neededGraph = graph;
+    return neededGraph == null
+        ? Promise.done()
+        : neededGraph
+            .load()
+            .map(
+                unit -> {
+                  references.forEach(this::verifyParent);
+                  return request.isCommit()
+                      ? AncestorCheck.lockNodes(neededGraph, scope.buffer(), plan)
+                      : unit;
+                });
+  }
+
+  private void addDelta(RowDelta delta) {
+    Row oldRow = delta.oldRow();
+    Row newRow = delta.getNewRow();
+    for (Edge edge : delta.table().getParentEdges()) {
+      if (!edge.isEnforcedOnWrites() || request.defersCheck(edge)) {
+        continue;
+      }
+      if (newRow != null && edge.getForeignKey().matchFull()) {
+        checkMatchFull(edge, oldRow, newRow);
+      }
+      if (delta.changesEntry(edge.getReverseIndex())) {
+        if (newRow != null) {
+          addNewReference(delta, edge, newRow);
+        }
+        if (oldRow != null && request.isCommit() && edge.isCascadeForWriters()) {
+          addOldReference(edge, oldRow);
+        }
+      }
+    }
+    if (newRow != null && request.isCommit()) {
+      addDanglingKeyCheck(delta.table(), oldRow, newRow);
+    }
+  }
+
+  private void addNewReference(RowDelta delta, Edge edge, Row row) {
+    byte[] parentKey = Edges.computeParentKey(edge, row);
+    if (parentKey == null) {
+      return;
+    }
+    boolean movesRow = delta.oldRow() != null || delta.change().rekeyed();
+    boolean walk =
+        request.isCommit()
+            && (edge.isBlockingForWriters() || (movesRow && edge.isCascadeForWriters()));
+    if (request.isOptimistic()
+        && !walk
+        && edge.getForeignKey().referencesPrimaryKey()
+        && scope.buffer().findChange(parentKey) == null) {
+      plan.requireLive(parentKey, Condition.ANY);
+    } else {
+      references.add(new Reference(delta.change(), edge, getGraph().addKey(edge, parentKey, walk)));
+    }
+  }
+
+  private void addOldReference(Edge edge, Row row) {
+    byte[] parentKey = Edges.computeParentKey(edge, row);
+    if (parentKey != null) {
+      getGraph().addKey(edge, parentKey, true);
+    }
+  }
+
+  /** A row that adopts dangling references extends the subtree of its ancestors by their rows. */
+  private void addDanglingKeyCheck(TableSchema table, @Nullable Row oldRow, Row newRow) {
+    for (Edge edge : table.getChildEdges()) {
+      byte[] prefix =
+          edge.allowsDanglingReferences() ? edge.computeChildrenPrefix(newRow.values()) : null;
+      if (prefix == null
+          || (oldRow != null
+              && Arrays.equals(prefix, edge.computeChildrenPrefix(oldRow.values())))) {
+        continue;
+      }
+      if (request.isOptimistic()) {
+        plan.requireNoEntries(prefix);
+      } else {
+        getGraph().addAncestors(table, newRow);
+      }
+    }
+  }
+
+  private void checkMatchFull(Edge edge, @Nullable Row oldRow, Row newRow) {
+    KeyCodec codec = edge.getReverseIndex().getKeyCodec();
+    @Nullable Object[] values = codec.extractValues(newRow.values());
+    long nullCount = Arrays.stream(values).filter(Objects::isNull).count();
+    if (nullCount > 0
+        && nullCount < values.length
+        && (oldRow == null || !Arrays.deepEquals(values, codec.extractValues(oldRow.values())))) {
+      throw scope.errors().createMixedNulls(edge);
+    }
+  }
+
+  private void verifyParent(Reference reference) {
+    Node parent = reference.parent;
+    RowChange removal = parent.getOwnRemoval();
+    // The probe of a later delete has already judged this reference.
+    boolean deletedLater =
+        removal != null
+            && removal.kind().createsTombstone()
+            && removal.position() > reference.child.position();
+    if (parent.getRow() != null || deletedLater) {
+      return;
+    }
+    // A moved row keeps its references, which the running cascade is about to delete or null.
+    if (reference.child.rekeyed() && parent.matches.getTombstoneKey() != null) {
+      throw new RetryException(
+          RetryException.Reason.CASCADE_RUNNING, parent.matches.getTombstoneKey());
+    }
+    throw scope.errors().createMissingParent(reference.edge, requireNonNull(reference.child.row()));
+  }
+
+  private AncestorGraph getGraph() {
+    if (graph == null) {
+      graph = AncestorCheck.createGraph(scope);
+    }
+    return graph;
+  }
+}

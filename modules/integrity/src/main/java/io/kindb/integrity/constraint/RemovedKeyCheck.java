@@ -1,0 +1,150 @@
+package io.kindb.integrity.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.buffer.RowChange;
+import io.kindb.integrity.buffer.RowChange.Kind;
+import io.kindb.integrity.buffer.RowDelta;
+import io.kindb.integrity.buffer.RowReader;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Parallel;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.read.KeyRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the referenced keys that a transaction removes without a tombstone: by an update, or by a
+ * delete whose cascade it has expanded. No reference to such a key may remain, unless the action is
+ * NO ACTION and another row has taken the key. The commit requires that no entry has been added.
+ */
+final class RemovedKeyCheck {
+  private record RemovedKey(
+      RowDelta delta, Row row, Edge edge, DeleteBehavior behavior, byte[] prefix) {}
+
+  private final WriteScope scope;
+  private final CheckRequest request;
+  private final CommitPlan plan;
+  private final List<RemovedKey> removedKeys = new ArrayList<>(0);
+
+  RemovedKeyCheck(WriteScope scope, CheckRequest request, CommitPlan plan, List<RowDelta> deltas) {
+    this.scope = scope;
+    this.request = request;
+    this.plan = plan;
+    for (RowDelta delta : deltas) {
+      Row oldRow = delta.oldRow();
+      Kind kind = delta.change().kind();
+      if (oldRow != null
+          && (kind == Kind.PUT || kind == Kind.REMOVE)
+          && delta.changesKeyColumns()) {
+        addRemovedKeys(delta, oldRow);
+      }
+    }
+  }
+
+  boolean isNeeded() {
+    return !removedKeys.isEmpty();
+  }
+
+  Promise<Unit> checkKeys() {
+    return Parallel.forEach(removedKeys, this::checkKey);
+  }
+
+  private void addRemovedKeys(RowDelta delta, Row oldRow) {
+    Row newRow = delta.getNewRow();
+    boolean sameRow = newRow != null && newRow.creationStamp() == oldRow.creationStamp();
+    boolean updated = sameRow || delta.change().rekeyed();
+    for (Edge edge : delta.table().getChildEdges()) {
+      DeleteBehavior behavior = updated ? Edges.getUpdateBehavior(edge) : edge.getDeleteBehavior();
+      byte[] prefix = edge.computeChildrenPrefix(oldRow.values());
+      if (prefix != null
+          && !(sameRow && Arrays.equals(prefix, edge.computeChildrenPrefix(newRow.values())))
+          && (request.isBlocking(edge, behavior)
+              || (request.isCommit() && Edges.isCascadeStep(behavior)))) {
+        removedKeys.add(new RemovedKey(delta, oldRow, edge, behavior, prefix));
+      }
+    }
+  }
+
+  /**
+   * The first page is judged alone, so that a refusal does not depend on the number of children.
+   */
+  private Promise<Unit> checkKey(RemovedKey key) {
+    RowReader reader = scope.createRowReader();
+    TableSchema childTable = key.edge.getChild();
+    IndexSchema index = key.edge.getReverseIndex();
+    return reader
+        .matchFirstPage(childTable, index, key.prefix)
+        .then(
+            firstPage ->
+                firstPage.getRemainder() == null
+                    ? Promise.of(firstPage)
+                    : checkChildren(key, firstPage.getRows())
+                        .then(_ -> reader.matchPrefix(childTable, index, key.prefix)))
+        .then(
+            matches -> {
+              plan.requireNoOtherEntries(key.prefix, matches);
+              return checkChildren(key, matches.getRows());
+            });
+  }
+
+  private Promise<Unit> checkChildren(RemovedKey key, List<Row> children) {
+    if (children.isEmpty()) {
+      return Promise.done();
+    }
+    Row successor = findSuccessor(key, children.getFirst());
+    List<Row> blockers =
+        children.stream()
+            .filter(child -> successor == null || !mayChangeParent(key, child))
+            .toList();
+    if (!blockers.isEmpty() && Edges.isCascadeStep(key.behavior)) {
+      // Another transaction has added these children since the action was applied.
+      return Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT));
+    }
+    return new DoomCheck(scope)
+        .checkBlockers(
+            key.edge, key.behavior, key.row, blockers, key.delta.change().statementNumber())
+        .then(
+            unit ->
+                successor != null && request.isCommit()
+                    ? lockAncestors(key, successor)
+                    : Promise.of(unit));
+  }
+
+  private boolean mayChangeParent(RemovedKey key, Row child) {
+    RowChange change = scope.buffer().findChange(child.key());
+    return key.behavior == DeleteBehavior.NO_ACTION
+        || (change != null
+            && change.kind() == Kind.PUT
+            && change.position() >= request.startPosition());
+  }
+
+  /** Returns the transaction's row that now has the removed key. */
+  private @Nullable Row findSuccessor(RemovedKey key, Row child) {
+    byte[] parentKey = requireNonNull(Edges.computeParentKey(key.edge, child));
+    var rows =
+        scope
+            .buffer()
+            .findRows(
+                key.edge.getParent(),
+                Edges.findParentIndex(key.edge),
+                KeyRange.forPrefix(parentKey, 0));
+    return rows.isEmpty() ? null : rows.firstEntry().getValue();
+  }
+
+  /** The children move from one parent row to another, so I10 applies to both. */
+  private Promise<Unit> lockAncestors(RemovedKey key, Row successor) {
+    AncestorGraph graph = AncestorCheck.createGraph(scope);
+    graph.addAncestors(key.delta.table(), key.row);
+    graph.addAncestors(key.delta.table(), successor);
+    return graph.load().map(_ -> AncestorCheck.lockNodes(graph, scope.buffer(), plan));
+  }
+}

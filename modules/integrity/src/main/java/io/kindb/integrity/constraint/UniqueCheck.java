@@ -1,0 +1,133 @@
+package io.kindb.integrity.constraint;
+
+import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.buffer.RowDelta;
+import io.kindb.integrity.buffer.WriteBuffer;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Parallel;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.RetryException.Reason;
+import io.kindb.txn.read.KeyRange;
+import io.kindb.txn.read.StoredRow;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the primary keys and UNIQUE keys that a transaction newly takes. */
+final class UniqueCheck {
+  /** A key that the row of {@code delta} takes. {@code index} is null for the primary key. */
+  private record Claim(RowDelta delta, Row row, @Nullable IndexSchema index, byte[] key) {}
+
+  private final WriteScope scope;
+  private final CheckRequest request;
+  private final CommitPlan plan;
+
+  UniqueCheck(WriteScope scope, CheckRequest request, CommitPlan plan) {
+    this.scope = scope;
+    this.request = request;
+    this.plan = plan;
+  }
+
+  Promise<Unit> checkDeltas(List<RowDelta> deltas) {
+    var claims = new ArrayList<Claim>();
+    for (RowDelta delta : deltas) {
+      Row row = delta.getNewRow();
+      if (row != null && delta.changesKeyColumns()) {
+        addClaims(delta, row, claims);
+      }
+    }
+    if (claims.isEmpty()) {
+      return Promise.done();
+    }
+    List<byte[]> rowKeys =
+        claims.stream().filter(claim -> claim.index == null).map(Claim::key).toList();
+    return scope
+        .keys()
+        .getRows(rowKeys)
+        .then(
+            storedRows -> {
+              Iterator<StoredRow> stored = storedRows.iterator();
+              return Parallel.forEach(
+                  claims,
+                  claim ->
+                      claim.index == null
+                          ? checkPrimaryKey(claim, stored.next())
+                          : checkIndex(claim, claim.index));
+            });
+  }
+
+  /** Adds the claims that need a read. The condition on a new row covers its primary key. */
+  private void addClaims(RowDelta delta, Row row, List<Claim> claims) {
+    if (delta.oldRow() == null && delta.change().base() == null && !request.isOptimistic()) {
+      claims.add(new Claim(delta, row, null, row.key()));
+    }
+    for (IndexSchema index : delta.table().getIndexes()) {
+      if (index.getIndex().kind() == Index.Kind.UNIQUE
+          && index.getIndex().state().isWritable()
+          && delta.changesEntry(index)) {
+        byte[] prefix = Edges.computeUniqueKey(index.getKeyCodec(), row.values());
+        if (prefix != null
+            && request.isOptimistic()
+            && countOwnRows(delta.table(), index, prefix) == 1) {
+          plan.requireNoEntries(prefix);
+        } else if (prefix != null) {
+          claims.add(new Claim(delta, row, index, prefix));
+        }
+      }
+    }
+  }
+
+  private int countOwnRows(TableSchema table, IndexSchema index, byte[] prefix) {
+    WriteBuffer buffer = scope.buffer();
+    return buffer.getSize() == 1
+        ? 1
+        : buffer.findRows(table, index, KeyRange.forPrefix(prefix, table.getId())).size();
+  }
+
+  private Promise<Unit> checkPrimaryKey(Claim claim, StoredRow stored) {
+    byte[] value = stored.value();
+    if (value != null) {
+      return refuse(claim, claim.delta.table().getRowCodec().decodeRow(claim.key, value));
+    }
+    return stored.tombstone()
+        ? Promise.failed(new RetryException(Reason.CASCADE_RUNNING, claim.key))
+        : Promise.done();
+  }
+
+  private Promise<Unit> checkIndex(Claim claim, IndexSchema index) {
+    return scope
+        .createRowReader()
+        .matchPrefix(claim.delta.table(), index, claim.key)
+        .then(
+            matches -> {
+              for (Row other : matches.getRows()) {
+                if (!Arrays.equals(other.key(), claim.row.key())) {
+                  return refuse(claim, other);
+                }
+              }
+              if (matches.getTombstoneKey() != null) {
+                throw new RetryException(Reason.CASCADE_RUNNING, matches.getTombstoneKey());
+              }
+              plan.requireNoOtherEntries(claim.key, matches);
+              return Promise.done();
+            });
+  }
+
+  private Promise<Unit> refuse(Claim claim, Row holder) {
+    TableSchema table = claim.delta.table();
+    SqlException violation = scope.errors().createDuplicateKey(table, claim.index, claim.row);
+    if (holder.version() == 0) {
+      return Promise.failed(violation);
+    }
+    return request.assumedAbsent().test(claim.key)
+        ? Promise.failed(new RetryException(Reason.WRITE_CONFLICT))
+        : new DoomCheck(scope).failUnlessDoomed(table, holder, violation);
+  }
+}

@@ -1,0 +1,225 @@
+package io.kindb.integrity.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.buffer.KeyMatches;
+import io.kindb.integrity.buffer.RowChange;
+import io.kindb.integrity.buffer.RowChange.Kind;
+import io.kindb.integrity.buffer.RowDelta;
+import io.kindb.integrity.buffer.RowWrite;
+import io.kindb.integrity.buffer.WriteBuffer;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Parallel;
+import io.kindb.txn.read.KeyRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends writes to the buffer, in waves: each wave holds the referential actions that the previous
+ * one causes. A wave frees its old keys before it takes new ones, so rows may exchange keys.
+ *
+ * <p>A delete normally becomes a tombstone, and only the transaction's own children are changed
+ * here. It is <i>expanded</i> into changes of all children if the row's keys are not the committed
+ * ones, or if the transaction needs to see the result. ON UPDATE actions are always expanded.
+ */
+public final class WriteApplier {
+  /**
+   * The action of one edge on the children under {@code prefix}.
+   *
+   * @param newParent the parent after an update, or null after a delete
+   */
+  private record Action(Edge edge, byte[] prefix, @Nullable Row newParent, boolean expanded) {}
+
+  /** A child's values after all actions of a wave, or null if it is deleted. */
+  private record Outcome(TableSchema table, Row row, @Nullable Object @Nullable [] values) {}
+
+  private final WriteScope scope;
+  private final WriteBuffer buffer;
+  private final boolean expandsDeletes;
+  private List<RowWrite> wave;
+
+  private WriteApplier(WriteScope scope, List<RowWrite> writes, boolean expandsDeletes) {
+    this.scope = scope;
+    this.buffer = scope.buffer();
+    this.wave = writes;
+    this.expandsDeletes = expandsDeletes;
+  }
+
+  /** Applies a statement's writes. After a failure, the caller must truncate the buffer. */
+  public static Promise<Unit> applyWrites(WriteScope scope, List<RowWrite> writes) {
+    boolean deletes = false;
+    boolean puts = false;
+    for (RowWrite write : writes) {
+      deletes |= write instanceof RowWrite.Delete;
+      puts |= write instanceof RowWrite.Put;
+    }
+    // A statement that does both might take a key that its own tombstone would hold.
+    return new WriteApplier(scope, writes, deletes && puts).applyWaves();
+  }
+
+  /** Replaces all the transaction's cascading deletes with the changes that they would make. */
+  public static Promise<Unit> expandCascades(WriteScope scope) {
+    var deletes = new ArrayList<RowWrite>();
+    for (RowDelta delta : scope.buffer().collectDeltas(scope.schema(), 0)) {
+      if (delta.change().kind() == Kind.DELETE && Edges.hasCascadeSteps(delta.table())) {
+        deletes.add(new RowWrite.Delete(delta.table(), requireNonNull(delta.oldRow())));
+      }
+    }
+    return new WriteApplier(scope, deletes, true).applyWaves();
+  }
+
+  private Promise<Unit> applyWaves() {
+    return Promise.repeatWhile(
+        () -> {
+          var actions = new ArrayList<Action>(0);
+          wave.forEach(write -> freeOldKey(write, actions));
+          for (RowWrite write : wave) {
+            if (write instanceof RowWrite.Put put) {
+              putRow(put, actions);
+            }
+          }
+          return actions.isEmpty() ? Promise.of(false) : planNextWave(actions);
+        });
+  }
+
+  private void freeOldKey(RowWrite write, List<Action> actions) {
+    int tableId = write.table().getId();
+    switch (write) {
+      case RowWrite.Put put -> {
+        if (put.changesPrimaryKey()) {
+          buffer.append(Kind.REMOVE, tableId, put.getKey(), put.oldRow(), null, true);
+        }
+      }
+      case RowWrite.Delete delete ->
+          deleteRow(scope.schema().getTable(tableId), delete.row(), actions);
+      case RowWrite.BlindDelete delete ->
+          buffer.append(Kind.BLIND_DELETE, tableId, delete.key(), null, null, false);
+      case RowWrite.Lock lock -> {
+        if (buffer.findChange(lock.getKey()) == null) {
+          buffer.append(Kind.LOCK, tableId, lock.getKey(), lock.row(), null, false);
+        }
+      }
+    }
+  }
+
+  private void deleteRow(TableSchema table, Row row, List<Action> actions) {
+    RowChange previous = buffer.findChange(row.key());
+    Row base = previous == null ? row : previous.base();
+    boolean expanded = expandsDeletes || base == null || base.keyStamp() != row.keyStamp();
+    buffer.append(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row.key(), row, null, false);
+    if (expanded || buffer.hasLiveRows()) {
+      for (Edge edge : table.getChildEdges()) {
+        byte[] prefix = edge.computeChildrenPrefix(row.values());
+        if (prefix != null && Edges.isCascadeStep(edge.getDeleteBehavior())) {
+          actions.add(new Action(edge, prefix, null, expanded));
+        }
+      }
+    }
+  }
+
+  private void putRow(RowWrite.Put put, List<Action> actions) {
+    Row oldRow = put.oldRow();
+    Row row = put.row();
+    boolean takesKey = oldRow == null || put.changesPrimaryKey();
+    RowChange existing = takesKey ? buffer.findChange(row.key()) : null;
+    if (existing != null && existing.row() != null) {
+      throw scope.errors().createDuplicateKey(put.table(), null, row);
+    }
+    buffer.append(
+        Kind.PUT,
+        put.table().getId(),
+        row.key(),
+        takesKey ? null : oldRow,
+        put,
+        put.changesPrimaryKey());
+    if (oldRow != null && oldRow.keyStamp() != row.keyStamp()) {
+      for (Edge edge : scope.schema().getTable(put.table().getId()).getChildEdges()) {
+        byte[] prefix =
+            Edges.isCascadeStep(Edges.getUpdateBehavior(edge))
+                ? edge.computeChildrenPrefix(oldRow.values())
+                : null;
+        if (prefix != null && !Arrays.equals(prefix, edge.computeChildrenPrefix(row.values()))) {
+          actions.add(new Action(edge, prefix, row, true));
+        }
+      }
+    }
+  }
+
+  /** Finds all children before changing any, so that no child is moved twice by one wave. */
+  private Promise<Boolean> planNextWave(List<Action> actions) {
+    var outcomes = new TreeMap<byte[], Outcome>(Bytes.ORDER);
+    return Parallel.forEach(
+            actions,
+            action -> findChildren(action).map(children -> addOutcomes(action, children, outcomes)))
+        .map(
+            _ -> {
+              wave = outcomes.values().stream().map(this::createWrite).toList();
+              return !wave.isEmpty();
+            });
+  }
+
+  private Promise<Collection<Row>> findChildren(Action action) {
+    TableSchema table = action.edge.getChild();
+    IndexSchema index = action.edge.getReverseIndex();
+    return action.expanded
+        ? scope.createRowReader().matchPrefix(table, index, action.prefix).map(KeyMatches::getRows)
+        : Promise.of(
+            buffer
+                .findRows(table, index, KeyRange.forPrefix(action.prefix, table.getId()))
+                .values());
+  }
+
+  private Unit addOutcomes(Action action, Collection<Row> children, Map<byte[], Outcome> outcomes) {
+    for (Row child : children) {
+      Outcome earlier =
+          outcomes.getOrDefault(
+              child.key(), new Outcome(action.edge.getChild(), child, child.values()));
+      @Nullable Object[] values =
+          earlier.values == null ? null : computeValues(action, earlier.values);
+      outcomes.put(child.key(), new Outcome(earlier.table, earlier.row, values));
+    }
+    buffer.checkCapacity(outcomes.size(), 0);
+    return Unit.VALUE;
+  }
+
+  private static @Nullable Object @Nullable [] computeValues(
+      Action action, @Nullable Object[] childValues) {
+    Edge edge = action.edge;
+    if (action.newParent == null) {
+      return edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+          ? null
+          : edge.clearReference(childValues);
+    }
+    ForeignKey foreignKey = edge.getForeignKey();
+    @Nullable Object[] values = childValues.clone();
+    for (int index = 0; index < foreignKey.childColumnIds().size(); index++) {
+      values[foreignKey.childColumnIds().get(index)] =
+          foreignKey.onUpdate() == ReferentialAction.CASCADE
+              ? action.newParent.values()[foreignKey.parentColumnIds().get(index)]
+              : null;
+    }
+    return values;
+  }
+
+  private RowWrite createWrite(Outcome outcome) {
+    if (outcome.values == null) {
+      return new RowWrite.Delete(outcome.table, outcome.row);
+    }
+    scope.errors().checkActionResult(outcome.table.getTable(), outcome.values);
+    return RowWrite.createPut(outcome.table, outcome.row, outcome.values, scope.random());
+  }
+}

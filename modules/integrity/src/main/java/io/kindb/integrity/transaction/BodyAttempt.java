@@ -1,0 +1,181 @@
+package io.kindb.integrity.transaction;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.Cancellation;
+import io.kindb.integrity.RowAccess;
+import io.kindb.integrity.RowCursor;
+import io.kindb.integrity.ScanRange;
+import io.kindb.integrity.buffer.RowReader;
+import io.kindb.integrity.buffer.RowWrite;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.read.KeyReader;
+import io.kindb.txn.read.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a statement's body: its reads at one snapshot, and the writes that it asks for. */
+final class BodyAttempt implements RowAccess {
+  private final TransactionState state;
+  private final Schema schema;
+  private final Cancellation cancellation;
+  private final boolean allowsBlindDeletes;
+  private final KeyReader keys;
+  private final RowReader reader;
+  private final StatementWrites writes;
+  private @Nullable ConflictFinder conflictFinder;
+  private boolean schemaUsed;
+  private boolean retryDisabled;
+
+  BodyAttempt(
+      TransactionState state,
+      Schema schema,
+      Snapshot snapshot,
+      Cancellation cancellation,
+      boolean allowsBlindDeletes) {
+    this.state = state;
+    this.schema = schema;
+    this.cancellation = cancellation;
+    this.allowsBlindDeletes = allowsBlindDeletes;
+    keys =
+        new KeyReader(
+            state.getGateway(), schema, snapshot, state.createCancellationCheck(cancellation));
+    reader = new RowReader(keys, state.getBuffer());
+    writes = new StatementWrites(state.getBuffer());
+  }
+
+  @Override
+  public Schema getSchema() {
+    schemaUsed = true;
+    return schema;
+  }
+
+  @Override
+  public Promise<List<@Nullable Row>> getRows(
+      TableSchema table, List<@Nullable Object[]> keyValues) {
+    var rowKeys = new ArrayList<byte @Nullable []>(keyValues.size());
+    for (@Nullable Object[] values : keyValues) {
+      rowKeys.add(table.getPrimaryKeyCodec().encodePrefix(values));
+    }
+    return prepareRead(table).then(_ -> reader.getRows(table, rowKeys));
+  }
+
+  @Override
+  public RowCursor scanRows(ScanRange range) {
+    Promise<RowCursor> cursor = prepareRead(range.table()).map(_ -> reader.openCursor(range));
+    return cursor.isDone() ? cursor.getValue() : () -> cursor.then(RowCursor::fetchRows);
+  }
+
+  @Override
+  public Promise<List<@Nullable Row>> findConflicts(
+      TableSchema table, @Nullable IndexSchema uniqueIndex, List<@Nullable Object[]> rowValues) {
+    if (conflictFinder == null) {
+      conflictFinder = new ConflictFinder(reader, writes);
+      state.recordConflictLookup();
+    }
+    ConflictFinder finder = conflictFinder;
+    return prepareRead(table).then(_ -> finder.findConflicts(table, uniqueIndex, rowValues));
+  }
+
+  @Override
+  public boolean isWrittenByStatement(Row row) {
+    return writes.isWritten(row.key());
+  }
+
+  @Override
+  public void insertRow(TableSchema table, @Nullable Object[] values) {
+    writes.addWrite(RowWrite.createPut(table, null, values, state.getGateway().loop().getRandom()));
+  }
+
+  @Override
+  public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
+    writes.addWrite(RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom()));
+  }
+
+  @Override
+  public void deleteRow(TableSchema table, Row row) {
+    writes.addWrite(new RowWrite.Delete(table, row));
+  }
+
+  @Override
+  public Promise<Boolean> deleteByKey(TableSchema table, @Nullable Object[] keyValues) {
+    byte[] key = table.getPrimaryKeyCodec().encodePrefix(keyValues);
+    if (key == null || writes.isWritten(key)) {
+      return Promise.of(false);
+    }
+    if (allowsBlindDeletes && !retryDisabled) {
+      writes.addWrite(new RowWrite.BlindDelete(table, key));
+      return Promise.of(true);
+    }
+    return getRows(table, List.<Object[]>of(keyValues))
+        .map(
+            rows -> {
+              Row row = rows.getFirst();
+              if (row == null || writes.isWritten(key)) {
+                return false;
+              }
+              deleteRow(table, row);
+              return true;
+            });
+  }
+
+  @Override
+  public void lockRow(TableSchema table, Row row) {
+    writes.addWrite(new RowWrite.Lock(table, row));
+  }
+
+  @Override
+  public Promise<Unit> beginStreaming() {
+    return keys.pinSnapshot()
+        .then(unit -> needsConfirmation() ? keys.confirmVersion() : Promise.of(unit))
+        .map(
+            unit -> {
+              disableRetry();
+              return unit;
+            });
+  }
+
+  @Override
+  public void disableRetry() {
+    retryDisabled = true;
+  }
+
+  KeyReader getKeyReader() {
+    return keys;
+  }
+
+  StatementWrites getWrites() {
+    return writes;
+  }
+
+  long getCatalogVersion() {
+    return schema.getVersion();
+  }
+
+  boolean isRetryDisabled() {
+    return retryDisabled;
+  }
+
+  /** Returns whether the body's result depends on a catalog version that no read has confirmed. */
+  boolean needsConfirmation() {
+    return schemaUsed && !keys.isVersionConfirmed();
+  }
+
+  /** Returns whether ON CONFLICT found {@code key} free. */
+  boolean assumedAbsent(byte[] key) {
+    return conflictFinder != null && conflictFinder.wasAbsent(key);
+  }
+
+  /** Returns whether the writes would be the same whatever rows a cascade has removed since. */
+  boolean hasOnlyPlainInserts() {
+    return writes.hasOnlyInserts() && !keys.isVersionConfirmed();
+  }
+
+  private Promise<Unit> prepareRead(TableSchema table) {
+    return state.prepareRead(schema, table, cancellation);
+  }
+}

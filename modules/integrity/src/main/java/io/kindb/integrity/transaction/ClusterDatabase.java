@@ -1,0 +1,48 @@
+package io.kindb.integrity.transaction;
+
+import io.kindb.catalog.Sequence;
+import io.kindb.integrity.Database;
+import io.kindb.integrity.IsolationLevel;
+import io.kindb.integrity.StatementBody;
+import io.kindb.integrity.StatementSettings;
+import io.kindb.integrity.Transaction;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Gateway;
+import io.kindb.txn.sequence.SequenceGenerator;
+
+/** Runs transactions on the cluster's partitions. One event loop owns each instance. */
+public final class ClusterDatabase implements Database {
+  private final Gateway gateway;
+  private final NodeResources resources;
+  private final SequenceGenerator sequences;
+
+  public ClusterDatabase(Gateway gateway, NodeResources resources) {
+    this.gateway = gateway;
+    this.resources = resources;
+    sequences = new SequenceGenerator(gateway, resources.getSequenceCache());
+  }
+
+  @Override
+  public <T> Promise<T> executeAutocommit(StatementSettings settings, StatementBody<T> body) {
+    var state = new TransactionState(gateway, resources, IsolationLevel.READ_COMMITTED);
+    return new StatementRun<>(state, StatementKind.AUTOCOMMIT, settings, body)
+        .execute()
+        .andFinally(state::close);
+  }
+
+  @Override
+  public Transaction beginTransaction(IsolationLevel isolationLevel) {
+    return new TransactionBlock(new TransactionState(gateway, resources, isolationLevel));
+  }
+
+  @Override
+  public Promise<Long> getNextValue(Sequence sequence) {
+    return sequences.getNextValue(sequence);
+  }
+
+  @Override
+  public Promise<Unit> setValue(Sequence sequence, long value, boolean isCalled) {
+    return sequences.setValue(sequence, value, isCalled);
+  }
+}

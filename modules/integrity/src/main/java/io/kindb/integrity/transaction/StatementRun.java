@@ -1,0 +1,243 @@
+package io.kindb.integrity.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.integrity.StatementBody;
+import io.kindb.integrity.StatementSettings;
+import io.kindb.integrity.buffer.RowWrite;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.IntentSet;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.RetryException.Reason;
+import io.kindb.txn.RetrySchedule;
+import io.kindb.txn.read.Snapshot;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats attempts at one statement until one succeeds or fails for good.
+ *
+ * <p>The first attempt is optimistic: it deletes by key and inserts without reading. Later attempts
+ * read first. The body is run again only if what it read may have changed; otherwise its writes are
+ * reused, so a refused INSERT does not draw from its sequences twice. After a write conflict, an
+ * autocommit statement queues for its rows with intents, so a contended row cannot starve it.
+ */
+final class StatementRun<T> {
+  private static final int MAX_CONTENDED_ROW_COUNT = 4_096;
+
+  private final TransactionState state;
+  private final StatementKind kind;
+  private final StatementSettings settings;
+  private final StatementBody<T> body;
+  private Snapshot snapshot;
+  private @Nullable RetrySchedule retries;
+  private List<IntentSet.Target> contendedRows = List.of();
+  private boolean allowsBlindDeletes;
+  private boolean optimistic = true;
+  private @Nullable BodyAttempt bodyAttempt;
+  private @Nullable WriteAttempt writeAttempt;
+
+  /** The result of {@code bodyAttempt}, or null if the body has to run. */
+  private @Nullable T result;
+
+  StatementRun(
+      TransactionState state,
+      StatementKind kind,
+      StatementSettings settings,
+      StatementBody<T> body) {
+    this.state = state;
+    this.kind = kind;
+    this.settings = settings;
+    this.body = body;
+    snapshot =
+        isRepeatableRead()
+            ? requireNonNull(state.getRepeatableSnapshot())
+            : new Snapshot(state.getGateway());
+    allowsBlindDeletes = kind == StatementKind.AUTOCOMMIT;
+  }
+
+  Promise<T> execute() {
+    return Promise.repeatWhile(this::runAttempt)
+        .andFinally(this::closeSnapshot)
+        .map(_ -> requireNonNull(result));
+  }
+
+  /** Yields whether another attempt follows. */
+  private Promise<Boolean> runAttempt() {
+    settings.cancellation().throwIfCancelled();
+    Schema schema = state.getGateway().getLatestSchema();
+    writeAttempt = null;
+    return Promise.start(() -> runBody(schema))
+        .then(attempt -> runWrites(schema, attempt))
+        .handle(_ -> confirmVersion(), this::confirmError)
+        .handle(_ -> finish(), failure -> handleFailure(schema, failure));
+  }
+
+  private Promise<BodyAttempt> runBody(Schema schema) {
+    if (schema.getVersion() < settings.minCatalogVersion()) {
+      throw new RetryException(Reason.STALE_CATALOG);
+    }
+    state.adoptSchema(schema);
+    if (result != null && canReuseWrites(requireNonNull(bodyAttempt), schema)) {
+      return Promise.of(bodyAttempt);
+    }
+    result = null;
+    var attempt =
+        new BodyAttempt(state, schema, snapshot, settings.cancellation(), allowsBlindDeletes);
+    bodyAttempt = attempt;
+    Promise<Unit> ready = Promise.done();
+    if (!contendedRows.isEmpty()) {
+      ready = getWriteAttempt(schema).lockContendedRows(contendedRows);
+    } else if (isRepeatableRead() && kind == StatementKind.IN_BLOCK) {
+      ready = attempt.getKeyReader().requireCertainty();
+    }
+    return ready
+        .then(_ -> body.run(attempt))
+        .map(
+            value -> {
+              result = value;
+              return attempt;
+            });
+  }
+
+  /**
+   * Writes that cannot be recomputed move to a new catalog version if their tables are the same.
+   */
+  private static boolean canReuseWrites(BodyAttempt attempt, Schema schema) {
+    if (attempt.getCatalogVersion() != schema.getVersion() && attempt.isRetryDisabled()) {
+      attempt.getWrites().getWrites().stream()
+          .map(RowWrite::table)
+          .distinct()
+          .forEach(table -> TransactionState.checkUnchanged(table, schema));
+      return true;
+    }
+    return attempt.getCatalogVersion() == schema.getVersion();
+  }
+
+  private Promise<Unit> runWrites(Schema schema, BodyAttempt attempt) {
+    StatementWrites writes = attempt.getWrites();
+    if (writes.mixesBlindDeletes()) {
+      throw new RetryException(Reason.WRITE_CONFLICT);
+    }
+    boolean hasWork =
+        switch (kind) {
+          case AUTOCOMMIT -> writes.changesRows();
+          case IN_BLOCK -> !writes.getWrites().isEmpty();
+          case RECHECK, COMMIT -> true;
+        };
+    return hasWork ? getWriteAttempt(schema).execute(attempt, optimistic) : Promise.done();
+  }
+
+  /** What was derived from the catalog alone needs a partition's confirmation (I13). */
+  private Promise<Unit> confirmVersion() {
+    return bodyAttempt != null
+            && bodyAttempt.needsConfirmation()
+            && (writeAttempt == null || !writeAttempt.isVersionConfirmed())
+        ? bodyAttempt.getKeyReader().confirmVersion()
+        : Promise.done();
+  }
+
+  private Promise<Unit> confirmError(RuntimeException failure) {
+    if (!(failure instanceof SqlException error) || isIndependentOfCatalog(error.getSqlState())) {
+      return Promise.failed(failure);
+    }
+    if (writeAttempt != null && writeAttempt.wasOptimistic()) {
+      return Promise.failed(new RetryException(Reason.CHECK_CONFLICT));
+    }
+    return confirmVersion().then(_ -> Promise.failed(failure));
+  }
+
+  private static boolean isIndependentOfCatalog(SqlState sqlState) {
+    return sqlState == SqlState.SERIALIZATION_FAILURE
+        || sqlState == SqlState.STATEMENT_COMPLETION_UNKNOWN
+        || sqlState == SqlState.QUERY_CANCELED;
+  }
+
+  private Promise<Boolean> finish() {
+    if (writeAttempt != null) {
+      writeAttempt.releaseIntents();
+    }
+    return Promise.of(false);
+  }
+
+  private Promise<Boolean> handleFailure(Schema schema, RuntimeException failure) {
+    if (writeAttempt != null) {
+      writeAttempt.releaseIntents();
+      writeAttempt.undoWrites();
+    }
+    if (!(failure instanceof RetryException retry)) {
+      return Promise.failed(failure);
+    }
+    settings.cancellation().throwIfCancelled();
+    if (!prepareRetry(retry.getReason())) {
+      return Promise.failed(retry.toSqlException());
+    }
+    if (retries == null) {
+      retries = new RetrySchedule(state.getGateway());
+    }
+    return retries.awaitRetry(retry, schema.getVersion()).map(_ -> true);
+  }
+
+  /** Decides what the next attempt repeats. Returns false if no attempt could succeed. */
+  private boolean prepareRetry(Reason reason) {
+    boolean canRunBody = bodyAttempt == null || !bodyAttempt.isRetryDisabled();
+    if (reason == Reason.READ_RESTART) {
+      if (isRepeatableRead()) {
+        state.recordSnapshotLoss();
+      }
+      return canRunBody && !isRepeatableRead();
+    }
+    optimistic &=
+        reason == Reason.STALE_CATALOG
+            || reason == Reason.PARTITION_BEHIND
+            || reason == Reason.OVERLOADED;
+    if (reason == Reason.WRITE_CONFLICT) {
+      allowsBlindDeletes = false;
+      contendedRows =
+          writeAttempt != null && kind == StatementKind.AUTOCOMMIT
+              ? writeAttempt.listReplacedRows(MAX_CONTENDED_ROW_COUNT)
+              : List.of();
+      discardResult();
+      return canRunBody
+          && !isRepeatableRead()
+          && (kind == StatementKind.AUTOCOMMIT || kind == StatementKind.IN_BLOCK);
+    }
+    boolean rowsMayBeGone =
+        reason == Reason.CASCADE_RUNNING && !requireNonNull(bodyAttempt).hasOnlyPlainInserts();
+    if (result == null || (rowsMayBeGone && canRunBody)) {
+      discardResult();
+      return canRunBody;
+    }
+    return true;
+  }
+
+  /** The body runs again, under READ COMMITTED at a new snapshot. */
+  private void discardResult() {
+    result = null;
+    if (!isRepeatableRead()) {
+      snapshot.close();
+      snapshot = new Snapshot(state.getGateway());
+    }
+  }
+
+  private WriteAttempt getWriteAttempt(Schema schema) {
+    if (writeAttempt == null) {
+      writeAttempt = new WriteAttempt(state, kind, settings, schema);
+    }
+    return writeAttempt;
+  }
+
+  private void closeSnapshot() {
+    if (!isRepeatableRead()) {
+      snapshot.close();
+    }
+  }
+
+  private boolean isRepeatableRead() {
+    return state.getRepeatableSnapshot() != null;
+  }
+}

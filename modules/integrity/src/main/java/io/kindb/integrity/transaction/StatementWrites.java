@@ -1,0 +1,100 @@
+package io.kindb.integrity.transaction;
+
+import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.buffer.RowWrite;
+import io.kindb.integrity.buffer.WriteBuffer;
+import io.kindb.integrity.constraint.Edges;
+import io.kindb.runtime.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The writes that one run of a statement's body has asked for. They are not buffered yet. */
+final class StatementWrites {
+  private final WriteBuffer buffer;
+  private final List<RowWrite> writes = new ArrayList<>();
+  private final Set<byte[]> writtenKeys = new TreeSet<>(Bytes.ORDER);
+  private final Map<byte[], Row> newRowsByUniqueKey = new TreeMap<>(Bytes.ORDER);
+  private int indexedWriteCount;
+  private long byteCount;
+  private int insertCount;
+  private int blindDeleteCount;
+  private int lockCount;
+
+  StatementWrites(WriteBuffer buffer) {
+    this.buffer = buffer;
+  }
+
+  List<RowWrite> getWrites() {
+    return writes;
+  }
+
+  void addWrite(RowWrite write) {
+    if (write instanceof RowWrite.Put put) {
+      byteCount += put.payload().length;
+      insertCount += put.oldRow() == null ? 1 : 0;
+    }
+    blindDeleteCount += write instanceof RowWrite.BlindDelete ? 1 : 0;
+    lockCount += write instanceof RowWrite.Lock ? 1 : 0;
+    writes.add(write);
+    buffer.checkCapacity(writes.size(), byteCount);
+  }
+
+  boolean changesRows() {
+    return lockCount < writes.size();
+  }
+
+  boolean hasOnlyInserts() {
+    return insertCount == writes.size();
+  }
+
+  /** Returns whether blind deletes are combined with writes that may depend on the deleted rows. */
+  boolean mixesBlindDeletes() {
+    return blindDeleteCount > 0 && blindDeleteCount < writes.size();
+  }
+
+  boolean isWritten(byte[] rowKey) {
+    indexWrites();
+    return writtenKeys.contains(rowKey);
+  }
+
+  /** Returns the row that this statement has given a row key or a prefix in a UNIQUE index. */
+  @Nullable Row findNewRow(byte[] uniqueKey) {
+    indexWrites();
+    return newRowsByUniqueKey.get(uniqueKey);
+  }
+
+  /** Most statements never look up their own writes, so the lookup maps are filled on demand. */
+  private void indexWrites() {
+    for (; indexedWriteCount < writes.size(); indexedWriteCount++) {
+      RowWrite write = writes.get(indexedWriteCount);
+      if (!(write instanceof RowWrite.Lock)) {
+        writtenKeys.add(write.getKey());
+      }
+      if (write instanceof RowWrite.Put put) {
+        indexNewRow(put.table(), put.row());
+      }
+    }
+  }
+
+  private void indexNewRow(TableSchema table, Row row) {
+    writtenKeys.add(row.key());
+    newRowsByUniqueKey.put(row.key(), row);
+    for (IndexSchema index : table.getIndexes()) {
+      byte[] prefix =
+          index.getIndex().kind() == Index.Kind.UNIQUE
+              ? Edges.computeUniqueKey(index.getKeyCodec(), row.values())
+              : null;
+      if (prefix != null) {
+        newRowsByUniqueKey.put(prefix, row);
+      }
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.kindb.integrity.transaction;
+
+import io.kindb.integrity.StatementBody;
+import io.kindb.integrity.StatementSettings;
+import io.kindb.integrity.Transaction;
+import io.kindb.integrity.constraint.ConstraintTiming;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A transaction of several statements. */
+final class TransactionBlock implements Transaction {
+  private record Savepoint(int bufferSize, ConstraintTiming timing) {}
+
+  private final TransactionState state;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+
+  TransactionBlock(TransactionState state) {
+    this.state = state;
+  }
+
+  @Override
+  public <T> Promise<T> executeStatement(StatementSettings settings, StatementBody<T> body) {
+    return new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute();
+  }
+
+  @Override
+  public int createSavepoint() {
+    var savepoint = new Savepoint(state.getBuffer().getSize(), state.getTiming());
+    if (savepoints.isEmpty() || !savepoints.getLast().equals(savepoint)) {
+      savepoints.add(savepoint);
+    }
+    return savepoints.size() - 1;
+  }
+
+  @Override
+  public void rollbackToSavepoint(int savepoint) {
+    savepoints.subList(savepoint + 1, savepoints.size()).clear();
+    state.getBuffer().truncate(savepoints.getLast().bufferSize);
+    state.setTiming(savepoints.getLast().timing);
+  }
+
+  @Override
+  public Promise<Unit> setConstraints(
+      StatementSettings settings, List<String> constraintNames, boolean deferred) {
+    StatementBody<Unit> body =
+        rows -> {
+          state.setTiming(
+              state.getTiming().withDeferred(rows.getSchema(), constraintNames, deferred));
+          return Promise.done();
+        };
+    return new StatementRun<>(
+            state, deferred ? StatementKind.IN_BLOCK : StatementKind.RECHECK, settings, body)
+        .execute();
+  }
+
+  @Override
+  public boolean hasWrites() {
+    return state.getBuffer().getSize() > 0;
+  }
+
+  @Override
+  public Promise<Unit> commit(StatementSettings settings) {
+    Promise<Unit> committed =
+        hasWrites()
+            ? new StatementRun<>(state, StatementKind.COMMIT, settings, _ -> Promise.done())
+                .execute()
+            : Promise.done();
+    return committed.andFinally(state::close);
+  }
+
+  @Override
+  public void rollback() {
+    state.close();
+  }
+}

@@ -1,0 +1,180 @@
+package io.kindb.integrity.transaction;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.integrity.StatementSettings;
+import io.kindb.integrity.buffer.RowChange;
+import io.kindb.integrity.buffer.RowChange.Kind;
+import io.kindb.integrity.buffer.RowDelta;
+import io.kindb.integrity.buffer.RowWrite;
+import io.kindb.integrity.constraint.CheckMode;
+import io.kindb.integrity.constraint.CheckRequest;
+import io.kindb.integrity.constraint.ConstraintChecker;
+import io.kindb.integrity.constraint.Edges;
+import io.kindb.integrity.constraint.WriteApplier;
+import io.kindb.integrity.constraint.WriteScope;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.CommitOutcome;
+import io.kindb.txn.IntentSet;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.RetryException.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to buffer a statement's writes, check them and, if the transaction ends, commit. */
+final class WriteAttempt {
+  private static final int NOT_APPLIED = -1;
+
+  private final TransactionState state;
+  private final StatementKind kind;
+  private final StatementSettings settings;
+  private final WriteScope scope;
+  private final IntentSet intents;
+  private int startPosition = NOT_APPLIED;
+  private @Nullable ConstraintChecker checker;
+  private boolean committed;
+
+  WriteAttempt(
+      TransactionState state, StatementKind kind, StatementSettings settings, Schema schema) {
+    this.state = state;
+    this.kind = kind;
+    this.settings = settings;
+    scope = state.createWriteScope(schema, settings.cancellation());
+    intents =
+        new IntentSet(
+            state.getGateway(), FenceTag.forTransaction(schema.getVersion()), state.getAge());
+  }
+
+  /** Queues for rows on which an earlier attempt met a conflict, before the body reads them. */
+  Promise<Unit> lockContendedRows(List<IntentSet.Target> rows) {
+    return intents.acquireAll(rows);
+  }
+
+  Promise<Unit> execute(BodyAttempt body, boolean optimistic) {
+    List<RowWrite> writes = body.getWrites().getWrites();
+    return state
+        .prepareWrites(scope.schema(), writes, settings.cancellation())
+        .then(
+            _ -> {
+              startPosition = scope.buffer().getSize();
+              scope.buffer().beginStatement();
+              return WriteApplier.applyWrites(scope, writes);
+            })
+        .then(
+            _ -> {
+              var check =
+                  new ConstraintChecker(scope, createCheckRequest(body, optimistic), intents);
+              checker = check;
+              return check
+                  .checkConstraints()
+                  .then(unit -> kind.commits() ? commit(check) : Promise.of(unit));
+            });
+  }
+
+  boolean isVersionConfirmed() {
+    return committed || scope.keys().isVersionConfirmed();
+  }
+
+  /** Returns whether the check skipped reads that could have found an earlier violation. */
+  boolean wasOptimistic() {
+    return checker != null && checker.isOptimistic();
+  }
+
+  /**
+   * Returns up to {@code maxCount} of the existing rows that the attempt read and wanted to write.
+   */
+  List<IntentSet.Target> listReplacedRows(int maxCount) {
+    return checker == null
+        ? List.of()
+        : checker.getDeltas().stream()
+            .filter(delta -> delta.oldRow() != null)
+            .limit(maxCount)
+            .map(delta -> new IntentSet.Target(delta.change().key(), delta.getLockMode()))
+            .toList();
+  }
+
+  void releaseIntents() {
+    intents.release();
+  }
+
+  /** Removes the attempt's changes from the buffer. */
+  void undoWrites() {
+    if (startPosition != NOT_APPLIED) {
+      scope.buffer().truncate(startPosition);
+    }
+  }
+
+  private CheckRequest createCheckRequest(BodyAttempt body, boolean optimistic) {
+    CheckMode commitMode = optimistic ? CheckMode.OPTIMISTIC_COMMIT : CheckMode.VERIFIED_COMMIT;
+    return new CheckRequest(
+        kind.commits() ? commitMode : CheckMode.STATEMENT,
+        kind == StatementKind.IN_BLOCK ? startPosition : 0,
+        state.getTiming(),
+        kind == StatementKind.COMMIT ? _ -> state.hasUsedConflictLookup() : body::assumedAbsent);
+  }
+
+  private Promise<Unit> commit(ConstraintChecker check) {
+    settings.cancellation().throwIfCancelled();
+    return state
+        .getGateway()
+        .committer()
+        .commit(check.createCommitRequest(), state.getAge())
+        .then(
+            outcome ->
+                switch (outcome) {
+                  case CommitOutcome.Committed result -> finishCommit(check.getDeltas(), result);
+                  case CommitOutcome.Aborted aborted -> Promise.failed(createRetry(aborted));
+                  case CommitOutcome.Unknown _ ->
+                      Promise.failed(
+                          new SqlException(
+                                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                  "the outcome of the transaction is unknown because a partition did not answer")
+                              .withField(
+                                  SqlException.Field.HINT,
+                                  "It either commits entirely or not at all."));
+                });
+  }
+
+  private Promise<Unit> finishCommit(List<RowDelta> deltas, CommitOutcome.Committed result) {
+    committed = true;
+    var cascadeRoots = new ArrayList<byte[]>(0);
+    for (RowDelta delta : deltas) {
+      intents.recordConsumed(delta.change().key());
+      if (result.mayCascade()
+          && delta.change().kind().createsTombstone()
+          && Edges.hasCascadeSteps(delta.table())) {
+        cascadeRoots.add(delta.change().key());
+      }
+    }
+    intents.release();
+    return cascadeRoots.isEmpty()
+        ? Promise.done()
+        : new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRoots);
+  }
+
+  /** A refusal at a row that the transaction read, or assumed to exist, invalidates its writes. */
+  private RetryException createRetry(CommitOutcome.Aborted aborted) {
+    Condition condition = aborted.condition();
+    byte[] key =
+        condition == null || condition instanceof Condition.NoEntries ? null : condition.key();
+    RowChange change = key == null ? null : scope.buffer().findChange(key);
+    if (change == null || (change.base() == null && change.kind() == Kind.PUT)) {
+      return RetryException.forAbort(aborted.reason(), key);
+    }
+    boolean invalidated =
+        switch (aborted.reason()) {
+          case ROW_EXISTS, ROW_ABSENT, ROW_CHANGED, TOMBSTONE -> true;
+          case LOCK_CONFLICT, INTENT_CONFLICT ->
+              kind == StatementKind.AUTOCOMMIT && change.base() != null;
+          default -> false;
+        };
+    return invalidated
+        ? new RetryException(Reason.WRITE_CONFLICT)
+        : RetryException.forAbort(aborted.reason(), key);
+  }
+}
