@@ -1,5 +1,7 @@
 package io.kindb.integrity.buffer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
@@ -139,7 +141,8 @@ public final class WriteBuffer {
     var deltas = new ArrayList<RowDelta>(log.size() - size);
     boolean keysAreDistinct = log.size() == latestChanges.size();
     for (RowChange change : log.subList(size, log.size())) {
-      if (keysAreDistinct || latestChanges.get(change.key()).position() == change.position()) {
+      if (keysAreDistinct
+          || requireNonNull(latestChanges.get(change.key())).position() == change.position()) {
         RowChange earlier = findChange(change.key(), size);
         Row oldRow = earlier == null ? change.base() : earlier.row();
         deltas.add(new RowDelta(schema.getTable(change.tableId()), oldRow, change));

@@ -66,7 +66,9 @@ final class RemovedKeyCheck {
       DeleteBehavior behavior = updated ? Edges.getUpdateBehavior(edge) : edge.getDeleteBehavior();
       byte[] prefix = edge.computeChildrenPrefix(oldRow.values());
       if (prefix != null
-          && !(sameRow && Arrays.equals(prefix, edge.computeChildrenPrefix(newRow.values())))
+          && !(newRow != null
+              && sameRow
+              && Arrays.equals(prefix, edge.computeChildrenPrefix(newRow.values())))
           && (request.isBlocking(edge, behavior)
               || (request.isCommit() && Edges.isCascadeStep(behavior)))) {
         removedKeys.add(new RemovedKey(delta, oldRow, edge, behavior, prefix));
