@@ -54,6 +54,15 @@ final class CommitPlan {
     }
   }
 
+  /**
+   * Makes a new entry under {@code prefix} conflict with a {@code NoEntries} condition on it. The
+   * entries that reference a UNIQUE key are not in the parent row's partition, so the lock on that
+   * row does not cover them. No row is ever stored at a prefix, so the condition only locks.
+   */
+  void shareEntryPrefix(byte[] prefix) {
+    requireAbsent(prefix);
+  }
+
   void requireNoEntries(byte[] prefix) {
     rangeConditions.add(new Condition.NoEntries(prefix, List.of()));
   }

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,11 @@ final class DoomCheck {
    * @param deletingStatement the first statement of this transaction whose cascade deletes the row
    * @param retry the wait that is needed before the row can be judged
    */
-  private record Doom(int deletingStatement, @Nullable RetryException retry) {}
+  private record Doom(int deletingStatement, @Nullable RetryException retry) {
+    boolean hasTombstone() {
+      return retry != null && retry.getReason() == Reason.CASCADE_RUNNING;
+    }
+  }
 
   private final WriteScope scope;
 
@@ -80,6 +85,21 @@ final class DoomCheck {
               }
               return unit;
             });
+  }
+
+  /** Returns those of {@code rows} that have no tombstone among their ancestors. */
+  Promise<List<Row>> selectNotDoomed(TableSchema table, List<Row> rows) {
+    AncestorGraph graph = createGraph();
+    List<List<Node>> parentsByRow =
+        rows.stream().map(row -> graph.addAncestors(table, row)).toList();
+    return graph
+        .load()
+        .map(
+            _ ->
+                IntStream.range(0, rows.size())
+                    .filter(index -> !findDoom(parentsByRow.get(index)).hasTombstone())
+                    .mapToObj(rows::get)
+                    .toList());
   }
 
   private RuntimeException createRefusal(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange;
@@ -89,6 +90,10 @@ final class ReferenceCheck {
     byte[] parentKey = Edges.computeParentKey(edge, row);
     if (parentKey == null) {
       return;
+    }
+    if (request.isCommit() && !edge.getForeignKey().referencesPrimaryKey()) {
+      plan.shareEntryPrefix(
+          Keys.getEntryPrefix(requireNonNull(edge.getReverseIndex().computeEntryKey(row))));
     }
     boolean movesRow = delta.oldRow() != null || delta.change().rekeyed();
     boolean walk =

@@ -133,12 +133,6 @@ public final class KeyReader {
         .map(PartitionResponse.Page.class::cast);
   }
 
-  /** Lists the tombstones of a partition at a pinned snapshot. */
-  public Promise<PartitionResponse.Tombstones> listTombstones(int partitionId) {
-    return read(partitionId, false, PartitionRequest.ListTombstones::new)
-        .map(PartitionResponse.Tombstones.class::cast);
-  }
-
   int getPartitionCount() {
     return partitionCount;
   }

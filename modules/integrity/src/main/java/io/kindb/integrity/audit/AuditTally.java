@@ -1,0 +1,31 @@
+package io.kindb.integrity.audit;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The counts and findings of an audit in progress. */
+final class AuditTally {
+  private static final int MAX_LISTED_FINDINGS = 1_000;
+
+  private final List<Finding> findings = new ArrayList<>();
+  private long findingCount;
+  long rowCount;
+  long referenceCount;
+  int uncheckedReplicaCount;
+
+  void addFinding(Finding finding) {
+    if (++findingCount <= MAX_LISTED_FINDINGS) {
+      findings.add(finding);
+    }
+  }
+
+  AuditReport createReport(int partitionCount) {
+    return new AuditReport(
+        rowCount,
+        referenceCount,
+        partitionCount,
+        findingCount,
+        List.copyOf(findings),
+        uncheckedReplicaCount);
+  }
+}

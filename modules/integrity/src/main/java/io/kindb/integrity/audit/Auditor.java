@@ -1,0 +1,91 @@
+package io.kindb.integrity.audit;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.Cancellation;
+import io.kindb.integrity.RowEvaluator;
+import io.kindb.integrity.buffer.WriteBuffer;
+import io.kindb.integrity.buffer.WriteQuota;
+import io.kindb.integrity.constraint.ConstraintErrors;
+import io.kindb.integrity.constraint.OrphanSearch;
+import io.kindb.integrity.constraint.WriteScope;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Gateway;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.RetrySchedule;
+import io.kindb.txn.read.KeyReader;
+import io.kindb.txn.read.Snapshot;
+import java.util.Iterator;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Audits the whole database while it serves traffic. One event loop owns each instance. */
+public final class Auditor {
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+  private final Gateway gateway;
+  private final ConstraintErrors errors;
+
+  public Auditor(Gateway gateway, RowEvaluator evaluator) {
+    this.gateway = gateway;
+    this.errors = new ConstraintErrors(evaluator);
+  }
+
+  /** Fails with SQLSTATE 40001 if a partition is unavailable or no snapshot lasts long enough. */
+  public Promise<AuditReport> audit(Cancellation cancellation) {
+    return Promise.start(() -> runAttempts(cancellation, MAX_ATTEMPT_COUNT));
+  }
+
+  private Promise<AuditReport> runAttempts(Cancellation cancellation, int remainingCount) {
+    Schema schema = gateway.getLatestSchema();
+    var tally = new AuditTally();
+    return checkTables(schema, cancellation, tally)
+        .then(_ -> new ReplicaAudit(gateway, cancellation, tally).run(schema.getPartitionCount()))
+        .map(_ -> tally.createReport(schema.getPartitionCount()))
+        .recover(
+            failure -> {
+              if (!(failure instanceof RetryException retry)) {
+                return Promise.failed(failure);
+              }
+              return remainingCount == 1
+                  ? Promise.failed(retry.toSqlException())
+                  : new RetrySchedule(gateway)
+                      .awaitRetry(retry, schema.getVersion())
+                      .then(_ -> runAttempts(cancellation, remainingCount - 1));
+            });
+  }
+
+  private Promise<Unit> checkTables(Schema schema, Cancellation cancellation, AuditTally tally) {
+    var snapshot = new Snapshot(gateway);
+    WriteScope scope = createScope(schema, snapshot, cancellation);
+    var orphanSearch = new OrphanSearch(scope, createScope(schema, null, cancellation));
+    Iterator<TableSchema> tables =
+        schema.getTables().stream()
+            .filter(table -> schema.findTable(table.getTable().name()) == table)
+            .iterator();
+    return scope
+        .keys()
+        .pinSnapshot()
+        .then(
+            _ ->
+                Promise.repeatWhile(
+                    () ->
+                        tables.hasNext()
+                            ? new TableAudit(scope, orphanSearch, tables.next(), tally)
+                                .run()
+                                .map(_ -> true)
+                            : Promise.of(false)))
+        .andFinally(snapshot::close);
+  }
+
+  private WriteScope createScope(
+      Schema schema, @Nullable Snapshot snapshot, Cancellation cancellation) {
+    return new WriteScope(
+        schema,
+        new WriteBuffer(new WriteQuota(new AtomicLong(), 0)),
+        new KeyReader(gateway, schema, snapshot, cancellation::throwIfCancelled),
+        errors,
+        gateway.loop().getRandom());
+  }
+}

@@ -1,0 +1,189 @@
+package io.kindb.integrity.audit;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.RowCursor;
+import io.kindb.integrity.ScanRange;
+import io.kindb.integrity.buffer.RowReader;
+import io.kindb.integrity.constraint.Edges;
+import io.kindb.integrity.constraint.OrphanSearch;
+import io.kindb.integrity.constraint.WriteScope;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Parallel;
+import io.kindb.txn.read.StoredRow;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the references, index entries and unique keys of one table at a pinned snapshot. */
+final class TableAudit {
+  private final WriteScope scope;
+  private final OrphanSearch orphanSearch;
+  private final TableSchema table;
+  private final AuditTally tally;
+  private byte @Nullable [] previousUniqueKey;
+
+  TableAudit(WriteScope scope, OrphanSearch orphanSearch, TableSchema table, AuditTally tally) {
+    this.scope = scope;
+    this.orphanSearch = orphanSearch;
+    this.table = table;
+    this.tally = tally;
+  }
+
+  Promise<Unit> run() {
+    Promise<Unit> checked = visitPages(ScanRange.forTable(table), this::checkRows);
+    for (IndexSchema index : listPublicIndexes()) {
+      if (index.getIndex().kind() == Index.Kind.UNIQUE) {
+        var range =
+            new ScanRange(
+                table,
+                index,
+                new Object[0],
+                null,
+                null,
+                ScanRange.Order.ASCENDING,
+                ScanRange.ALL_ROWS);
+        checked = checked.then(_ -> visitPages(range, rows -> checkUniqueKeys(index, rows)));
+      }
+    }
+    return checked;
+  }
+
+  /** The next page is fetched while the current one is checked. */
+  private Promise<Unit> visitPages(ScanRange range, Function<List<Row>, Promise<Unit>> visitor) {
+    RowCursor cursor = new RowReader(scope.keys(), scope.buffer()).openCursor(range);
+    var pages = new ArrayDeque<>(List.of(cursor.fetchRows()));
+    return Promise.repeatWhile(
+        () ->
+            pages
+                .remove()
+                .then(
+                    rows -> {
+                      if (rows.isEmpty()) {
+                        return Promise.of(false);
+                      }
+                      pages.add(cursor.fetchRows());
+                      return visitor.apply(rows).map(_ -> true);
+                    }));
+  }
+
+  private Promise<Unit> checkRows(List<Row> rows) {
+    tally.rowCount += rows.size();
+    List<Edge> validatedEdges =
+        table.getParentEdges().stream()
+            .filter(edge -> edge.isEnforcedOnWrites() && !edge.allowsDanglingReferences())
+            .toList();
+    return Promise.all(
+            List.of(
+                Parallel.forEach(validatedEdges, edge -> checkReferences(edge, rows)),
+                Parallel.forEach(listPublicIndexes(), index -> checkEntries(index, rows))))
+        .map(_ -> Unit.VALUE);
+  }
+
+  private Promise<Unit> checkReferences(Edge edge, List<Row> rows) {
+    List<Integer> columnIds = edge.getForeignKey().childColumnIds();
+    List<Row> children =
+        rows.stream()
+            .filter(row -> columnIds.stream().allMatch(id -> row.values()[id] != null))
+            .toList();
+    tally.referenceCount += children.size();
+    return orphanSearch
+        .findOrphans(edge, children)
+        .map(
+            orphans -> {
+              for (Row orphan : orphans) {
+                String detail =
+                    "Key %s is not present in table \"%s\"."
+                        .formatted(
+                            formatKey(columnIds, orphan), edge.getParent().getTable().name());
+                addFinding(Finding.Kind.ORPHAN, edge.getForeignKey().name(), orphan, detail);
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  private Promise<Unit> checkEntries(IndexSchema index, List<Row> rows) {
+    var rowsByEntryKey = new TreeMap<byte[], Row>(Bytes.ORDER);
+    for (Row row : rows) {
+      byte[] entryKey = index.computeEntryKey(row);
+      if (entryKey != null) {
+        rowsByEntryKey.put(entryKey, row);
+      }
+    }
+    return scope
+        .keys()
+        .getRows(List.copyOf(rowsByEntryKey.keySet()))
+        .map(
+            storedEntries -> {
+              Iterator<StoredRow> stored = storedEntries.iterator();
+              for (Row row : rowsByEntryKey.values()) {
+                if (stored.next().value() == null) {
+                  String detail =
+                      "Key %s has no index entry."
+                          .formatted(formatKey(index.getIndex().columnIds(), row));
+                  addFinding(Finding.Kind.MISSING_INDEX_ENTRY, getDisplayName(index), row, detail);
+                }
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  /** {@code rows} are in index order, so equal keys are adjacent. */
+  private Promise<Unit> checkUniqueKeys(IndexSchema index, List<Row> rows) {
+    for (Row row : rows) {
+      byte[] uniqueKey = Edges.computeUniqueKey(index.getKeyCodec(), row.values());
+      if (uniqueKey != null && Arrays.equals(uniqueKey, previousUniqueKey)) {
+        String detail =
+            "Key %s is duplicated.".formatted(formatKey(index.getIndex().columnIds(), row));
+        addFinding(Finding.Kind.DUPLICATE_KEY, getDisplayName(index), row, detail);
+      }
+      previousUniqueKey = uniqueKey;
+    }
+    return Promise.done();
+  }
+
+  private List<IndexSchema> listPublicIndexes() {
+    return table.getIndexes().stream()
+        .filter(index -> index.getIndex().state() == ElementState.PUBLIC)
+        .toList();
+  }
+
+  /** A reverse index without a name goes by that of its foreign key. */
+  private String getDisplayName(IndexSchema index) {
+    return table.getParentEdges().stream()
+        .map(Edge::getForeignKey)
+        .filter(
+            key ->
+                key.reverseIndexId() == index.getIndex().id() && index.getIndex().name().isEmpty())
+        .map(ForeignKey::name)
+        .findFirst()
+        .orElse(index.getIndex().name());
+  }
+
+  private void addFinding(Finding.Kind kind, String constraintName, Row row, String detail) {
+    Table definition = table.getTable();
+    tally.addFinding(
+        new Finding(
+            kind,
+            definition.name(),
+            constraintName,
+            formatKey(definition.primaryKeyColumnIds(), row),
+            detail));
+  }
+
+  private String formatKey(List<Integer> columnIds, Row row) {
+    return scope.errors().formatKey(table.getTable(), columnIds, row.values());
+  }
+}
