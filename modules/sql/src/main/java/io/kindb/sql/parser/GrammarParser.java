@@ -25,7 +25,7 @@ final class GrammarParser extends SQLParser {
     super(new BufferedTokenStream(new ListTokenSource(tokens)));
     removeErrorListeners();
     setErrorHandler(new BailErrorStrategy());
-    setInterpreter(PredictionCache.createSimulator(this));
+    setInterpreter(new BoundedPredictor(this, PredictionCache.getCurrentCache()));
     getInterpreter().setPredictionMode(mode);
   }
 
@@ -44,14 +44,18 @@ final class GrammarParser extends SQLParser {
 
   private static <T> T parseTokens(List<SqlToken> tokens, Function<SQLParser, T> startRule) {
     try {
+      return parseWithFallback(tokens, startRule);
+    } catch (ParseCancellationException failure) {
+      var mismatch = (RecognitionException) requireNonNull(failure.getCause());
+      throw ((SqlToken) mismatch.getOffendingToken()).createSyntaxError();
+    }
+  }
+
+  private static <T> T parseWithFallback(List<SqlToken> tokens, Function<SQLParser, T> startRule) {
+    try {
       return startRule.apply(new GrammarParser(tokens, PredictionMode.SLL));
     } catch (ParseCancellationException _) {
-      try {
-        return startRule.apply(new GrammarParser(tokens, PredictionMode.LL));
-      } catch (ParseCancellationException failure) {
-        var mismatch = (RecognitionException) requireNonNull(failure.getCause());
-        throw ((SqlToken) mismatch.getOffendingToken()).createSyntaxError();
-      }
+      return startRule.apply(new GrammarParser(tokens, PredictionMode.LL));
     }
   }
 

@@ -1,9 +1,19 @@
 package io.kindb.sql.parser;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.QualifiedName;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** PostgreSQL's rules for the case, length and quoting of identifiers. */
 public final class Identifiers {
   /** The longest identifier in UTF-8 bytes. Longer ones are truncated. */
   public static final int MAX_LENGTH_BYTES = 63;
+
+  private static final String NAME_PART = "\\s*+((?:\"[^\"]*+\")++|[^\\s.\"]++)\\s*+";
+  private static final Pattern QUALIFIED_NAME =
+      Pattern.compile("(?:" + NAME_PART + "\\.)?" + NAME_PART);
 
   private Identifiers() {}
 
@@ -20,6 +30,17 @@ public final class Identifiers {
                             || character == '_'
                             || isDigit(character));
     return plain ? name : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Parses {@code [schema.]name}, as in the text of a {@code regclass}, or throws 42602. */
+  public static QualifiedName parseQualifiedName(String text) {
+    Matcher matcher = QUALIFIED_NAME.matcher(text);
+    if (!matcher.matches()) {
+      throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
+    }
+    String schema = matcher.group(1);
+    return new QualifiedName(
+        schema == null ? null : unquoteIdentifier(schema), unquoteIdentifier(matcher.group(2)));
   }
 
   /** Returns the longest prefix of {@code name} that has at most {@code maxBytes} in UTF-8. */
@@ -46,6 +67,14 @@ public final class Identifiers {
       }
     }
     return new String(characters);
+  }
+
+  private static String unquoteIdentifier(String text) {
+    String name =
+        text.startsWith("\"")
+            ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
+            : foldCase(text);
+    return truncateName(name, MAX_LENGTH_BYTES);
   }
 
   static boolean isWordStart(int character) {

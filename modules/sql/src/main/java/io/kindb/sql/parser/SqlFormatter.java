@@ -64,20 +64,22 @@ public final class SqlFormatter {
   private static final Set<String> CONDITIONAL_FUNCTIONS =
       Set.of("coalesce", "nullif", "greatest", "least");
 
-  private final UnaryOperator<String> columnRenamer;
+  private final UnaryOperator<Expression> substitution;
 
-  private SqlFormatter(UnaryOperator<String> columnRenamer) {
-    this.columnRenamer = columnRenamer;
+  private SqlFormatter(UnaryOperator<Expression> substitution) {
+    this.substitution = substitution;
   }
 
   public static String formatExpression(Expression expression) {
     return formatExpression(expression, UnaryOperator.identity());
   }
 
-  /** Formats {@code expression} with each column's name replaced by {@code columnRenamer}. */
+  /**
+   * Formats {@code expression}, passing each node through {@code substitution} from the root down.
+   */
   public static String formatExpression(
-      Expression expression, UnaryOperator<String> columnRenamer) {
-    return new SqlFormatter(columnRenamer).formatNode(expression);
+      Expression expression, UnaryOperator<Expression> substitution) {
+    return new SqlFormatter(substitution).formatNode(expression);
   }
 
   public static String quoteString(String value) {
@@ -85,11 +87,11 @@ public final class SqlFormatter {
   }
 
   private String formatNode(Expression expression) {
-    return switch (expression) {
+    return switch (substitution.apply(expression)) {
       case Literal literal -> formatLiteral(literal);
       case Parameter(int number) -> "$" + number;
       case ColumnReference column ->
-          formatQualifier(column.table()) + quoteIdentifier(columnRenamer.apply(column.name()));
+          formatQualifier(column.table()) + quoteIdentifier(column.name());
       case Star star -> formatQualifier(star.table()) + "*";
       case Default _ -> "DEFAULT";
       case UnaryOperation unary -> joinParts(unary.operator(), formatNode(unary.operand()));

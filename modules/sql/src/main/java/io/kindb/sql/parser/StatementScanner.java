@@ -23,7 +23,7 @@ final class StatementScanner {
   static final int MAX_TOKEN_COUNT = 250_000;
 
   /** Bounds the parsing time, because the grammar looks ahead across each parenthesized part. */
-  static final int MAX_BRACKET_DEPTH = 50;
+  static final int MAX_BRACKET_DEPTH = 100;
 
   private final SourceCursor cursor;
   private final Tokenizer tokenizer;
@@ -58,14 +58,21 @@ final class StatementScanner {
         token.setType(SQLParser.Identifier);
       }
       tokens.add(token);
-      switch (token.getType()) {
-        case LEFT_PAREN, LEFT_BRACKET, CASE -> depth++;
-        case RIGHT_PAREN, RIGHT_BRACKET, END -> depth--;
-        case VALUES -> ConstantRows.foldLeadingRows(cursor, tokenizer, tokens);
-        default -> {}
+      depth += getDepthChange(token.getType());
+      if (token.getType() == VALUES) {
+        ConstantRows.foldLeadingRows(cursor, tokenizer, tokens);
       }
       checkLimits(token, depth, tokens.size());
     }
+  }
+
+  /** Returns 1 for a token that opens a bracketed part, -1 for one that closes it, or 0. */
+  static int getDepthChange(int tokenType) {
+    return switch (tokenType) {
+      case LEFT_PAREN, LEFT_BRACKET, CASE -> 1;
+      case RIGHT_PAREN, RIGHT_BRACKET, END -> -1;
+      default -> 0;
+    };
   }
 
   private static void checkLimits(SqlToken token, int depth, int tokenCount) {

@@ -159,16 +159,16 @@ public record ModifiedType(SqlType type, int modifier) {
     return value;
   }
 
-  private int getMaxLength() {
+  public int getMaxLength() {
     return modifier - HEADER_SIZE;
   }
 
-  private int getPrecision() {
+  public int getPrecision() {
     return (modifier - HEADER_SIZE) >> Short.SIZE;
   }
 
   /** Returns the low bits of the modifier, sign-extended. */
-  private int getScale() {
+  public int getScale() {
     int unusedBits = Integer.SIZE - NUMERIC_SCALE_BITS;
     return (modifier - HEADER_SIZE) << unusedBits >> unusedBits;
   }

@@ -36,6 +36,7 @@ class ExpressionParsingTest {
       a NOT BETWEEN 1 AND 2 AND b => ((a NOT BETWEEN 1 AND 2) AND b)
       a NOT IN (1, 2) => (a NOT IN (1, 2))
       (a, b) > (1, 2) => (ROW(a, b) > ROW(1, 2))
+      a LIKE b OR c LIKE d ESCAPE '!' => ((a ~~ b) OR (c ~~ like_escape(d, '!')))
       a NOT ILIKE 'x%' => (a !~~* 'x%')
       a LIKE 'x' ESCAPE '!' AND b => ((a ~~ like_escape('x', '!')) AND b)
       a = ANY($1) AND b <> ALL(ARRAY[1, 2]) => ((a = ANY ($1)) AND (b <> ALL (ARRAY[1, 2])))
@@ -81,7 +82,10 @@ class ExpressionParsingTest {
   void renamesColumnsButNotStringsOrFunctions() {
     Expression condition = SqlParser.parseExpression("length(length) > 0 AND length <> 'length'");
 
-    assertThat(SqlFormatter.formatExpression(condition, _ -> "Size"))
+    assertThat(
+            SqlFormatter.formatExpression(
+                condition,
+                node -> node instanceof ColumnReference ? new ColumnReference(null, "Size") : node))
         .isEqualTo("((length(\"Size\") > 0) AND (\"Size\" <> 'length'))");
   }
 

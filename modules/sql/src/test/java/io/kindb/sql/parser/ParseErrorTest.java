@@ -110,6 +110,13 @@ class ParseErrorTest {
   }
 
   @Test
+  void refusesExcessiveLookahead() {
+    String sql = "SELECT (" + "a LIKE 'x' OR ".repeat(1_000) + "b)";
+
+    assertThat(captureError(sql).getSqlState()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX);
+  }
+
+  @Test
   void refusesTooManyTokens() {
     String sql = "SELECT a IN (" + "1, ".repeat(StatementScanner.MAX_TOKEN_COUNT) + "1)";
 

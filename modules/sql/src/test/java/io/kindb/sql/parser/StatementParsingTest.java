@@ -124,7 +124,7 @@ class StatementParsingTest {
 
   @Test
   void flattensLongDisjunction() {
-    assertThat(SqlParser.parseExpression("a = 1 OR ".repeat(5_000) + "b").getChildren())
+    assertThat(SqlParser.parseExpression("a LIKE 'x' OR ".repeat(5_000) + "b").getChildren())
         .hasSize(5_001);
   }
 

@@ -1,0 +1,204 @@
+package io.kindb.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.control.SchemaChange;
+import io.kindb.sql.ast.DdlCommand.RelationKind;
+import io.kindb.sql.ast.QualifiedName;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog that a statement is building from {@code base}, and the statement's notices. */
+final class CatalogDraft {
+  private static final Set<String> SYSTEM_SCHEMAS =
+      Set.of("pg_catalog", "information_schema", "kindb");
+
+  private final Catalog base;
+  private final Consumer<SqlException> noticeConsumer;
+  private final SortedMap<Integer, Table> tables = new TreeMap<>();
+  private final SortedMap<Integer, ForeignKey> foreignKeys = new TreeMap<>();
+  private final SortedMap<Integer, Sequence> sequences = new TreeMap<>();
+  private final SortedSet<Integer> truncatedTableIds = new TreeSet<>();
+  private int nextId;
+
+  CatalogDraft(Catalog base, Consumer<SqlException> noticeConsumer) {
+    this.base = base;
+    this.noticeConsumer = noticeConsumer;
+    nextId = base.nextId();
+    base.tables().forEach(this::putTable);
+    base.foreignKeys().forEach(this::putForeignKey);
+    base.sequences().forEach(this::putSequence);
+  }
+
+  Catalog getBase() {
+    return base;
+  }
+
+  /** Returns a snapshot, which later edits do not affect. */
+  Catalog getCatalog() {
+    return new Catalog(
+        base.version(),
+        nextId,
+        List.copyOf(tables.values()),
+        getForeignKeys(),
+        List.copyOf(sequences.values()));
+  }
+
+  SchemaChange buildChange() {
+    return new SchemaChange(getCatalog(), List.copyOf(truncatedTableIds));
+  }
+
+  int allocateId() {
+    return nextId++;
+  }
+
+  Table getTable(int tableId) {
+    return requireNonNull(tables.get(tableId), "unknown tableId");
+  }
+
+  void putTable(Table table) {
+    tables.put(table.id(), table);
+  }
+
+  void editTable(int tableId, Consumer<TableBuilder> edit) {
+    var builder = new TableBuilder(getTable(tableId));
+    edit.accept(builder);
+    putTable(builder.buildTable());
+  }
+
+  void editColumn(int tableId, int columnId, Consumer<ColumnBuilder> edit) {
+    var builder = new ColumnBuilder(getTable(tableId).columns().get(columnId));
+    edit.accept(builder);
+    editTable(tableId, table -> table.columns.set(columnId, builder.buildColumn()));
+  }
+
+  void removeTable(int tableId) {
+    tables.remove(tableId);
+  }
+
+  /** Marks the table for truncation, and returns false if it was marked already. */
+  boolean truncateTable(int tableId) {
+    return truncatedTableIds.add(tableId);
+  }
+
+  List<ForeignKey> getForeignKeys() {
+    return List.copyOf(foreignKeys.values());
+  }
+
+  void putForeignKey(ForeignKey key) {
+    foreignKeys.put(key.id(), key);
+  }
+
+  void removeForeignKeys(Predicate<ForeignKey> condition) {
+    foreignKeys.values().removeIf(condition);
+  }
+
+  Sequence getSequence(int sequenceId) {
+    return requireNonNull(sequences.get(sequenceId), "unknown sequenceId");
+  }
+
+  void putSequence(Sequence sequence) {
+    sequences.put(sequence.id(), sequence);
+  }
+
+  void removeSequence(int sequenceId) {
+    sequences.remove(sequenceId);
+  }
+
+  @Nullable CatalogRelation findRelation(QualifiedName name) {
+    return CatalogRelation.findRelation(getCatalog(), name);
+  }
+
+  /** Returns the relation. If it is absent, throws 42P01 or, under IF EXISTS, returns null. */
+  @Nullable CatalogRelation resolveRelation(QualifiedName name, boolean ifExists) {
+    CatalogRelation relation = findRelation(name);
+    if (relation == null) {
+      skipMissingObject(name, ifExists, CatalogRelation.createUndefinedError(name));
+    }
+    return relation;
+  }
+
+  Table resolveTable(QualifiedName name) {
+    return requireTable(requireNonNull(resolveRelation(name, false)));
+  }
+
+  /** Returns whether a relation can be created as {@code name}, or throws unless IF NOT EXISTS. */
+  boolean claimRelationName(QualifiedName name, boolean ifNotExists) {
+    SqlException schemaError = findSchemaError(name);
+    if (schemaError != null) {
+      throw schemaError;
+    }
+    boolean available = findRelation(name) == null;
+    if (!available) {
+      skipOrThrow(
+          ifNotExists,
+          new SqlException(
+              SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name.name())));
+    }
+    return available;
+  }
+
+  /** Like {@link #skipOrThrow}, but reports the name's schema instead if that is the cause. */
+  void skipMissingObject(QualifiedName name, boolean ifExists, SqlException error) {
+    skipOrThrow(ifExists, Objects.requireNonNullElse(findSchemaError(name), error));
+  }
+
+  /** Throws {@code error} or, under IF [NOT] EXISTS, reports it as a notice. */
+  void skipOrThrow(boolean skip, SqlException error) {
+    if (!skip) {
+      throw error;
+    }
+    SqlState sqlState =
+        switch (error.getSqlState()) {
+          case DUPLICATE_TABLE, DUPLICATE_COLUMN, DUPLICATE_SCHEMA -> error.getSqlState();
+          default -> SqlState.SUCCESSFUL_COMPLETION;
+        };
+    noticeConsumer.accept(new SqlException(sqlState, error.getMessage() + ", skipping"));
+  }
+
+  void addNotice(SqlException notice) {
+    noticeConsumer.accept(notice);
+  }
+
+  static Table requireTable(CatalogRelation relation) {
+    if (relation instanceof CatalogRelation.OfTable(Table table)) {
+      return table;
+    }
+    throw createWrongKindError(relation, RelationKind.TABLE);
+  }
+
+  static SqlException createWrongKindError(CatalogRelation relation, RelationKind expectedKind) {
+    String article = expectedKind == RelationKind.INDEX ? "an" : "a";
+    return new SqlException(
+        SqlState.WRONG_OBJECT_TYPE,
+        "\"%s\" is not %s %s"
+            .formatted(relation.getName(), article, expectedKind.name().toLowerCase(Locale.ROOT)));
+  }
+
+  private static @Nullable SqlException findSchemaError(QualifiedName name) {
+    String schema = name.schema();
+    if (schema == null || schema.equals(CatalogRelation.SCHEMA_NAME)) {
+      return null;
+    }
+    return SYSTEM_SCHEMAS.contains(schema)
+        ? new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + schema)
+        : new SqlException(
+            SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(schema));
+  }
+}

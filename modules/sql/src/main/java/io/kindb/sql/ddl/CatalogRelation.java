@@ -1,0 +1,110 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.DdlCommand.RelationKind;
+import io.kindb.sql.ast.QualifiedName;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A table, index or sequence that statements can name. The three share one namespace. */
+public sealed interface CatalogRelation {
+  /** The only schema that holds user objects. */
+  String SCHEMA_NAME = "public";
+
+  String getName();
+
+  RelationKind getKind();
+
+  /** A table. */
+  record OfTable(Table table) implements CatalogRelation {
+    @Override
+    public String getName() {
+      return table.name();
+    }
+
+    @Override
+    public RelationKind getKind() {
+      return RelationKind.TABLE;
+    }
+  }
+
+  /** A named index. The primary key appears as a UNIQUE index that has its table's id. */
+  record OfIndex(Table table, Index index) implements CatalogRelation {
+    public boolean isPrimaryKey() {
+      return index.id() == table.id();
+    }
+
+    @Override
+    public String getName() {
+      return index.name();
+    }
+
+    @Override
+    public RelationKind getKind() {
+      return RelationKind.INDEX;
+    }
+  }
+
+  /** A sequence. */
+  record OfSequence(Sequence sequence) implements CatalogRelation {
+    @Override
+    public String getName() {
+      return sequence.name();
+    }
+
+    @Override
+    public RelationKind getKind() {
+      return RelationKind.SEQUENCE;
+    }
+  }
+
+  static Stream<CatalogRelation> streamRelations(Catalog catalog) {
+    return Stream.concat(
+        streamTables(catalog)
+            .flatMap(table -> Stream.concat(Stream.of(new OfTable(table)), streamIndexes(table))),
+        catalog.sequences().stream().map(OfSequence::new));
+  }
+
+  static Stream<Table> streamTables(Catalog catalog) {
+    return catalog.tables().stream()
+        .filter(
+            table ->
+                table.state() == ElementState.PUBLIC || table.state() == ElementState.READ_ONLY);
+  }
+
+  /** Returns the table's declared primary key, if it has one, and then its named indexes. */
+  static Stream<OfIndex> streamIndexes(Table table) {
+    var primaryKey =
+        new Index(
+            table.id(),
+            table.primaryKeyName(),
+            Index.Kind.UNIQUE,
+            table.primaryKeyColumnIds(),
+            true,
+            ElementState.PUBLIC);
+    return Stream.concat(Stream.of(primaryKey), table.indexes().stream())
+        .filter(index -> !index.name().isEmpty() && index.state() == ElementState.PUBLIC)
+        .map(index -> new OfIndex(table, index));
+  }
+
+  static @Nullable CatalogRelation findRelation(Catalog catalog, QualifiedName name) {
+    if (name.schema() != null && !name.schema().equals(SCHEMA_NAME)) {
+      return null;
+    }
+    return streamRelations(catalog)
+        .filter(relation -> relation.getName().equals(name.name()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  static SqlException createUndefinedError(QualifiedName name) {
+    return new SqlException(
+        SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
+  }
+}

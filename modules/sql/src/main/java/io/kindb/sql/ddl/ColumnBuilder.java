@@ -1,0 +1,53 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.ElementState;
+import org.jspecify.annotations.Nullable;
+
+/** A mutable copy of a {@link Column}. */
+final class ColumnBuilder {
+  String name;
+  ColumnType type;
+  boolean notNull;
+  @Nullable String defaultExpression;
+  byte @Nullable [] missingValue;
+  Column.Identity identity;
+  int sequenceId;
+  private final Column original;
+  private ElementState state;
+
+  ColumnBuilder(Column column) {
+    original = column;
+    name = column.name();
+    type = column.type();
+    notNull = column.notNull();
+    defaultExpression = column.defaultExpression();
+    missingValue = column.missingValue();
+    identity = column.identity();
+    sequenceId = column.sequenceId();
+    state = column.state();
+  }
+
+  void markDropped() {
+    state = ElementState.DROPPED;
+    notNull = false;
+    defaultExpression = null;
+    identity = Column.Identity.NONE;
+    sequenceId = 0;
+  }
+
+  Column buildColumn() {
+    return new Column(
+        original.id(),
+        name,
+        type,
+        notNull,
+        defaultExpression,
+        missingValue,
+        identity,
+        sequenceId,
+        original.hidden(),
+        state);
+  }
+}

@@ -1,0 +1,106 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.DataType;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.SqlType;
+import org.jspecify.annotations.Nullable;
+
+/** The rules for column types: which can be stored, widened and used in one foreign key. */
+final class ColumnTypes {
+  private ColumnTypes() {}
+
+  static ColumnType resolveType(TypeName name) {
+    ModifiedType type = ModifiedType.resolve(name);
+    DataType dataType = type.type().findDataType();
+    if (dataType == null) {
+      throw SqlException.createUnsupported("a column of type " + type.formatName());
+    }
+    return new ColumnType(dataType, type.modifier());
+  }
+
+  /** Returns the integer type that a serial type stands for, or null for any other type. */
+  static @Nullable DataType findSerialType(TypeName name) {
+    if (!name.equals(TypeName.of(name.name()))) {
+      return null;
+    }
+    return switch (name.name()) {
+      case "smallserial", "serial2" -> DataType.SMALLINT;
+      case "serial", "serial4" -> DataType.INTEGER;
+      case "bigserial", "serial8" -> DataType.BIGINT;
+      default -> null;
+    };
+  }
+
+  /** Throws 0A000 unless each stored value of the column is, unchanged, one of {@code newType}. */
+  static void checkWidening(Column column, ColumnType newType) {
+    ModifiedType source = ModifiedType.of(column.type());
+    ModifiedType target = ModifiedType.of(newType);
+    if (!source.equals(target) && !isWidening(source, target)) {
+      throw SqlException.createUnsupported(
+              "changing a column's type from %s to %s"
+                  .formatted(source.formatName(), target.formatName()))
+          .withField(
+              SqlException.Field.HINT,
+              "Only widening needs no rewrite. Add a column, fill it, and drop the old one.");
+    }
+  }
+
+  /** Throws unless equal values of the two columns have equal keys. */
+  static void checkReference(String constraintName, Column child, Column parent) {
+    SqlType childType = SqlType.of(child.type().dataType());
+    SqlType parentType = SqlType.of(parent.type().dataType());
+    if (sharesEncoding(childType, parentType)) {
+      return;
+    }
+    if (isAcceptedByPostgresql(childType, parentType)) {
+      throw SqlException.createUnsupported(
+          "a foreign key from %s to %s".formatted(childType.getSqlName(), parentType.getSqlName()));
+    }
+    throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "foreign key constraint \"%s\" cannot be implemented".formatted(constraintName))
+        .withField(
+            SqlException.Field.DETAIL,
+            "Key columns \"%s\" and \"%s\" are of incompatible types: %s and %s."
+                .formatted(
+                    child.name(), parent.name(), childType.getSqlName(), parentType.getSqlName()));
+  }
+
+  private static boolean isWidening(ModifiedType source, ModifiedType target) {
+    if (!sharesEncoding(source.type(), target.type()) || source.type() == SqlType.CHAR) {
+      return false;
+    }
+    if (source.type().isInteger()) {
+      return target.type().getLength() >= source.type().getLength();
+    }
+    if (target.modifier() < 0 || source.modifier() < 0) {
+      return target.modifier() < 0;
+    }
+    return target.modifier() >= source.modifier()
+        && (source.type() != SqlType.NUMERIC || source.getScale() == target.getScale());
+  }
+
+  private static boolean sharesEncoding(SqlType first, SqlType second) {
+    return first == second
+        || (first.isInteger() && second.isInteger())
+        || (isUnpaddedString(first) && isUnpaddedString(second));
+  }
+
+  private static boolean isUnpaddedString(SqlType type) {
+    return type == SqlType.TEXT || type == SqlType.VARCHAR;
+  }
+
+  private static boolean isAcceptedByPostgresql(SqlType child, SqlType parent) {
+    return child.getCategory() == parent.getCategory()
+        && switch (child.getCategory()) {
+          case NUMERIC -> child.isInteger() || parent.isFloat();
+          case STRING, DATETIME -> true;
+          default -> false;
+        };
+  }
+}

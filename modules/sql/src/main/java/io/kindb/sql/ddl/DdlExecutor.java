@@ -1,0 +1,117 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.control.SchemaChange;
+import io.kindb.control.SchemaChanger;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.DdlCommand;
+import io.kindb.sql.ast.DdlCommand.AlterTable;
+import io.kindb.sql.ast.DdlCommand.CreateIndex;
+import io.kindb.sql.ast.DdlCommand.CreateSchema;
+import io.kindb.sql.ast.DdlCommand.CreateSequence;
+import io.kindb.sql.ast.DdlCommand.CreateTable;
+import io.kindb.sql.ast.DdlCommand.Drop;
+import io.kindb.sql.ast.DdlCommand.Rename;
+import io.kindb.sql.ast.DdlCommand.SetOwner;
+import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
+import io.kindb.sql.ast.DdlCommand.Truncate;
+import io.kindb.sql.ast.DdlStatement;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.expression.FunctionRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Executes DDL statements. Each instance belongs to one event loop. */
+public final class DdlExecutor {
+  private final SchemaChanger schemaChanger;
+  private final FunctionRegistry functions;
+
+  public DdlExecutor(SchemaChanger schemaChanger, FunctionRegistry functions) {
+    this.schemaChanger = schemaChanger;
+    this.functions = functions;
+  }
+
+  /**
+   * Applies {@code statement} throughout the cluster and yields its command tag.
+   *
+   * @param context supplies the user, and the time and time zone for a new column's default
+   * @param cancellation completed by the caller to cancel the statement
+   * @param noticeConsumer receives the statement's notices once, before the result
+   */
+  public Promise<String> execute(
+      DdlStatement statement,
+      EvaluationContext context,
+      Promise<Unit> cancellation,
+      Consumer<SqlException> noticeConsumer) {
+    List<SqlException> notices = new ArrayList<>();
+    Function<Catalog, SchemaChange> binder =
+        base -> {
+          // The statement is bound again if another one is ordered before it.
+          notices.clear();
+          return bindCommand(statement.command(), new CatalogDraft(base, notices::add), context);
+        };
+    return schemaChanger
+        .changeSchema(statement.sql(), binder, cancellation)
+        .andFinally(() -> notices.forEach(noticeConsumer))
+        .map(_ -> getCommandTag(statement.command()));
+  }
+
+  public static String getCommandTag(DdlCommand command) {
+    return switch (command) {
+      case CreateTable _ -> "CREATE TABLE";
+      case AlterTable _ -> "ALTER TABLE";
+      case CreateIndex _ -> "CREATE INDEX";
+      case CreateSequence _ -> "CREATE SEQUENCE";
+      case SetSequenceOwner _ -> "ALTER SEQUENCE";
+      case CreateSchema _ -> "CREATE SCHEMA";
+      case Rename rename -> "ALTER " + rename.kind();
+      case SetOwner setOwner -> "ALTER " + setOwner.kind();
+      case Drop drop -> "DROP " + drop.kind();
+      case Truncate _ -> "TRUNCATE TABLE";
+    };
+  }
+
+  private SchemaChange bindCommand(
+      DdlCommand command, CatalogDraft draft, EvaluationContext context) {
+    var expressions = new StoredExpressions(draft, functions, context);
+    switch (command) {
+      case CreateTable create -> new TableCommands(draft, expressions).createTable(create);
+      case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
+      case CreateIndex create -> new IndexCommands(draft).createIndex(create);
+      case CreateSequence create -> new SequenceCommands(draft).createSequence(create);
+      case SetSequenceOwner setOwner -> new SequenceCommands(draft).setOwningColumn(setOwner);
+      case CreateSchema create -> checkSchemaCreation(create, draft);
+      case Rename rename -> new RenameCommands(draft).renameRelation(rename);
+      case SetOwner setOwner -> checkOwner(setOwner, draft, context.getUserName());
+      case Drop drop -> new DropCommands(draft, drop.cascade()).dropRelations(drop);
+      case Truncate truncate -> new TruncateCommand(draft).truncateTables(truncate);
+    }
+    SetNullRules.checkChange(draft.getBase(), draft.getCatalog());
+    return draft.buildChange();
+  }
+
+  private static void checkSchemaCreation(CreateSchema create, CatalogDraft draft) {
+    if (!create.name().equals(CatalogRelation.SCHEMA_NAME)) {
+      throw SqlException.createUnsupported("a schema other than " + CatalogRelation.SCHEMA_NAME);
+    }
+    draft.skipOrThrow(
+        create.ifNotExists(),
+        new SqlException(
+            SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(create.name())));
+  }
+
+  /** The only role owns every relation, so a valid OWNER TO changes nothing. */
+  private static void checkOwner(SetOwner command, CatalogDraft draft, String userName) {
+    if (draft.resolveRelation(command.name(), command.ifExists()) != null
+        && command.owner() != null
+        && !command.owner().equals(userName)) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(command.owner()));
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.SqlException;
+import io.kindb.sql.expression.EvaluationContext;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The context outside any session: the current time in UTC. Reading anything else gives 0A000. */
+class DetachedContext implements EvaluationContext {
+  private final LongSupplier wallClockMicros;
+
+  DetachedContext(LongSupplier wallClockMicros) {
+    this.wallClockMicros = wallClockMicros;
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    return ZoneOffset.UTC;
+  }
+
+  @Override
+  public long getTransactionStartMicros() {
+    return getWallClockMicros();
+  }
+
+  @Override
+  public long getStatementStartMicros() {
+    return getWallClockMicros();
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    return wallClockMicros.getAsLong();
+  }
+
+  @Override
+  public @Nullable Object getParameter(int index) {
+    throw createError("a parameter");
+  }
+
+  @Override
+  public @Nullable Object getSlot(int index) {
+    throw createError("a subquery");
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    throw createError("a random value");
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    throw createError("the catalog");
+  }
+
+  @Override
+  public String getUserName() {
+    throw createError("the user name");
+  }
+
+  @Override
+  public String getDatabaseName() {
+    throw createError("the database name");
+  }
+
+  @Override
+  public @Nullable String findSetting(String name) {
+    throw createError("the setting " + name);
+  }
+
+  @Override
+  public void changeSetting(String name, String value, boolean isLocal) {
+    throw createError("the setting " + name);
+  }
+
+  private static SqlException createError(String state) {
+    return SqlException.createUnsupported("validating a CHECK constraint that uses " + state);
+  }
+}

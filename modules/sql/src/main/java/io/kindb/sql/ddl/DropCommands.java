@@ -1,0 +1,247 @@
+package io.kindb.sql.ddl;
+
+import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.AlterAction.DropColumn;
+import io.kindb.sql.ast.AlterAction.DropConstraint;
+import io.kindb.sql.ast.DdlCommand.Drop;
+import io.kindb.sql.ast.DdlCommand.RelationKind;
+import io.kindb.sql.ast.QualifiedName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drops relations, columns and constraints, for one command. What an object owns goes with it.
+ * Other objects that depend on it are dropped under CASCADE, and otherwise fail the statement.
+ */
+final class DropCommands {
+  /** An object that was dropped because {@code dependency} was. Both are descriptions. */
+  private record Dependent(String object, String dependency) {}
+
+  private final CatalogDraft draft;
+  private final boolean cascade;
+  private final List<Dependent> dependents = new ArrayList<>();
+
+  DropCommands(CatalogDraft draft, boolean cascade) {
+    this.draft = draft;
+    this.cascade = cascade;
+  }
+
+  void dropRelations(Drop command) {
+    List<CatalogRelation> relations =
+        command.names().stream()
+            .flatMap(name -> Stream.ofNullable(resolveTarget(command, name)))
+            .distinct()
+            .toList();
+    // Dependencies among the listed tables do not count, so they are all removed first.
+    for (CatalogRelation relation : relations) {
+      if (relation instanceof CatalogRelation.OfTable(Table table)) {
+        draft.removeTable(table.id());
+        draft.removeForeignKeys(key -> key.childTableId() == table.id());
+      }
+    }
+    for (CatalogRelation relation : relations) {
+      switch (relation) {
+        case CatalogRelation.OfTable(Table table) -> {
+          dropReferencingKeys(key -> key.parentTableId() == table.id(), describeRelation(relation));
+          table.columns().forEach(this::dropOwnedSequence);
+        }
+        case CatalogRelation.OfIndex index -> dropStandaloneIndex(index);
+        case CatalogRelation.OfSequence(Sequence sequence) -> dropStandaloneSequence(sequence);
+      }
+    }
+    reportDependents(
+        relations.size() == 1 ? describeRelation(relations.getFirst()) : "desired object(s)");
+  }
+
+  void dropColumn(int tableId, DropColumn action) {
+    Table table = draft.getTable(tableId);
+    Column column = table.findColumn(action.columnName());
+    if (column == null) {
+      draft.skipOrThrow(
+          action.ifExists(), TableColumn.createUndefinedError(table, action.columnName()));
+      return;
+    }
+    String description = describeColumn(new TableColumn(table, column));
+    draft.removeForeignKeys(
+        key -> key.childTableId() == tableId && key.childColumnIds().contains(column.id()));
+    dropReferencingKeys(
+        key -> key.parentTableId() == tableId && key.parentColumnIds().contains(column.id()),
+        description);
+    draft.editColumn(tableId, column.id(), ColumnBuilder::markDropped);
+    draft.editTable(
+        tableId,
+        builder -> {
+          builder.indexes.removeIf(index -> index.columnIds().contains(column.id()));
+          builder.checks.removeIf(check -> check.columnIds().contains(column.id()));
+        });
+    dropOwnedSequence(column);
+    reportDependents(description);
+    if (table.primaryKeyColumnIds().contains(column.id())) {
+      throw SqlException.createUnsupported("dropping a column of a primary key");
+    }
+  }
+
+  void dropConstraint(int tableId, DropConstraint action) {
+    switch (ConstraintCommands.resolveConstraint(
+        draft, tableId, action.name(), action.ifExists())) {
+      case null -> {}
+      case CatalogConstraint.OfForeignKey constraint ->
+          draft.removeForeignKeys(constraint.key()::equals);
+      case CatalogConstraint.OfCheck constraint ->
+          draft.editTable(tableId, table -> table.checks.remove(constraint.check()));
+      case CatalogConstraint.OfKey(CatalogRelation.OfIndex key) -> {
+        dropIndex(key);
+        reportDependents(describeConstraint(key.getName(), key.table()));
+        if (key.isPrimaryKey()) {
+          throw SqlException.createUnsupported("dropping a primary key");
+        }
+      }
+    }
+  }
+
+  private @Nullable CatalogRelation resolveTarget(Drop command, QualifiedName name) {
+    CatalogRelation relation = draft.findRelation(name);
+    if (relation == null) {
+      SqlState sqlState =
+          command.kind() == RelationKind.INDEX
+              ? SqlState.UNDEFINED_OBJECT
+              : SqlState.UNDEFINED_TABLE;
+      draft.skipMissingObject(
+          name,
+          command.ifExists(),
+          new SqlException(
+              sqlState,
+              "%s \"%s\" does not exist".formatted(formatKind(command.kind()), name.name())));
+    } else if (relation.getKind() != command.kind()) {
+      throw CatalogDraft.createWrongKindError(relation, command.kind());
+    }
+    return relation;
+  }
+
+  private void dropStandaloneIndex(CatalogRelation.OfIndex relation) {
+    if (relation.index().constraint()) {
+      throw createRequiredError(
+          describeRelation(relation), describeConstraint(relation.getName(), relation.table()));
+    }
+    dropIndex(relation);
+  }
+
+  private void dropIndex(CatalogRelation.OfIndex relation) {
+    dropReferencingKeys(
+        key -> key.parentIndexId() == relation.index().id(), describeRelation(relation));
+    draft.editTable(relation.table().id(), table -> table.indexes.remove(relation.index()));
+  }
+
+  private void dropStandaloneSequence(Sequence sequence) {
+    TableColumn owner = TableColumn.findOwner(draft.getCatalog(), sequence.id());
+    if (owner != null) {
+      if (owner.column().identity() != Column.Identity.NONE) {
+        throw createRequiredError(describeSequence(sequence), describeColumn(owner));
+      }
+      draft.editColumn(owner.table().id(), owner.column().id(), column -> column.sequenceId = 0);
+    }
+    dropSequence(sequence);
+  }
+
+  private void dropOwnedSequence(Column column) {
+    if (column.sequenceId() != 0) {
+      dropSequence(draft.getSequence(column.sequenceId()));
+    }
+  }
+
+  private void dropSequence(Sequence sequence) {
+    draft.removeSequence(sequence.id());
+    for (TableColumn dependent :
+        SequenceReferences.listDependentColumns(draft.getCatalog(), sequence.name())) {
+      dependents.add(
+          new Dependent(
+              "default value for " + describeColumn(dependent), describeSequence(sequence)));
+      draft.editColumn(
+          dependent.table().id(),
+          dependent.column().id(),
+          column -> column.defaultExpression = null);
+    }
+  }
+
+  private void dropReferencingKeys(Predicate<ForeignKey> condition, String dependency) {
+    for (ForeignKey key : draft.getForeignKeys()) {
+      if (condition.test(key)) {
+        dependents.add(
+            new Dependent(
+                describeConstraint(key.name(), draft.getTable(key.childTableId())), dependency));
+      }
+    }
+    draft.removeForeignKeys(condition);
+  }
+
+  private void reportDependents(String droppedObject) {
+    if (dependents.isEmpty()) {
+      return;
+    }
+    if (!cascade) {
+      String message =
+          "cannot drop %s because other objects depend on %s"
+              .formatted(droppedObject, droppedObject.endsWith("(s)") ? "them" : "it");
+      throw new SqlException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, message)
+          .withField(
+              SqlException.Field.DETAIL,
+              joinDependents(
+                  dependent -> dependent.object() + " depends on " + dependent.dependency()))
+          .withField(
+              SqlException.Field.HINT, "Use DROP ... CASCADE to drop the dependent objects too.");
+    }
+    String lines = joinDependents(dependent -> "drop cascades to " + dependent.object());
+    draft.addNotice(
+        dependents.size() == 1
+            ? new SqlException(SqlState.SUCCESSFUL_COMPLETION, lines)
+            : new SqlException(
+                    SqlState.SUCCESSFUL_COMPLETION,
+                    "drop cascades to %d other objects".formatted(dependents.size()))
+                .withField(SqlException.Field.DETAIL, lines));
+  }
+
+  private String joinDependents(Function<Dependent, String> formatter) {
+    return dependents.stream().map(formatter).collect(Collectors.joining("\n"));
+  }
+
+  private static SqlException createRequiredError(String object, String owner) {
+    return new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop %s because %s requires it".formatted(object, owner))
+        .withField(SqlException.Field.HINT, "You can drop %s instead.".formatted(owner));
+  }
+
+  private static String describeRelation(CatalogRelation relation) {
+    return formatKind(relation.getKind()) + " " + quoteIdentifier(relation.getName());
+  }
+
+  private static String describeSequence(Sequence sequence) {
+    return describeRelation(new CatalogRelation.OfSequence(sequence));
+  }
+
+  private static String describeColumn(TableColumn column) {
+    return "column %s of table %s"
+        .formatted(column.column().name(), quoteIdentifier(column.table().name()));
+  }
+
+  private static String describeConstraint(String name, Table table) {
+    return "constraint %s on table %s".formatted(name, quoteIdentifier(table.name()));
+  }
+
+  private static String formatKind(RelationKind kind) {
+    return kind.name().toLowerCase(Locale.ROOT);
+  }
+}

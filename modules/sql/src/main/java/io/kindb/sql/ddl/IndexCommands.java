@@ -1,0 +1,57 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.DdlCommand.CreateIndex;
+import io.kindb.sql.ast.QualifiedName;
+import java.util.List;
+
+/** Binds CREATE INDEX. */
+final class IndexCommands {
+  /** PostgreSQL's {@code max_index_keys}. */
+  private static final int MAX_COLUMN_COUNT = 32;
+
+  private final CatalogDraft draft;
+
+  IndexCommands(CatalogDraft draft) {
+    this.draft = draft;
+  }
+
+  static void checkColumnCount(List<String> columnNames) {
+    if (columnNames.size() > MAX_COLUMN_COUNT) {
+      throw new SqlException(
+          SqlState.TOO_MANY_COLUMNS,
+          "cannot use more than %d columns in an index".formatted(MAX_COLUMN_COUNT));
+    }
+  }
+
+  void createIndex(CreateIndex command) {
+    Table table = draft.resolveTable(command.table());
+    checkColumnCount(command.columnNames());
+    Index.Kind kind = chooseKind(command);
+    List<Integer> columnIds =
+        ColumnCommands.resolveColumnIds(
+            table, command.columnNames(), "column \"%s\" does not exist");
+    String name =
+        command.name() != null
+            ? command.name()
+            : ObjectNames.chooseRelationName(draft, table, command.columnNames(), "idx");
+    if (draft.claimRelationName(QualifiedName.of(name), command.ifNotExists())) {
+      var index = new Index(draft.allocateId(), name, kind, columnIds, false, ElementState.PUBLIC);
+      draft.editTable(table.id(), builder -> builder.indexes.add(index));
+    }
+  }
+
+  private static Index.Kind chooseKind(CreateIndex command) {
+    if (!StorageParameters.isLocalIndex(command.storageParameters())) {
+      return command.unique() ? Index.Kind.UNIQUE : Index.Kind.SECONDARY;
+    }
+    if (command.unique()) {
+      throw SqlException.createUnsupported("a local UNIQUE index");
+    }
+    return Index.Kind.LOCAL;
+  }
+}

@@ -1,0 +1,71 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.parser.Identifiers;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Chooses the names of indexes, constraints and sequences as PostgreSQL does. */
+final class ObjectNames {
+  private ObjectNames() {}
+
+  /** Returns a name such as {@code tasks_id_seq} that no relation has. */
+  static String chooseRelationName(
+      CatalogDraft draft, Table table, List<String> columnNames, String label) {
+    return chooseName(table, columnNames, label, name -> isRelationName(draft, name));
+  }
+
+  /** Returns a name such as {@code tasks_project_id_fkey} that no constraint of any table has. */
+  static String chooseConstraintName(
+      CatalogDraft draft, Table table, List<String> columnNames, String label) {
+    return chooseName(table, columnNames, label, name -> isConstraintName(draft, name));
+  }
+
+  /** Returns a name for a PRIMARY KEY or UNIQUE constraint, which also names its index. */
+  static String chooseKeyName(
+      CatalogDraft draft, Table table, List<String> columnNames, String label) {
+    return chooseName(
+        table,
+        columnNames,
+        label,
+        name -> isRelationName(draft, name) || isConstraintName(draft, name));
+  }
+
+  private static String chooseName(
+      Table table, List<String> columnNames, String label, Predicate<String> isInUse) {
+    String name = joinNameParts(table.name(), String.join("_", columnNames), label);
+    for (int suffix = 1; isInUse.test(name); suffix++) {
+      name = joinNameParts(table.name(), String.join("_", columnNames), label + suffix);
+    }
+    return name;
+  }
+
+  /** Joins the parts with underscores, shortening the longer of the first two until they fit. */
+  private static String joinNameParts(String tablePart, String columnPart, String label) {
+    int availableBytes =
+        Identifiers.MAX_LENGTH_BYTES - label.length() - (columnPart.isEmpty() ? 1 : 2);
+    int tableBytes = tablePart.getBytes(StandardCharsets.UTF_8).length;
+    int columnBytes = columnPart.getBytes(StandardCharsets.UTF_8).length;
+    while (tableBytes + columnBytes > availableBytes) {
+      if (tableBytes > columnBytes) {
+        tableBytes--;
+      } else {
+        columnBytes--;
+      }
+    }
+    String middle =
+        columnPart.isEmpty() ? "" : "_" + Identifiers.truncateName(columnPart, columnBytes);
+    return Identifiers.truncateName(tablePart, tableBytes) + middle + "_" + label;
+  }
+
+  private static boolean isRelationName(CatalogDraft draft, String name) {
+    return draft.findRelation(QualifiedName.of(name)) != null;
+  }
+
+  private static boolean isConstraintName(CatalogDraft draft, String name) {
+    return CatalogConstraint.streamConstraints(draft.getCatalog())
+        .anyMatch(constraint -> constraint.getName().equals(name));
+  }
+}

@@ -1,0 +1,127 @@
+package io.kindb.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.AlterAction.RenameColumn;
+import io.kindb.sql.ast.AlterAction.RenameConstraint;
+import io.kindb.sql.ast.DdlCommand.RelationKind;
+import io.kindb.sql.ast.DdlCommand.Rename;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Expression.ColumnReference;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.parser.SqlFormatter;
+import io.kindb.sql.parser.SqlParser;
+
+/** Renames relations, columns and constraints, and rewrites the stored text that names them. */
+final class RenameCommands {
+  private final CatalogDraft draft;
+
+  RenameCommands(CatalogDraft draft) {
+    this.draft = draft;
+  }
+
+  /** As in PostgreSQL, ALTER TABLE and ALTER INDEX rename a relation of any kind. */
+  void renameRelation(Rename command) {
+    CatalogRelation relation = draft.resolveRelation(command.name(), command.ifExists());
+    if (relation == null) {
+      return;
+    }
+    if (command.kind() == RelationKind.SEQUENCE && relation.getKind() != RelationKind.SEQUENCE) {
+      throw CatalogDraft.createWrongKindError(relation, command.kind());
+    }
+    String newName = command.newName();
+    draft.claimRelationName(QualifiedName.of(newName), false);
+    switch (relation) {
+      case CatalogRelation.OfTable(Table table) ->
+          draft.editTable(table.id(), builder -> builder.name = newName);
+      case CatalogRelation.OfIndex index -> renameIndex(index, newName);
+      case CatalogRelation.OfSequence(Sequence sequence) -> renameSequence(sequence, newName);
+    }
+  }
+
+  void renameColumn(int tableId, RenameColumn action) {
+    Table table = draft.getTable(tableId);
+    Column column = ColumnCommands.resolveColumn(table, action.columnName());
+    if (table.findColumn(action.newName()) != null) {
+      throw TableColumn.createDuplicateError(table, action.newName());
+    }
+    draft.editColumn(tableId, column.id(), builder -> builder.name = action.newName());
+    for (CheckConstraint check : table.checks()) {
+      String text =
+          replaceNode(
+              check.expression(),
+              new ColumnReference(null, column.name()),
+              new ColumnReference(null, action.newName()));
+      draft.editTable(
+          tableId, builder -> builder.replaceCheck(check, check.name(), text, check.validated()));
+    }
+  }
+
+  void renameConstraint(int tableId, RenameConstraint action) {
+    CatalogConstraint constraint =
+        requireNonNull(ConstraintCommands.resolveConstraint(draft, tableId, action.name(), false));
+    String newName = action.newName();
+    ConstraintCommands.claimName(
+        draft, tableId, newName, constraint instanceof CatalogConstraint.OfKey);
+    switch (constraint) {
+      case CatalogConstraint.OfKey(CatalogRelation.OfIndex key) -> renameIndex(key, newName);
+      case CatalogConstraint.OfCheck(Table _, CheckConstraint check) ->
+          draft.editTable(
+              tableId,
+              table -> table.replaceCheck(check, newName, check.expression(), check.validated()));
+      case CatalogConstraint.OfForeignKey(Table _, ForeignKey key, Table _) ->
+          draft.putForeignKey(ConstraintCommands.copyForeignKey(key, newName, key.validated()));
+    }
+  }
+
+  private void renameIndex(CatalogRelation.OfIndex relation, String newName) {
+    Index index = relation.index();
+    if (index.constraint()) {
+      ConstraintCommands.claimName(draft, relation.table().id(), newName, true);
+    }
+    draft.editTable(
+        relation.table().id(),
+        table -> {
+          if (relation.isPrimaryKey()) {
+            table.primaryKeyName = newName;
+          } else {
+            table.indexes.set(
+                table.indexes.indexOf(index),
+                new Index(
+                    index.id(),
+                    newName,
+                    index.kind(),
+                    index.columnIds(),
+                    index.constraint(),
+                    index.state()));
+          }
+        });
+  }
+
+  private void renameSequence(Sequence sequence, String newName) {
+    draft.putSequence(SequenceCommands.copySequence(sequence, sequence.id(), newName));
+    for (TableColumn dependent :
+        SequenceReferences.listDependentColumns(draft.getCatalog(), sequence.name())) {
+      String text =
+          replaceNode(
+              requireNonNull(dependent.column().defaultExpression()),
+              SequenceReferences.createNextValueCall(sequence.name()),
+              SequenceReferences.createNextValueCall(newName));
+      draft.editColumn(
+          dependent.table().id(),
+          dependent.column().id(),
+          column -> column.defaultExpression = text);
+    }
+  }
+
+  private static String replaceNode(String text, Expression original, Expression replacement) {
+    return SqlFormatter.formatExpression(
+        SqlParser.parseExpression(text), node -> node.equals(original) ? replacement : node);
+  }
+}

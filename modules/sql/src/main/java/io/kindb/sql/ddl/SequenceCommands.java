@@ -1,0 +1,156 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.DataType;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.DdlCommand.CreateSequence;
+import io.kindb.sql.ast.DdlCommand.RelationKind;
+import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.SequenceOptions;
+import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.parser.SqlFormatter;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Creates and alters sequences, including those of serial and identity columns. */
+final class SequenceCommands {
+  private final CatalogDraft draft;
+
+  SequenceCommands(CatalogDraft draft) {
+    this.draft = draft;
+  }
+
+  static Sequence copySequence(Sequence sequence, int id, String name) {
+    return new Sequence(
+        id,
+        name,
+        sequence.dataType(),
+        sequence.start(),
+        sequence.increment(),
+        sequence.minimum(),
+        sequence.maximum());
+  }
+
+  void createSequence(CreateSequence command) {
+    if (draft.claimRelationName(command.name(), command.ifNotExists())) {
+      TypeName type = command.options().type();
+      addSequence(
+          command.name().name(),
+          type == null ? DataType.BIGINT : ColumnTypes.resolveType(type).dataType(),
+          command.options());
+    }
+  }
+
+  /** Creates a sequence that {@code column} owns and takes its default from. */
+  void attachSequence(
+      int tableId, Column column, @Nullable QualifiedName declaredName, SequenceOptions options) {
+    QualifiedName name =
+        declaredName != null
+            ? declaredName
+            : QualifiedName.of(
+                ObjectNames.chooseRelationName(
+                    draft, draft.getTable(tableId), List.of(column.name()), "seq"));
+    draft.claimRelationName(name, false);
+    Sequence sequence = addSequence(name.name(), column.type().dataType(), options);
+    draft.editColumn(
+        tableId,
+        column.id(),
+        builder -> {
+          builder.notNull = true;
+          builder.sequenceId = sequence.id();
+          builder.defaultExpression =
+              SqlFormatter.formatExpression(
+                  SequenceReferences.createNextValueCall(sequence.name()));
+        });
+  }
+
+  void setOwningColumn(SetSequenceOwner command) {
+    CatalogRelation relation = draft.resolveRelation(command.name(), command.ifExists());
+    if (relation == null) {
+      return;
+    }
+    if (!(relation instanceof CatalogRelation.OfSequence(Sequence sequence))) {
+      throw CatalogDraft.createWrongKindError(relation, RelationKind.SEQUENCE);
+    }
+    Table table = draft.resolveTable(command.table());
+    Column column = ColumnCommands.resolveColumn(table, command.columnName());
+    if (column.sequenceId() != 0 && column.sequenceId() != sequence.id()) {
+      throw SqlException.createUnsupported("a column that owns two sequences");
+    }
+    TableColumn owner = TableColumn.findOwner(draft.getCatalog(), sequence.id());
+    if (owner != null) {
+      if (owner.column().identity() != Column.Identity.NONE) {
+        throw SqlException.createUnsupported("changing the ownership of an identity sequence");
+      }
+      draft.editColumn(owner.table().id(), owner.column().id(), builder -> builder.sequenceId = 0);
+    }
+    draft.editColumn(table.id(), column.id(), builder -> builder.sequenceId = sequence.id());
+  }
+
+  /** Changes the sequence's type, and each bound that was at the limit of the previous type. */
+  void widenSequence(int sequenceId, DataType newType) {
+    Sequence sequence = draft.getSequence(sequenceId);
+    long previousLimit = getMaxValue(sequence.dataType());
+    long minimum =
+        sequence.minimum() == ~previousLimit ? ~getMaxValue(newType) : sequence.minimum();
+    long maximum = sequence.maximum() == previousLimit ? getMaxValue(newType) : sequence.maximum();
+    draft.putSequence(
+        new Sequence(
+            sequenceId,
+            sequence.name(),
+            newType,
+            sequence.start(),
+            sequence.increment(),
+            minimum,
+            maximum));
+  }
+
+  private Sequence addSequence(String name, DataType type, SequenceOptions options) {
+    long increment = Objects.requireNonNullElse(options.increment(), 1L);
+    long maxValue = getMaxValue(type);
+    long minValue = ~maxValue;
+    long minimum = Objects.requireNonNullElse(options.minimum(), increment > 0 ? 1 : minValue);
+    long maximum = Objects.requireNonNullElse(options.maximum(), increment > 0 ? maxValue : -1);
+    long start = Objects.requireNonNullElse(options.start(), increment > 0 ? minimum : maximum);
+    checkOption(increment != 0, "INCREMENT must not be zero");
+    checkOption(
+        maximum <= maxValue,
+        "MAXVALUE (%d) is out of range for sequence data type %s"
+            .formatted(maximum, type.getSqlName()));
+    checkOption(
+        minimum >= minValue,
+        "MINVALUE (%d) is out of range for sequence data type %s"
+            .formatted(minimum, type.getSqlName()));
+    checkOption(
+        minimum < maximum,
+        "MINVALUE (%d) must be less than MAXVALUE (%d)".formatted(minimum, maximum));
+    checkOption(
+        start >= minimum,
+        "START value (%d) cannot be less than MINVALUE (%d)".formatted(start, minimum));
+    checkOption(
+        start <= maximum,
+        "START value (%d) cannot be greater than MAXVALUE (%d)".formatted(start, maximum));
+    var sequence = new Sequence(draft.allocateId(), name, type, start, increment, minimum, maximum);
+    draft.putSequence(sequence);
+    return sequence;
+  }
+
+  private static void checkOption(boolean valid, String message) {
+    if (!valid) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+    }
+  }
+
+  private static long getMaxValue(DataType type) {
+    return switch (type) {
+      case SMALLINT -> Short.MAX_VALUE;
+      case INTEGER -> Integer.MAX_VALUE;
+      default -> Long.MAX_VALUE;
+    };
+  }
+}

@@ -1,0 +1,84 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Table;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a schema in which a SET NULL cascade step could violate another constraint, because a
+ * committed cascade must not fail (I9).
+ *
+ * <p>While a change rolls out, constraints that it drops coexist with those that it adds, so the
+ * rules apply to the union of the two catalogs.
+ */
+final class SetNullRules {
+  private SetNullRules() {}
+
+  static void checkChange(Catalog base, Catalog target) {
+    List<CatalogConstraint> constraints =
+        Stream.of(target, base).flatMap(CatalogConstraint::streamConstraints).toList();
+    for (CatalogConstraint constraint : constraints) {
+      if (constraint instanceof CatalogConstraint.OfForeignKey nulling
+          && nulling.key().onDelete() == ReferentialAction.SET_NULL) {
+        constraints.forEach(other -> checkPair(nulling, other));
+      }
+    }
+  }
+
+  private static void checkPair(CatalogConstraint.OfForeignKey nulling, CatalogConstraint other) {
+    String conflict = findConflict(nulling.key(), other);
+    if (conflict != null) {
+      throw SqlException.createUnsupported("ON DELETE SET NULL on " + conflict)
+          .withField(
+              SqlException.Field.DETAIL,
+              "Constraint \"%s\" on table \"%s\" could violate constraint \"%s\" on table \"%s\" after its delete has committed."
+                  .formatted(
+                      nulling.getName(),
+                      nulling.table().name(),
+                      other.getName(),
+                      other.table().name()))
+          .withField(
+              SqlException.Field.HINT,
+              "Use ON DELETE SET NULL (columns) to clear other columns, or drop one constraint in a separate statement.");
+    }
+  }
+
+  private static @Nullable String findConflict(ForeignKey nulling, CatalogConstraint other) {
+    return switch (other) {
+      case CatalogConstraint.OfKey _ -> null;
+      case CatalogConstraint.OfCheck(Table table, CheckConstraint check) ->
+          clearsAny(nulling, table.id(), check.columnIds())
+              ? "a column of a CHECK constraint"
+              : null;
+      case CatalogConstraint.OfForeignKey constraint -> findKeyConflict(nulling, constraint.key());
+    };
+  }
+
+  private static @Nullable String findKeyConflict(ForeignKey nulling, ForeignKey other) {
+    if (clearsAny(nulling, other.parentTableId(), other.parentColumnIds())) {
+      return "a column that a foreign key references";
+    }
+    if (!clearsAny(nulling, other.childTableId(), other.childColumnIds())) {
+      return null;
+    }
+    if (other.parentIndexId() != nulling.parentIndexId()
+        || !other.childColumnIds().equals(nulling.childColumnIds())) {
+      return "a column that is also in a different foreign key";
+    }
+    return other.matchFull() && !nulling.nulledColumnIds().containsAll(other.childColumnIds())
+        ? "part of a MATCH FULL foreign key"
+        : null;
+  }
+
+  private static boolean clearsAny(ForeignKey nulling, int tableId, List<Integer> columnIds) {
+    return nulling.childTableId() == tableId
+        && !Collections.disjoint(nulling.nulledColumnIds(), columnIds);
+  }
+}

@@ -1,0 +1,40 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.Table;
+import io.kindb.integrity.RowEvaluator;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
+import java.time.ZoneOffset;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates CHECK constraints for work that belongs to no session, such as a validation. */
+public final class SqlRowEvaluator implements RowEvaluator {
+  private final FunctionRegistry functions;
+  private final LongSupplier wallClockMicros;
+
+  public SqlRowEvaluator(FunctionRegistry functions, LongSupplier wallClockMicros) {
+    this.functions = functions;
+    this.wallClockMicros = wallClockMicros;
+  }
+
+  @Override
+  public Predicate<@Nullable Object[]> compileCheck(Table table, CheckConstraint check) {
+    BoundExpression condition =
+        StoredExpressions.bindCheck(
+            functions, table, SqlParser.parseExpression(check.expression()));
+    var context = new DetachedContext(wallClockMicros);
+    return values -> !Boolean.FALSE.equals(condition.evaluate(values, context));
+  }
+
+  @Override
+  public String formatValue(ColumnType type, Object value) {
+    return TypeCodec.of(SqlType.of(type.dataType())).formatText(value, ZoneOffset.UTC);
+  }
+}

@@ -1,0 +1,179 @@
+package io.kindb.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.ValueCodec;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.sql.ast.DdlCommand.RelationKind;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Expression.ColumnReference;
+import io.kindb.sql.ast.Expression.Literal;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.expression.BindingScope;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.parser.SqlFormatter;
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates defaults and CHECK conditions, and formats the text in which the catalog stores them.
+ */
+final class StoredExpressions {
+  /** Stands for a call of nextval, which only the executor can evaluate. */
+  private static final BoundSlot NEXT_VALUE = new BoundSlot(0, SqlType.BIGINT, -1);
+
+  private final CatalogDraft draft;
+  private final FunctionRegistry functions;
+  private final EvaluationContext context;
+
+  StoredExpressions(CatalogDraft draft, FunctionRegistry functions, EvaluationContext context) {
+    this.draft = draft;
+    this.functions = functions;
+    this.context = context;
+  }
+
+  /** Returns {@code expression} and all its subexpressions. */
+  static Stream<Expression> streamNodes(Expression expression) {
+    List<Expression> nodes = new ArrayList<>(List.of(expression));
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.addAll(nodes.get(index).getChildren());
+    }
+    return nodes.stream();
+  }
+
+  static List<String> listColumnNames(Expression expression) {
+    return streamNodes(expression)
+        .filter(ColumnReference.class::isInstance)
+        .map(node -> ((ColumnReference) node).name())
+        .distinct()
+        .toList();
+  }
+
+  /** Binds a condition over a row's values, indexed by column id. */
+  static BoundExpression bindCheck(FunctionRegistry functions, Table table, Expression condition) {
+    BindingScope scope =
+        node -> node instanceof ColumnReference reference ? bindColumn(table, reference) : null;
+    return new ExpressionBinder(functions, ParameterTypes.createEmpty(), scope)
+        .bindCondition(condition, "CHECK");
+  }
+
+  String formatCheck(Table table, Expression condition) {
+    if (bindCheck(functions, table, condition).isVolatile()) {
+      throw SqlException.createUnsupported("a volatile function in a CHECK constraint");
+    }
+    return formatText(
+        condition,
+        node ->
+            node instanceof ColumnReference column
+                ? new ColumnReference(null, column.name())
+                : node);
+  }
+
+  String formatDefault(Column column, Expression expression) {
+    BoundExpression bound = bindDefault(column, expression);
+    if (expression instanceof Literal && bound.type() == SqlType.TIMESTAMPTZ) {
+      // The literal is read once, in this session's time zone.
+      return SqlFormatter.quoteString(
+          TypeCodec.of(bound.type())
+              .formatText(requireNonNull(evaluateConstant(bound)), ZoneOffset.UTC));
+    }
+    return formatText(expression, SequenceReferences::normalizeCall);
+  }
+
+  /** Evaluates a new column's default once, for all existing rows. Returns null for NULL. */
+  byte @Nullable [] encodeMissingValue(Column column) {
+    String text = column.defaultExpression();
+    if (text == null) {
+      return null;
+    }
+    BoundExpression bound = bindDefault(column, SqlParser.parseExpression(text));
+    if (bound.isVolatile() || bound.containsMatch(NEXT_VALUE::equals)) {
+      throw SqlException.createUnsupported("adding a column with a volatile default")
+          .withField(
+              SqlException.Field.HINT,
+              "Add the column without a default, then set the default and update the existing rows.");
+    }
+    Object value = evaluateConstant(bound);
+    if (value == null) {
+      return null;
+    }
+    var writer = new ByteWriter();
+    ValueCodec.writeValue(writer, column.type().dataType(), value);
+    return writer.toByteArray();
+  }
+
+  private @Nullable Object evaluateConstant(BoundExpression expression) {
+    return expression.evaluate(new Object[0], context);
+  }
+
+  private BoundExpression bindDefault(Column column, Expression expression) {
+    var binder =
+        new ExpressionBinder(functions, ParameterTypes.createEmpty(), this::bindDefaultNode);
+    return binder.getCoercer().coerceToColumn(binder.bind(expression), column);
+  }
+
+  private @Nullable BoundExpression bindDefaultNode(Expression node) {
+    if (node instanceof ColumnReference) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression");
+    }
+    QualifiedName sequenceName = SequenceReferences.findSequenceName(node);
+    if (sequenceName == null) {
+      return null;
+    }
+    CatalogRelation relation = requireNonNull(draft.resolveRelation(sequenceName, false));
+    if (relation.getKind() != RelationKind.SEQUENCE) {
+      throw CatalogDraft.createWrongKindError(relation, RelationKind.SEQUENCE);
+    }
+    return NEXT_VALUE;
+  }
+
+  /** Also finds a column that is not public yet, because its CHECK is validated before it is. */
+  private static BoundExpression bindColumn(Table table, ColumnReference reference) {
+    QualifiedName qualifier = reference.table();
+    if (qualifier != null && !qualifier.name().equals(table.name())) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE,
+          "missing FROM-clause entry for table \"%s\"".formatted(qualifier.name()));
+    }
+    Column column =
+        table.columns().reversed().stream()
+            .filter(
+                candidate ->
+                    candidate.name().equals(reference.name())
+                        && candidate.state().isWritable()
+                        && !candidate.hidden())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"%s\" does not exist".formatted(reference.name())));
+    return new BoundColumn(
+        column.id(), SqlType.of(column.type().dataType()), column.type().modifier());
+  }
+
+  /** Parses the text once, because its parentheses can exceed a limit that the original did not. */
+  private static String formatText(Expression expression, UnaryOperator<Expression> substitution) {
+    String text = SqlFormatter.formatExpression(expression, substitution);
+    SqlParser.parseExpression(text);
+    return text;
+  }
+}

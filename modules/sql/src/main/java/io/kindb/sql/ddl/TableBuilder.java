@@ -1,0 +1,51 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.Table;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A mutable copy of a {@link Table}. */
+final class TableBuilder {
+  final List<Column> columns;
+  final List<Index> indexes;
+  final List<CheckConstraint> checks;
+  String name;
+
+  /** Empty while the key is the hidden column. */
+  String primaryKeyName;
+
+  List<Integer> primaryKeyColumnIds;
+  private final Table original;
+
+  TableBuilder(Table table) {
+    original = table;
+    columns = new ArrayList<>(table.columns());
+    indexes = new ArrayList<>(table.indexes());
+    checks = new ArrayList<>(table.checks());
+    name = table.name();
+    primaryKeyName = table.primaryKeyName();
+    primaryKeyColumnIds = table.primaryKeyColumnIds();
+  }
+
+  void replaceCheck(CheckConstraint check, String newName, String expression, boolean validated) {
+    checks.set(
+        checks.indexOf(check),
+        new CheckConstraint(
+            check.id(), newName, expression, check.columnIds(), validated, check.state()));
+  }
+
+  Table buildTable() {
+    return new Table(
+        original.id(),
+        name,
+        List.copyOf(columns),
+        primaryKeyName,
+        primaryKeyColumnIds,
+        List.copyOf(indexes),
+        List.copyOf(checks),
+        original.state());
+  }
+}

@@ -1,0 +1,43 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A visible column with its table. */
+public record TableColumn(Table table, Column column) {
+  public static Stream<TableColumn> streamColumns(Catalog catalog) {
+    return CatalogRelation.streamTables(catalog)
+        .flatMap(
+            table ->
+                table.columns().stream()
+                    .filter(Column::isVisible)
+                    .map(column -> new TableColumn(table, column)));
+  }
+
+  /** Returns the serial or identity column that owns the sequence, if any. */
+  public static @Nullable TableColumn findOwner(Catalog catalog, int sequenceId) {
+    return streamColumns(catalog)
+        .filter(candidate -> candidate.column.sequenceId() == sequenceId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  public static SqlException createUndefinedError(Table table, String columnName) {
+    return new SqlException(
+        SqlState.UNDEFINED_COLUMN, describeColumn(table, columnName) + " does not exist");
+  }
+
+  static SqlException createDuplicateError(Table table, String columnName) {
+    return new SqlException(
+        SqlState.DUPLICATE_COLUMN, describeColumn(table, columnName) + " already exists");
+  }
+
+  static String describeColumn(Table table, String columnName) {
+    return "column \"%s\" of relation \"%s\"".formatted(columnName, table.name());
+  }
+}

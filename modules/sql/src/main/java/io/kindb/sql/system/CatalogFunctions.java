@@ -1,0 +1,158 @@
+package io.kindb.sql.system;
+
+import static io.kindb.sql.type.SqlType.BOOLEAN;
+import static io.kindb.sql.type.SqlType.INTEGER;
+import static io.kindb.sql.type.SqlType.NAME;
+import static io.kindb.sql.type.SqlType.OID;
+import static io.kindb.sql.type.SqlType.REGCLASS;
+import static io.kindb.sql.type.SqlType.TEXT;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ddl.CatalogConstraint;
+import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.ddl.TableColumn;
+import io.kindb.sql.expression.Arguments;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.expression.Signature;
+import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.SqlType;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that describe catalog objects. Most return NULL for an unknown OID. */
+public final class CatalogFunctions {
+  private CatalogFunctions() {}
+
+  public static void register(FunctionRegistry registry) {
+    ReferenceFunctions.register(registry);
+    registerDefinitions(registry);
+    registerProperties(registry);
+    registerAbsentFeatures(registry);
+  }
+
+  private static void registerDefinitions(FunctionRegistry registry) {
+    registry.addNullAccepting(
+        Signature.of("format_type", TEXT, OID, INTEGER), CatalogFunctions::formatType);
+    registry.addImmutable(
+        Signature.of("pg_get_expr", TEXT, TEXT, OID), arguments -> arguments.getText(0));
+    registry.addImmutable(
+        Signature.of("pg_get_expr", TEXT, TEXT, OID, BOOLEAN), arguments -> arguments.getText(0));
+    registry.addStable(
+        Signature.of("pg_get_constraintdef", TEXT, OID),
+        arguments -> formatConstraint(arguments, false));
+    registry.addStable(
+        Signature.of("pg_get_constraintdef", TEXT, OID, BOOLEAN),
+        arguments -> formatConstraint(arguments, arguments.getBoolean(1)));
+    registry.addStable(
+        Signature.of("pg_get_indexdef", TEXT, OID), arguments -> formatIndex(arguments, 0, false));
+    registry.addStable(
+        Signature.of("pg_get_indexdef", TEXT, OID, INTEGER, BOOLEAN),
+        arguments -> formatIndex(arguments, arguments.getInt(1), arguments.getBoolean(2)));
+    registry.addStable(
+        Signature.of("pg_get_serial_sequence", TEXT, TEXT, TEXT),
+        CatalogFunctions::findOwnedSequence);
+  }
+
+  private static void registerProperties(FunctionRegistry registry) {
+    registry.addStable(
+        Signature.of("pg_get_userbyid", NAME, OID),
+        arguments ->
+            arguments.getLong(0) == Oids.ROLE
+                ? arguments.getContext().getUserName()
+                : "unknown (OID=%d)".formatted(arguments.getLong(0)));
+    registry.addStable(
+        Signature.of("pg_table_is_visible", BOOLEAN, OID), CatalogFunctions::isRelationVisible);
+    registry.addImmutable(
+        Signature.of("pg_type_is_visible", BOOLEAN, OID),
+        arguments -> SqlType.findByOid(arguments.getInt(0)) == null ? null : true);
+    registry.addImmutable(
+        Signature.of("pg_encoding_to_char", NAME, INTEGER),
+        arguments -> arguments.getInt(0) == ServerCatalogs.UTF8_ENCODING ? "UTF8" : "");
+  }
+
+  /**
+   * Clients call these for comments, triggers, partitioned tables and others, which cannot exist.
+   */
+  private static void registerAbsentFeatures(FunctionRegistry registry) {
+    for (Signature signature :
+        List.of(
+            Signature.of("obj_description", TEXT, OID),
+            Signature.of("obj_description", TEXT, OID, NAME),
+            Signature.of("shobj_description", TEXT, OID, NAME),
+            Signature.of("col_description", TEXT, OID, INTEGER),
+            Signature.of("pg_get_triggerdef", TEXT, OID, BOOLEAN),
+            Signature.of("pg_get_statisticsobjdef_columns", TEXT, OID))) {
+      registry.addImmutable(signature, _ -> null);
+    }
+    registry.addImmutable(
+        Signature.of("pg_relation_is_publishable", BOOLEAN, REGCLASS), _ -> false);
+    registry.addSetFunction(
+        Signature.of("pg_partition_ancestors", REGCLASS, REGCLASS),
+        _ -> Collections.emptyIterator());
+  }
+
+  private static @Nullable String formatType(Arguments arguments) {
+    if (arguments.findValue(0) == null) {
+      return null;
+    }
+    SqlType type = SqlType.findByOid(arguments.getInt(0));
+    return type == null
+        ? "???"
+        : new ModifiedType(type, arguments.findValue(1) == null ? -1 : arguments.getInt(1))
+            .formatName();
+  }
+
+  private static @Nullable String formatConstraint(Arguments arguments, boolean pretty) {
+    return CatalogConstraint.streamConstraints(arguments.getContext().getCatalog())
+        .filter(constraint -> Oids.getConstraintOid(constraint) == arguments.getLong(0))
+        .findFirst()
+        .map(constraint -> DefinitionFormatter.formatConstraint(constraint, pretty))
+        .orElse(null);
+  }
+
+  /** Returns the index's definition or, if {@code columnNumber} is not 0, that column's name. */
+  private static @Nullable String formatIndex(
+      Arguments arguments, int columnNumber, boolean pretty) {
+    RelationEntry relation = findRelation(arguments);
+    if (relation == null || !(relation.userRelation() instanceof CatalogRelation.OfIndex index)) {
+      return null;
+    }
+    if (columnNumber == 0) {
+      return DefinitionFormatter.formatIndex(index, pretty);
+    }
+    return relation.listAttributes().stream()
+        .filter(attribute -> attribute.number() == columnNumber)
+        .map(attribute -> Identifiers.quoteIdentifier(attribute.name()))
+        .findFirst()
+        .orElse("");
+  }
+
+  private static @Nullable String findOwnedSequence(Arguments arguments) {
+    Catalog catalog = arguments.getContext().getCatalog();
+    QualifiedName tableName = Identifiers.parseQualifiedName(arguments.getText(0));
+    if (!(CatalogRelation.findRelation(catalog, tableName)
+        instanceof CatalogRelation.OfTable(Table table))) {
+      throw CatalogRelation.createUndefinedError(tableName);
+    }
+    Column column = table.findColumn(arguments.getText(1));
+    if (column == null) {
+      throw TableColumn.createUndefinedError(table, arguments.getText(1));
+    }
+    RelationEntry sequence = RelationEntry.findByOid(catalog, column.sequenceId());
+    return sequence == null ? null : CatalogRelation.SCHEMA_NAME + "." + sequence.formatName();
+  }
+
+  private static @Nullable Boolean isRelationVisible(Arguments arguments) {
+    RelationEntry relation = findRelation(arguments);
+    return relation == null ? null : relation.namespace().isInSearchPath();
+  }
+
+  private static @Nullable RelationEntry findRelation(Arguments arguments) {
+    return RelationEntry.findByOid(arguments.getContext().getCatalog(), arguments.getLong(0));
+  }
+}

@@ -1,0 +1,106 @@
+package io.kindb.sql.system;
+
+import static io.kindb.sql.type.SqlType.BIGINT;
+import static io.kindb.sql.type.SqlType.BOOLEAN;
+import static io.kindb.sql.type.SqlType.DOUBLE;
+import static io.kindb.sql.type.SqlType.INTEGER;
+import static io.kindb.sql.type.SqlType.INTEGER_ARRAY;
+import static io.kindb.sql.type.SqlType.TEXT;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.Table;
+import io.kindb.control.NodeStatus;
+import io.kindb.control.PartitionStatus;
+import io.kindb.control.SchemaChangeStatus;
+import io.kindb.integrity.cascade.RunningCascade;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Defines the views of the schema {@code kindb}, which report the cluster's current state. */
+final class ClusterViews {
+  private record CascadeRow(RunningCascade cascade, ZoneId timeZone) {}
+
+  private ClusterViews() {}
+
+  static List<RelationDefinition<?>> defineRelations() {
+    return List.of(defineNodes(), definePartitions(), defineCascades(), defineSchemaChanges());
+  }
+
+  private static RelationDefinition<?> defineNodes() {
+    return new RelationDefinition<NodeStatus>(
+            Namespace.KINDB, "nodes", (sources, _) -> sources.inspector().listNodes())
+        .addColumn("node_id", INTEGER, NodeStatus::nodeId)
+        .addColumn("address", TEXT, node -> node.address().toString())
+        .addColumn("zone", TEXT, NodeStatus::zone)
+        .addColumn("state", TEXT, NodeStatus::state)
+        .addColumn("catalog_version", BIGINT, NodeStatus::catalogVersion)
+        .addColumn("replica_count", INTEGER, NodeStatus::replicaCount)
+        .addColumn("leader_count", INTEGER, NodeStatus::leaderCount)
+        .addColumn("metadata_voter", BOOLEAN, NodeStatus::metadataVoter);
+  }
+
+  private static RelationDefinition<?> definePartitions() {
+    return new RelationDefinition<PartitionStatus>(
+            Namespace.KINDB, "partitions", (sources, _) -> sources.inspector().listPartitions())
+        .addColumn("partition_id", INTEGER, PartitionStatus::partitionId)
+        .addColumn(
+            "leader_node_id",
+            INTEGER,
+            partition -> partition.leaderNodeId() == 0 ? null : partition.leaderNodeId())
+        .addColumn("replica_node_ids", INTEGER_ARRAY, PartitionStatus::replicaNodeIds)
+        .addColumn("state", TEXT, PartitionStatus::state)
+        .addColumn("catalog_version", BIGINT, PartitionStatus::catalogVersion);
+  }
+
+  private static RelationDefinition<?> defineCascades() {
+    return new RelationDefinition<CascadeRow>(
+            Namespace.KINDB, "cascades", ClusterViews::listCascades)
+        .addColumn("table_name", TEXT, row -> row.cascade().table().name())
+        .addColumn("key", TEXT, ClusterViews::formatKey)
+        .addColumn("catalog_version", BIGINT, row -> row.cascade().catalogVersion())
+        .addColumn("age_ms", BIGINT, row -> row.cascade().ageMillis())
+        .addColumn("rows_done", BIGINT, row -> row.cascade().rowCount());
+  }
+
+  private static RelationDefinition<?> defineSchemaChanges() {
+    return new RelationDefinition<SchemaChangeStatus>(
+            Namespace.KINDB,
+            "schema_changes",
+            (sources, _) -> sources.inspector().listSchemaChanges())
+        .addColumn("job_id", BIGINT, SchemaChangeStatus::jobId)
+        .addColumn("statement", TEXT, SchemaChangeStatus::statement)
+        .addColumn("state", TEXT, SchemaChangeStatus::state)
+        .addColumn("progress", DOUBLE, SchemaChangeStatus::progress)
+        .addColumn("error", TEXT, SchemaChangeStatus::error);
+  }
+
+  private static Promise<List<CascadeRow>> listCascades(
+      SystemSources sources, EvaluationContext context) {
+    return sources
+        .cascadeLister()
+        .get()
+        .map(
+            cascades ->
+                cascades.stream()
+                    .map(cascade -> new CascadeRow(cascade, context.getTimeZone()))
+                    .toList());
+  }
+
+  /** Formats the deleted row's key as its values in parentheses. */
+  private static String formatKey(CascadeRow row) {
+    Table table = row.cascade().table();
+    List<String> values = new ArrayList<>();
+    for (int index = 0; index < row.cascade().keyValues().size(); index++) {
+      Column column = table.columns().get(table.primaryKeyColumnIds().get(index));
+      values.add(
+          TypeCodec.of(SqlType.of(column.type().dataType()))
+              .formatText(row.cascade().keyValues().get(index), row.timeZone()));
+    }
+    return "(" + String.join(", ", values) + ")";
+  }
+}

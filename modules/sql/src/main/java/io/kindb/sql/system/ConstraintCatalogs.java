@@ -1,0 +1,182 @@
+package io.kindb.sql.system;
+
+import static io.kindb.sql.system.RelationDefinition.defineCatalog;
+import static io.kindb.sql.type.SqlType.BOOLEAN;
+import static io.kindb.sql.type.SqlType.INT2VECTOR;
+import static io.kindb.sql.type.SqlType.INTEGER;
+import static io.kindb.sql.type.SqlType.INTERNAL_CHAR;
+import static io.kindb.sql.type.SqlType.NAME;
+import static io.kindb.sql.type.SqlType.OID;
+import static io.kindb.sql.type.SqlType.SMALLINT;
+import static io.kindb.sql.type.SqlType.SMALLINT_ARRAY;
+import static io.kindb.sql.type.SqlType.TEXT;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.sql.ddl.CatalogConstraint;
+import io.kindb.sql.ddl.CatalogConstraint.OfCheck;
+import io.kindb.sql.ddl.CatalogConstraint.OfForeignKey;
+import io.kindb.sql.ddl.CatalogConstraint.OfKey;
+import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.ddl.CatalogRelation.OfIndex;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Defines the pg_catalog relations that describe indexes and constraints. */
+final class ConstraintCatalogs {
+  private ConstraintCatalogs() {}
+
+  static List<RelationDefinition<?>> defineRelations() {
+    return List.of(defineIndexes(), defineIndexView(), defineConstraints());
+  }
+
+  static List<Integer> listColumnIds(CatalogConstraint constraint) {
+    return switch (constraint) {
+      case OfKey key -> key.key().index().columnIds();
+      case OfCheck check -> check.check().columnIds();
+      case OfForeignKey foreignKey -> foreignKey.key().childColumnIds();
+    };
+  }
+
+  static ForeignKey.Timing getTiming(CatalogConstraint constraint) {
+    return constraint instanceof OfForeignKey foreignKey
+        ? foreignKey.key().timing()
+        : ForeignKey.Timing.NOT_DEFERRABLE;
+  }
+
+  static boolean isValidated(CatalogConstraint constraint) {
+    return switch (constraint) {
+      case OfKey _ -> true;
+      case OfCheck check -> check.check().validated();
+      case OfForeignKey foreignKey -> foreignKey.key().validated();
+    };
+  }
+
+  private static RelationDefinition<?> defineIndexes() {
+    return defineCatalog("pg_index", ConstraintCatalogs::streamIndexes)
+        .addColumn("indexrelid", OID, Oids::getRelationOid)
+        .addColumn("indrelid", OID, index -> index.table().id())
+        .addColumn("indnatts", SMALLINT, index -> index.index().columnIds().size())
+        .addColumn("indnkeyatts", SMALLINT, index -> index.index().columnIds().size())
+        .addColumn("indisunique", BOOLEAN, index -> index.index().kind() == Index.Kind.UNIQUE)
+        .addColumn("indisprimary", BOOLEAN, OfIndex::isPrimaryKey)
+        .addConstants(
+            BOOLEAN,
+            false,
+            "indnullsnotdistinct",
+            "indisexclusion",
+            "indisclustered",
+            "indisreplident")
+        .addConstants(BOOLEAN, true, "indimmediate", "indisvalid", "indisready", "indislive")
+        .addColumn(
+            "indkey",
+            INT2VECTOR,
+            index -> AttributeEntry.listNumbers(index.table(), index.index().columnIds()))
+        .addColumn(
+            "indoption",
+            INT2VECTOR,
+            index -> Collections.nCopies(index.index().columnIds().size(), 0))
+        .addConstants(TEXT, null, "indexprs", "indpred");
+  }
+
+  private static RelationDefinition<?> defineIndexView() {
+    return defineCatalog("pg_indexes", ConstraintCatalogs::streamIndexes)
+        .addConstants(NAME, CatalogRelation.SCHEMA_NAME, "schemaname")
+        .addColumn("tablename", NAME, index -> index.table().name())
+        .addColumn("indexname", NAME, OfIndex::getName)
+        .addConstants(NAME, null, "tablespace")
+        .addColumn("indexdef", TEXT, index -> DefinitionFormatter.formatIndex(index, false));
+  }
+
+  private static RelationDefinition<?> defineConstraints() {
+    return defineCatalog("pg_constraint", CatalogConstraint::streamConstraints)
+        .addColumn("oid", OID, Oids::getConstraintOid)
+        .addColumn("conname", NAME, CatalogConstraint::getName)
+        .addConstants(OID, Namespace.PUBLIC.getOid(), "connamespace")
+        .addColumn("contype", INTERNAL_CHAR, ConstraintCatalogs::getTypeCode)
+        .addColumn(
+            "condeferrable",
+            BOOLEAN,
+            constraint -> getTiming(constraint) != ForeignKey.Timing.NOT_DEFERRABLE)
+        .addColumn(
+            "condeferred",
+            BOOLEAN,
+            constraint -> getTiming(constraint) == ForeignKey.Timing.INITIALLY_DEFERRED)
+        .addColumn("convalidated", BOOLEAN, ConstraintCatalogs::isValidated)
+        .addColumn("conrelid", OID, constraint -> constraint.table().id())
+        .addConstants(OID, 0, "contypid", "conparentid")
+        .addColumn("conindid", OID, ConstraintCatalogs::getIndexOid)
+        .addColumn(
+            "confrelid",
+            OID,
+            constraint -> constraint instanceof OfForeignKey key ? key.parent().id() : 0)
+        .addColumn(
+            "confupdtype",
+            INTERNAL_CHAR,
+            constraint ->
+                constraint instanceof OfForeignKey key ? getActionCode(key.key().onUpdate()) : " ")
+        .addColumn(
+            "confdeltype",
+            INTERNAL_CHAR,
+            constraint ->
+                constraint instanceof OfForeignKey key ? getActionCode(key.key().onDelete()) : " ")
+        .addColumn(
+            "confmatchtype",
+            INTERNAL_CHAR,
+            constraint -> constraint instanceof OfForeignKey key ? getMatchCode(key.key()) : " ")
+        .addConstants(BOOLEAN, true, "conislocal")
+        .addConstants(INTEGER, 0, "coninhcount")
+        .addColumn("connoinherit", BOOLEAN, constraint -> !(constraint instanceof OfCheck))
+        .addColumn(
+            "conkey",
+            SMALLINT_ARRAY,
+            constraint -> AttributeEntry.listNumbers(constraint.table(), listColumnIds(constraint)))
+        .addColumn(
+            "confkey",
+            SMALLINT_ARRAY,
+            constraint ->
+                constraint instanceof OfForeignKey key
+                    ? AttributeEntry.listNumbers(key.parent(), key.key().parentColumnIds())
+                    : null)
+        .addColumn(
+            "conbin",
+            TEXT,
+            constraint -> constraint instanceof OfCheck check ? check.check().expression() : null);
+  }
+
+  private static Stream<OfIndex> streamIndexes(Catalog catalog) {
+    return CatalogRelation.streamTables(catalog).flatMap(CatalogRelation::streamIndexes);
+  }
+
+  private static String getTypeCode(CatalogConstraint constraint) {
+    return switch (constraint) {
+      case OfKey(OfIndex key) -> key.isPrimaryKey() ? "p" : "u";
+      case OfCheck _ -> "c";
+      case OfForeignKey _ -> "f";
+    };
+  }
+
+  private static long getIndexOid(CatalogConstraint constraint) {
+    return switch (constraint) {
+      case OfKey(OfIndex key) -> Oids.getRelationOid(key);
+      case OfCheck _ -> 0;
+      case OfForeignKey key -> Oids.getIndexOid(key.parent(), key.key().parentIndexId());
+    };
+  }
+
+  private static String getActionCode(ReferentialAction action) {
+    return switch (action) {
+      case NO_ACTION -> "a";
+      case RESTRICT -> "r";
+      case CASCADE -> "c";
+      case SET_NULL -> "n";
+    };
+  }
+
+  private static String getMatchCode(ForeignKey key) {
+    return key.matchFull() ? "f" : "s";
+  }
+}

@@ -1,0 +1,96 @@
+package io.kindb.sql.system;
+
+import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
+
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ddl.CatalogConstraint;
+import io.kindb.sql.ddl.CatalogRelation;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Formats indexes and constraints as {@code pg_get_indexdef} and {@code pg_get_constraintdef} do.
+ */
+final class DefinitionFormatter {
+  private DefinitionFormatter() {}
+
+  static String formatIndex(CatalogRelation.OfIndex relation, boolean pretty) {
+    Index index = relation.index();
+    return "CREATE %sINDEX %s ON %s%s USING btree %s%s"
+        .formatted(
+            index.kind() == Index.Kind.UNIQUE ? "UNIQUE " : "",
+            quoteIdentifier(index.name()),
+            pretty ? "" : CatalogRelation.SCHEMA_NAME + ".",
+            quoteIdentifier(relation.table().name()),
+            formatColumns(relation.table(), index.columnIds()),
+            index.kind() == Index.Kind.LOCAL ? " WITH (local='true')" : "");
+  }
+
+  static String formatConstraint(CatalogConstraint constraint, boolean pretty) {
+    String body =
+        switch (constraint) {
+          case CatalogConstraint.OfKey key ->
+              formatColumns(key.table(), key.key().index().columnIds());
+          case CatalogConstraint.OfCheck check ->
+              formatCondition(check.check().expression(), pretty);
+          case CatalogConstraint.OfForeignKey key -> formatForeignKey(key);
+        };
+    return getConstraintKeyword(constraint)
+        + " "
+        + body
+        + (ConstraintCatalogs.isValidated(constraint) ? "" : " NOT VALID");
+  }
+
+  static String getConstraintKeyword(CatalogConstraint constraint) {
+    return switch (constraint) {
+      case CatalogConstraint.OfKey key -> key.key().isPrimaryKey() ? "PRIMARY KEY" : "UNIQUE";
+      case CatalogConstraint.OfCheck _ -> "CHECK";
+      case CatalogConstraint.OfForeignKey _ -> "FOREIGN KEY";
+    };
+  }
+
+  static String formatAction(ReferentialAction action) {
+    return action.name().replace('_', ' ');
+  }
+
+  /** A condition is boolean, so its text starts with a parenthesis only if that encloses it all. */
+  private static String formatCondition(String text, boolean pretty) {
+    return pretty && text.startsWith("(") && text.endsWith(")") ? text : "(" + text + ")";
+  }
+
+  private static String formatForeignKey(CatalogConstraint.OfForeignKey constraint) {
+    ForeignKey key = constraint.key();
+    var text = new StringBuilder(formatColumns(constraint.table(), key.childColumnIds()));
+    text.append(" REFERENCES ")
+        .append(quoteIdentifier(constraint.parent().name()))
+        .append(formatColumns(constraint.parent(), key.parentColumnIds()));
+    if (key.matchFull()) {
+      text.append(" MATCH FULL");
+    }
+    if (key.onUpdate() != ReferentialAction.NO_ACTION) {
+      text.append(" ON UPDATE ").append(formatAction(key.onUpdate()));
+    }
+    if (key.onDelete() != ReferentialAction.NO_ACTION) {
+      text.append(" ON DELETE ").append(formatAction(key.onDelete()));
+    }
+    if (key.onDelete() == ReferentialAction.SET_NULL
+        && !key.nulledColumnIds().equals(key.childColumnIds())) {
+      text.append(' ').append(formatColumns(constraint.table(), key.nulledColumnIds()));
+    }
+    return text
+        + switch (key.timing()) {
+          case NOT_DEFERRABLE -> "";
+          case INITIALLY_IMMEDIATE -> " DEFERRABLE";
+          case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
+        };
+  }
+
+  private static String formatColumns(Table table, List<Integer> columnIds) {
+    return columnIds.stream()
+        .map(columnId -> quoteIdentifier(table.columns().get(columnId).name()))
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+}

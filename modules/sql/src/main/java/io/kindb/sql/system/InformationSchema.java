@@ -1,0 +1,243 @@
+package io.kindb.sql.system;
+
+import static io.kindb.sql.type.SqlType.INTEGER;
+import static io.kindb.sql.type.SqlType.NAME;
+import static io.kindb.sql.type.SqlType.VARCHAR;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ddl.CatalogConstraint;
+import io.kindb.sql.ddl.CatalogConstraint.OfCheck;
+import io.kindb.sql.ddl.CatalogConstraint.OfForeignKey;
+import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.ddl.TableColumn;
+import io.kindb.sql.expression.EvaluationContext;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Defines the SQL standard's views of schemas, tables, columns, sequences and constraints. */
+final class InformationSchema {
+  /** One column of a constraint. {@code table} is the table that has the column. */
+  private record ColumnUsage(
+      CatalogConstraint constraint, Table table, int columnId, int position) {}
+
+  private InformationSchema() {}
+
+  static List<RelationDefinition<?>> defineRelations() {
+    return List.of(
+        defineSchemata(),
+        defineTables(),
+        defineColumns(),
+        defineSequences(),
+        defineTableConstraints(),
+        defineReferentialConstraints(),
+        defineKeyColumnUsage(),
+        defineConstraintColumnUsage());
+  }
+
+  private static RelationDefinition<?> defineSchemata() {
+    return defineView("schemata", _ -> Stream.of(Namespace.values()))
+        .addContextColumn("catalog_name", NAME, EvaluationContext::getDatabaseName)
+        .addColumn("schema_name", NAME, Namespace::getName)
+        .addContextColumn("schema_owner", NAME, EvaluationContext::getUserName);
+  }
+
+  private static RelationDefinition<?> defineTables() {
+    return addTableName(defineView("tables", InformationSchema::streamTables), table -> table)
+        .addColumn("table_type", VARCHAR, table -> table.isTable() ? "BASE TABLE" : "VIEW");
+  }
+
+  private static RelationDefinition<?> defineColumns() {
+    return addTableName(
+            defineView(
+                "columns",
+                catalog -> streamTables(catalog).flatMap(table -> table.listAttributes().stream())),
+            AttributeEntry::relation)
+        .addColumn("column_name", NAME, AttributeEntry::name)
+        .addColumn("ordinal_position", INTEGER, AttributeEntry::number)
+        .addColumn("column_default", VARCHAR, AttributeEntry::findDefault)
+        .addColumn("is_nullable", VARCHAR, column -> formatFlag(!column.isNotNull()))
+        .addColumn(
+            "data_type",
+            VARCHAR,
+            column -> column.type().isArray() ? "ARRAY" : column.type().getSqlName())
+        .addColumn(
+            "character_maximum_length",
+            INTEGER,
+            column -> TypeAttributes.findMaxLength(column.getModifiedType()))
+        .addColumn(
+            "numeric_precision",
+            INTEGER,
+            column -> TypeAttributes.findPrecision(column.getModifiedType()))
+        .addColumn(
+            "numeric_scale", INTEGER, column -> TypeAttributes.findScale(column.getModifiedType()))
+        .addColumn(
+            "datetime_precision",
+            INTEGER,
+            column -> TypeAttributes.findTimePrecision(column.getModifiedType()))
+        .addConstants(NAME, Namespace.PG_CATALOG.getName(), "udt_schema")
+        .addColumn("udt_name", NAME, column -> column.type().getInternalName())
+        .addColumn(
+            "is_identity",
+            VARCHAR,
+            column -> formatFlag(column.getIdentity() != Column.Identity.NONE))
+        .addColumn(
+            "identity_generation",
+            VARCHAR,
+            column ->
+                column.getIdentity() == Column.Identity.NONE
+                    ? null
+                    : column.getIdentity().name().replace('_', ' '))
+        .addConstants(VARCHAR, "NEVER", "is_generated");
+  }
+
+  private static RelationDefinition<?> defineSequences() {
+    return addUserObjectName(
+            defineView("sequences", InformationSchema::streamSequences), "sequence", Sequence::name)
+        .addColumn("data_type", VARCHAR, sequence -> sequence.dataType().getSqlName())
+        .addColumn("start_value", VARCHAR, sequence -> Long.toString(sequence.start()))
+        .addColumn("minimum_value", VARCHAR, sequence -> Long.toString(sequence.minimum()))
+        .addColumn("maximum_value", VARCHAR, sequence -> Long.toString(sequence.maximum()))
+        .addColumn("increment", VARCHAR, sequence -> Long.toString(sequence.increment()))
+        .addConstants(VARCHAR, formatFlag(false), "cycle_option");
+  }
+
+  private static RelationDefinition<?> defineTableConstraints() {
+    var view =
+        addUserObjectName(
+            defineView("table_constraints", CatalogConstraint::streamConstraints),
+            "constraint",
+            CatalogConstraint::getName);
+    return addUserObjectName(view, "table", constraint -> constraint.table().name())
+        .addColumn("constraint_type", VARCHAR, DefinitionFormatter::getConstraintKeyword)
+        .addColumn(
+            "is_deferrable",
+            VARCHAR,
+            constraint ->
+                formatFlag(
+                    ConstraintCatalogs.getTiming(constraint) != ForeignKey.Timing.NOT_DEFERRABLE))
+        .addColumn(
+            "initially_deferred",
+            VARCHAR,
+            constraint ->
+                formatFlag(
+                    ConstraintCatalogs.getTiming(constraint)
+                        == ForeignKey.Timing.INITIALLY_DEFERRED));
+  }
+
+  private static RelationDefinition<?> defineReferentialConstraints() {
+    var view =
+        addUserObjectName(
+            defineView("referential_constraints", InformationSchema::streamForeignKeys),
+            "constraint",
+            OfForeignKey::getName);
+    return addUserObjectName(
+            view,
+            "unique_constraint",
+            key ->
+                key.key().referencesPrimaryKey()
+                    ? key.parent().primaryKeyName()
+                    : key.parent().getIndex(key.key().parentIndexId()).name())
+        .addColumn("match_option", VARCHAR, key -> key.key().matchFull() ? "FULL" : "NONE")
+        .addColumn(
+            "update_rule", VARCHAR, key -> DefinitionFormatter.formatAction(key.key().onUpdate()))
+        .addColumn(
+            "delete_rule", VARCHAR, key -> DefinitionFormatter.formatAction(key.key().onDelete()));
+  }
+
+  private static RelationDefinition<?> defineKeyColumnUsage() {
+    return defineColumnUsage(
+            "key_column_usage",
+            constraint ->
+                constraint instanceof OfCheck ? Stream.empty() : streamOwnColumns(constraint))
+        .addColumn("ordinal_position", INTEGER, ColumnUsage::position)
+        .addColumn(
+            "position_in_unique_constraint",
+            INTEGER,
+            usage -> usage.constraint() instanceof OfForeignKey ? usage.position() : null);
+  }
+
+  private static RelationDefinition<?> defineConstraintColumnUsage() {
+    return defineColumnUsage(
+        "constraint_column_usage",
+        constraint ->
+            constraint instanceof OfForeignKey key
+                ? streamUsages(key, key.parent(), key.key().parentColumnIds())
+                : streamOwnColumns(constraint));
+  }
+
+  private static RelationDefinition<ColumnUsage> defineColumnUsage(
+      String name, Function<CatalogConstraint, Stream<ColumnUsage>> usages) {
+    var view =
+        addUserObjectName(
+            defineView(
+                name, catalog -> CatalogConstraint.streamConstraints(catalog).flatMap(usages)),
+            "constraint",
+            usage -> usage.constraint().getName());
+    return addUserObjectName(view, "table", usage -> usage.table().name())
+        .addColumn(
+            "column_name", NAME, usage -> usage.table().columns().get(usage.columnId()).name());
+  }
+
+  private static <R> RelationDefinition<R> defineView(
+      String name, Function<Catalog, Stream<R>> objects) {
+    return RelationDefinition.defineLocal(
+        Namespace.INFORMATION_SCHEMA, name, context -> objects.apply(context.getCatalog()));
+  }
+
+  private static <R> RelationDefinition<R> addTableName(
+      RelationDefinition<R> view, Function<R, RelationEntry> table) {
+    return view.addContextColumn("table_catalog", NAME, EvaluationContext::getDatabaseName)
+        .addColumn("table_schema", NAME, row -> table.apply(row).namespace().getName())
+        .addColumn("table_name", NAME, row -> table.apply(row).name());
+  }
+
+  /** Adds the columns {@code prefix_catalog}, {@code prefix_schema} and {@code prefix_name}. */
+  private static <R> RelationDefinition<R> addUserObjectName(
+      RelationDefinition<R> view, String prefix, Function<R, String> name) {
+    return view.addContextColumn(prefix + "_catalog", NAME, EvaluationContext::getDatabaseName)
+        .addConstants(NAME, CatalogRelation.SCHEMA_NAME, prefix + "_schema")
+        .addColumn(prefix + "_name", NAME, name::apply);
+  }
+
+  private static Stream<RelationEntry> streamTables(Catalog catalog) {
+    return RelationEntry.streamEntries(catalog)
+        .filter(entry -> entry.userRelation() == null || entry.isTable());
+  }
+
+  /** As in PostgreSQL, omits the sequences of identity columns. */
+  private static Stream<Sequence> streamSequences(Catalog catalog) {
+    return catalog.sequences().stream()
+        .filter(
+            sequence -> {
+              TableColumn owner = TableColumn.findOwner(catalog, sequence.id());
+              return owner == null || owner.column().identity() == Column.Identity.NONE;
+            });
+  }
+
+  private static Stream<OfForeignKey> streamForeignKeys(Catalog catalog) {
+    return CatalogConstraint.streamConstraints(catalog)
+        .filter(OfForeignKey.class::isInstance)
+        .map(OfForeignKey.class::cast);
+  }
+
+  private static Stream<ColumnUsage> streamOwnColumns(CatalogConstraint constraint) {
+    return streamUsages(
+        constraint, constraint.table(), ConstraintCatalogs.listColumnIds(constraint));
+  }
+
+  private static Stream<ColumnUsage> streamUsages(
+      CatalogConstraint constraint, Table table, List<Integer> columnIds) {
+    return IntStream.range(0, columnIds.size())
+        .mapToObj(index -> new ColumnUsage(constraint, table, columnIds.get(index), index + 1));
+  }
+
+  private static String formatFlag(boolean flag) {
+    return flag ? "YES" : "NO";
+  }
+}

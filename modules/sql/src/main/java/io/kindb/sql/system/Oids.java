@@ -1,0 +1,55 @@
+package io.kindb.sql.system;
+
+import io.kindb.catalog.Index;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ddl.CatalogConstraint;
+import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCategory;
+
+/**
+ * Object identifiers. A table, index, constraint or sequence has its catalog id as its OID. System
+ * objects that PostgreSQL also has keep PostgreSQL's OIDs where clients rely on them.
+ */
+final class Oids {
+  static final long DATABASE = 5;
+  static final long ROLE = 10;
+  static final long HEAP_ACCESS_METHOD = 2;
+  static final long BTREE_ACCESS_METHOD = 403;
+  static final long DEFAULT_COLLATION = 100;
+  static final long DEFAULT_TABLESPACE = 1663;
+  static final long PG_CLASS = 1259;
+  static final long FIRST_SYSTEM_RELATION = 12_000;
+
+  /** A primary key has its table's id in the catalog, and needs an OID of its own. */
+  private static final long PRIMARY_KEY_OFFSET = 1L << 31;
+
+  private Oids() {}
+
+  static long getRelationOid(CatalogRelation relation) {
+    return switch (relation) {
+      case CatalogRelation.OfTable(Table table) -> table.id();
+      case CatalogRelation.OfIndex(Table table, Index index) -> getIndexOid(table, index.id());
+      case CatalogRelation.OfSequence(Sequence sequence) -> sequence.id();
+    };
+  }
+
+  static long getIndexOid(Table table, int indexId) {
+    return indexId == table.id() ? PRIMARY_KEY_OFFSET + indexId : indexId;
+  }
+
+  static long getConstraintOid(CatalogConstraint constraint) {
+    return switch (constraint) {
+      case CatalogConstraint.OfKey key -> getRelationOid(key.key());
+      case CatalogConstraint.OfCheck check -> check.check().id();
+      case CatalogConstraint.OfForeignKey foreignKey -> foreignKey.key().id();
+    };
+  }
+
+  static long getCollationOid(SqlType type) {
+    return type.getCategory() == TypeCategory.STRING && type != SqlType.INTERNAL_CHAR
+        ? DEFAULT_COLLATION
+        : 0;
+  }
+}

@@ -1,0 +1,157 @@
+package io.kindb.sql.system;
+
+import static io.kindb.sql.type.SqlType.OID;
+import static io.kindb.sql.type.SqlType.REGCLASS;
+import static io.kindb.sql.type.SqlType.REGNAMESPACE;
+import static io.kindb.sql.type.SqlType.REGPROC;
+import static io.kindb.sql.type.SqlType.REGROLE;
+import static io.kindb.sql.type.SqlType.REGTYPE;
+import static io.kindb.sql.type.SqlType.TEXT;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.Expression.Cast;
+import io.kindb.sql.ast.Expression.Literal;
+import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.expression.Signature;
+import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.ObjectReference;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts names and OIDs to the {@code reg} types, such as {@code regclass}. */
+final class ReferenceFunctions {
+  /** The only functions that pg_type names. Drivers recognize an array type by the first. */
+  private static final List<ObjectReference> FUNCTIONS =
+      List.of(new ObjectReference(750, "array_in"), ObjectReference.createUnnamed(0));
+
+  /** Finds an object by a key, which is its OID or the text of its name. */
+  private interface Lookup<K> {
+    @Nullable ObjectReference findObject(K key, EvaluationContext context);
+  }
+
+  private ReferenceFunctions() {}
+
+  static void register(FunctionRegistry registry) {
+    addType(
+        registry,
+        REGCLASS,
+        "relation",
+        SqlState.UNDEFINED_TABLE,
+        (text, context) ->
+            describeRelation(
+                RelationEntry.findByName(
+                    context.getCatalog(), Identifiers.parseQualifiedName(text))),
+        (oid, context) -> describeRelation(RelationEntry.findByOid(context.getCatalog(), oid)));
+    addType(
+        registry,
+        REGTYPE,
+        "type",
+        SqlState.UNDEFINED_OBJECT,
+        (text, _) -> describeType(findType(text)),
+        (oid, _) -> describeType(SqlType.findByOid(oid.intValue())));
+    addListedType(
+        registry,
+        REGNAMESPACE,
+        "schema",
+        SqlState.INVALID_SCHEMA_NAME,
+        _ ->
+            Stream.of(Namespace.values())
+                .map(namespace -> new ObjectReference(namespace.getOid(), namespace.getName())));
+    addListedType(
+        registry,
+        REGROLE,
+        "role",
+        SqlState.UNDEFINED_OBJECT,
+        context -> Stream.of(new ObjectReference(Oids.ROLE, context.getUserName())));
+    addListedType(
+        registry, REGPROC, "function", SqlState.UNDEFINED_FUNCTION, _ -> FUNCTIONS.stream());
+  }
+
+  static ObjectReference getInputFunction(SqlType type) {
+    return type.getInternalName().startsWith("_") ? FUNCTIONS.getFirst() : FUNCTIONS.getLast();
+  }
+
+  private static void addListedType(
+      FunctionRegistry registry,
+      SqlType type,
+      String noun,
+      SqlState undefinedState,
+      Function<EvaluationContext, Stream<ObjectReference>> objects) {
+    addType(
+        registry,
+        type,
+        noun,
+        undefinedState,
+        (text, context) ->
+            objects
+                .apply(context)
+                .filter(object -> object.name().equals(Identifiers.parseQualifiedName(text).name()))
+                .findFirst()
+                .orElse(null),
+        (oid, context) ->
+            objects.apply(context).filter(object -> object.oid() == oid).findFirst().orElse(null));
+  }
+
+  /** Adds the casts from text and oid, and {@code to_reg...}, which returns null for no object. */
+  private static void addType(
+      FunctionRegistry registry,
+      SqlType type,
+      String noun,
+      SqlState undefinedState,
+      Lookup<String> byName,
+      Lookup<Long> byOid) {
+    String name = type.getInternalName();
+    BiFunction<Long, EvaluationContext, ObjectReference> resolveOid =
+        (oid, context) ->
+            Objects.requireNonNullElse(
+                byOid.findObject(oid, context), ObjectReference.createUnnamed(oid));
+    registry.addStable(
+        Signature.of(name, type, OID),
+        arguments -> resolveOid.apply(arguments.getLong(0), arguments.getContext()));
+    registry.addStable(
+        Signature.of("to_" + name, type, TEXT),
+        arguments -> byName.findObject(arguments.getText(0), arguments.getContext()));
+    registry.addStable(
+        Signature.of(name, type, TEXT),
+        arguments -> {
+          String text = arguments.getText(0);
+          if (text.matches("[0-9]+")) {
+            return resolveOid.apply(
+                (Long) TypeCodec.of(OID).parseText(text, ZoneOffset.UTC), arguments.getContext());
+          }
+          ObjectReference object = byName.findObject(text, arguments.getContext());
+          if (object == null) {
+            throw new SqlException(
+                undefinedState, "%s \"%s\" does not exist".formatted(noun, text));
+          }
+          return object;
+        });
+  }
+
+  private static @Nullable SqlType findType(String text) {
+    if (!(SqlParser.parseExpression("NULL::" + text) instanceof Cast(Literal _, TypeName name))) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "invalid type name \"%s\"".formatted(text));
+    }
+    SqlType type = SqlType.findByInternalName(name.name());
+    return type != null && name.array() ? type.findArrayType() : type;
+  }
+
+  private static @Nullable ObjectReference describeRelation(@Nullable RelationEntry relation) {
+    return relation == null ? null : new ObjectReference(relation.oid(), relation.formatName());
+  }
+
+  private static @Nullable ObjectReference describeType(@Nullable SqlType type) {
+    return type == null ? null : new ObjectReference(type.getOid(), type.getSqlName());
+  }
+}

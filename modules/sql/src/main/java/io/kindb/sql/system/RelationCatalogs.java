@@ -1,0 +1,194 @@
+package io.kindb.sql.system;
+
+import static io.kindb.sql.system.RelationDefinition.defineCatalog;
+import static io.kindb.sql.type.SqlType.BIGINT;
+import static io.kindb.sql.type.SqlType.BOOLEAN;
+import static io.kindb.sql.type.SqlType.INTEGER;
+import static io.kindb.sql.type.SqlType.INTERNAL_CHAR;
+import static io.kindb.sql.type.SqlType.NAME;
+import static io.kindb.sql.type.SqlType.OID;
+import static io.kindb.sql.type.SqlType.REAL;
+import static io.kindb.sql.type.SqlType.SMALLINT;
+import static io.kindb.sql.type.SqlType.TEXT;
+import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.ddl.TableColumn;
+import io.kindb.sql.expression.EvaluationContext;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Defines the pg_catalog relations that describe tables, columns and sequences. */
+final class RelationCatalogs {
+  private record ClassRow(RelationEntry entry, boolean hasForeignKeys) {}
+
+  private RelationCatalogs() {}
+
+  static List<RelationDefinition<?>> defineRelations() {
+    return List.of(
+        defineClasses(),
+        defineAttributes(),
+        defineDefaults(),
+        defineSequences(),
+        defineDependencies(),
+        defineTables());
+  }
+
+  /** PostgreSQL implements foreign keys as triggers, so psql looks for them if relhastriggers. */
+  private static RelationDefinition<?> defineClasses() {
+    return defineCatalog("pg_class", RelationCatalogs::streamClasses)
+        .addColumn("oid", OID, row -> row.entry().oid())
+        .addColumn("relname", NAME, row -> row.entry().name())
+        .addColumn("relnamespace", OID, row -> row.entry().namespace().getOid())
+        .addConstants(
+            OID, 0, "reltype", "reloftype", "relfilenode", "reltablespace", "reltoastrelid")
+        .addConstants(OID, Oids.ROLE, "relowner")
+        .addColumn("relam", OID, row -> getAccessMethod(row.entry()))
+        .addConstants(INTEGER, 0, "relpages", "relallvisible")
+        .addConstants(REAL, -1.0, "reltuples")
+        .addColumn(
+            "relhasindex",
+            BOOLEAN,
+            row ->
+                row.entry().userRelation() instanceof CatalogRelation.OfTable(Table table)
+                    && hasIndexes(table))
+        .addConstants(INTERNAL_CHAR, "p", "relpersistence")
+        .addColumn("relkind", INTERNAL_CHAR, row -> row.entry().getKindCode())
+        .addColumn("relnatts", SMALLINT, row -> row.entry().listAttributes().size())
+        .addColumn(
+            "relchecks",
+            SMALLINT,
+            row ->
+                row.entry().userRelation() instanceof CatalogRelation.OfTable(Table table)
+                    ? table.checks().size()
+                    : 0)
+        .addColumn("relhastriggers", BOOLEAN, ClassRow::hasForeignKeys)
+        .addConstants(
+            BOOLEAN,
+            false,
+            "relisshared",
+            "relhasrules",
+            "relhassubclass",
+            "relrowsecurity",
+            "relforcerowsecurity",
+            "relispartition")
+        .addConstants(BOOLEAN, true, "relispopulated")
+        .addColumn("relreplident", INTERNAL_CHAR, row -> row.entry().isTable() ? "d" : "n")
+        .addConstants(TEXT_ARRAY, null, "relacl", "reloptions")
+        .addConstants(TEXT, null, "relpartbound");
+  }
+
+  private static RelationDefinition<?> defineAttributes() {
+    return defineCatalog("pg_attribute", AttributeEntry::streamEntries)
+        .addColumn("attrelid", OID, attribute -> attribute.relation().oid())
+        .addColumn("attname", NAME, AttributeEntry::name)
+        .addColumn("atttypid", OID, attribute -> attribute.type().getOid())
+        .addConstants(INTEGER, -1, "attstattarget")
+        .addColumn("attlen", SMALLINT, attribute -> attribute.type().getLength())
+        .addColumn("attnum", SMALLINT, AttributeEntry::number)
+        .addConstants(INTEGER, 0, "attndims", "attinhcount")
+        .addColumn("atttypmod", INTEGER, AttributeEntry::typeModifier)
+        .addConstants(INTERNAL_CHAR, "p", "attstorage")
+        .addColumn("attnotnull", BOOLEAN, AttributeEntry::isNotNull)
+        .addColumn("atthasdef", BOOLEAN, attribute -> attribute.findDefault() != null)
+        .addColumn(
+            "attidentity", INTERNAL_CHAR, attribute -> getIdentityCode(attribute.getIdentity()))
+        .addConstants(INTERNAL_CHAR, "", "attgenerated", "attcompression")
+        .addConstants(BOOLEAN, false, "attisdropped")
+        .addConstants(BOOLEAN, true, "attislocal")
+        .addColumn("attcollation", OID, attribute -> Oids.getCollationOid(attribute.type()))
+        .addConstants(TEXT_ARRAY, null, "attacl", "attoptions", "attfdwoptions");
+  }
+
+  /** {@code adbin} holds SQL text, which {@code pg_get_expr} returns unchanged. */
+  private static RelationDefinition<?> defineDefaults() {
+    return defineCatalog(
+            "pg_attrdef",
+            catalog ->
+                AttributeEntry.streamEntries(catalog)
+                    .filter(attribute -> attribute.findDefault() != null))
+        .addColumn("adrelid", OID, attribute -> attribute.relation().oid())
+        .addColumn("adnum", SMALLINT, AttributeEntry::number)
+        .addColumn("adbin", TEXT, AttributeEntry::findDefault);
+  }
+
+  private static RelationDefinition<?> defineSequences() {
+    return defineCatalog("pg_sequence", catalog -> catalog.sequences().stream())
+        .addColumn("seqrelid", OID, Sequence::id)
+        .addColumn("seqtypid", OID, sequence -> sequence.dataType().getOid())
+        .addColumn("seqstart", BIGINT, Sequence::start)
+        .addColumn("seqincrement", BIGINT, Sequence::increment)
+        .addColumn("seqmax", BIGINT, Sequence::maximum)
+        .addColumn("seqmin", BIGINT, Sequence::minimum)
+        .addConstants(BIGINT, 1, "seqcache")
+        .addConstants(BOOLEAN, false, "seqcycle");
+  }
+
+  /** Lists only the dependencies of sequences on the columns that own them. */
+  private static RelationDefinition<?> defineDependencies() {
+    return defineCatalog(
+            "pg_depend",
+            catalog ->
+                TableColumn.streamColumns(catalog)
+                    .filter(owner -> owner.column().sequenceId() != 0))
+        .addConstants(OID, Oids.PG_CLASS, "classid")
+        .addColumn("objid", OID, owner -> owner.column().sequenceId())
+        .addConstants(INTEGER, 0, "objsubid")
+        .addConstants(OID, Oids.PG_CLASS, "refclassid")
+        .addColumn("refobjid", OID, owner -> owner.table().id())
+        .addColumn(
+            "refobjsubid",
+            INTEGER,
+            owner -> AttributeEntry.getNumber(owner.table(), owner.column().id()))
+        .addColumn(
+            "deptype",
+            INTERNAL_CHAR,
+            owner -> owner.column().identity() == Column.Identity.NONE ? "a" : "i");
+  }
+
+  private static RelationDefinition<?> defineTables() {
+    return defineCatalog("pg_tables", CatalogRelation::streamTables)
+        .addConstants(NAME, CatalogRelation.SCHEMA_NAME, "schemaname")
+        .addColumn("tablename", NAME, Table::name)
+        .addContextColumn("tableowner", NAME, EvaluationContext::getUserName)
+        .addConstants(NAME, null, "tablespace")
+        .addColumn("hasindexes", BOOLEAN, RelationCatalogs::hasIndexes)
+        .addConstants(BOOLEAN, false, "hasrules", "hastriggers", "rowsecurity");
+  }
+
+  private static Stream<ClassRow> streamClasses(Catalog catalog) {
+    Set<Long> connectedTableOids = new HashSet<>();
+    for (ForeignKey key : catalog.foreignKeys()) {
+      connectedTableOids.add((long) key.childTableId());
+      connectedTableOids.add((long) key.parentTableId());
+    }
+    return RelationEntry.streamEntries(catalog)
+        .map(entry -> new ClassRow(entry, connectedTableOids.contains(entry.oid())));
+  }
+
+  private static boolean hasIndexes(Table table) {
+    return CatalogRelation.streamIndexes(table).findAny().isPresent();
+  }
+
+  private static long getAccessMethod(RelationEntry entry) {
+    if (entry.userRelation() instanceof CatalogRelation.OfIndex) {
+      return Oids.BTREE_ACCESS_METHOD;
+    }
+    return entry.isTable() ? Oids.HEAP_ACCESS_METHOD : 0;
+  }
+
+  private static String getIdentityCode(Column.Identity identity) {
+    return switch (identity) {
+      case NONE -> "";
+      case BY_DEFAULT -> "d";
+      case ALWAYS -> "a";
+    };
+  }
+}

@@ -1,0 +1,116 @@
+package io.kindb.sql.system;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A system relation: a source of objects of type {@code R}, one for each row, and the columns that
+ * are computed from them. It is complete, and then immutable, before it is published.
+ */
+final class RelationDefinition<R> {
+  /** Produces the objects of one scan. */
+  interface Source<R> {
+    Promise<List<R>> listObjects(SystemSources sources, EvaluationContext context);
+  }
+
+  private final QualifiedName name;
+  private final Source<R> source;
+  private final List<VirtualColumn> columns = new ArrayList<>();
+  private final List<BiFunction<R, EvaluationContext, @Nullable Object>> accessors =
+      new ArrayList<>();
+
+  RelationDefinition(Namespace namespace, String name, Source<R> source) {
+    this.name = namespace.qualifyName(name);
+    this.source = source;
+  }
+
+  /** Starts a relation whose rows are available without I/O. */
+  static <R> RelationDefinition<R> defineLocal(
+      Namespace namespace, String name, Function<EvaluationContext, Stream<R>> objects) {
+    return new RelationDefinition<>(
+        namespace, name, (_, context) -> Promise.of(objects.apply(context).toList()));
+  }
+
+  /** Starts a pg_catalog relation whose rows derive from the statement's catalog. */
+  static <R> RelationDefinition<R> defineCatalog(
+      String name, Function<Catalog, Stream<R>> objects) {
+    return defineLocal(Namespace.PG_CATALOG, name, context -> objects.apply(context.getCatalog()));
+  }
+
+  /**
+   * Adds a column. The accessor may return an {@link Integer} for a {@link Long}, also in a list.
+   */
+  RelationDefinition<R> addColumn(
+      String columnName, SqlType type, Function<R, @Nullable Object> accessor) {
+    return addAccessor(columnName, type, (object, _) -> accessor.apply(object));
+  }
+
+  /** Adds a column whose value depends on the session and not on the row. */
+  RelationDefinition<R> addContextColumn(
+      String columnName, SqlType type, Function<EvaluationContext, Object> accessor) {
+    return addAccessor(columnName, type, (_, context) -> accessor.apply(context));
+  }
+
+  /** Adds columns that have {@code value} in every row. */
+  RelationDefinition<R> addConstants(SqlType type, @Nullable Object value, String... columnNames) {
+    for (String columnName : columnNames) {
+      addColumn(columnName, type, _ -> value);
+    }
+    return this;
+  }
+
+  QualifiedName getName() {
+    return name;
+  }
+
+  List<VirtualColumn> getColumns() {
+    return Collections.unmodifiableList(columns);
+  }
+
+  Promise<List<@Nullable Object[]>> readRows(SystemSources sources, EvaluationContext context) {
+    return source
+        .listObjects(sources, context)
+        .map(
+            objects -> {
+              List<@Nullable Object[]> rows = new ArrayList<>();
+              objects.forEach(object -> rows.add(computeRow(object, context)));
+              return rows;
+            });
+  }
+
+  private RelationDefinition<R> addAccessor(
+      String columnName,
+      SqlType type,
+      BiFunction<R, EvaluationContext, @Nullable Object> accessor) {
+    columns.add(new VirtualColumn(columnName, type));
+    accessors.add(accessor);
+    return this;
+  }
+
+  private @Nullable Object[] computeRow(R object, EvaluationContext context) {
+    @Nullable Object[] row = new Object[accessors.size()];
+    for (int index = 0; index < row.length; index++) {
+      Object value = accessors.get(index).apply(object, context);
+      row[index] = value == null ? null : widenIntegers(value);
+    }
+    return row;
+  }
+
+  private static Object widenIntegers(Object value) {
+    return switch (value) {
+      case Integer integer -> Long.valueOf(integer);
+      case List<?> elements -> elements.stream().map(RelationDefinition::widenIntegers).toList();
+      default -> value;
+    };
+  }
+}

@@ -1,0 +1,133 @@
+package io.kindb.sql.system;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of {@code pg_class}: a user relation, or a system relation, which appears as a view.
+ *
+ * @param userRelation null for a system relation
+ */
+record RelationEntry(
+    long oid,
+    Namespace namespace,
+    String name,
+    @Nullable CatalogRelation userRelation,
+    List<VirtualColumn> systemColumns) {
+
+  /** Returns the relations in the order in which names are searched. */
+  static Stream<RelationEntry> streamEntries(Catalog catalog) {
+    List<RelationDefinition<?>> definitions = SystemRelations.getDefinitions();
+    return Stream.concat(
+        IntStream.range(0, definitions.size())
+            .mapToObj(index -> describeSystemRelation(definitions.get(index), index)),
+        CatalogRelation.streamRelations(catalog)
+            .map(
+                relation ->
+                    new RelationEntry(
+                        Oids.getRelationOid(relation),
+                        Namespace.PUBLIC,
+                        relation.getName(),
+                        relation,
+                        List.of())));
+  }
+
+  static @Nullable RelationEntry findByOid(Catalog catalog, long oid) {
+    return streamEntries(catalog).filter(entry -> entry.oid == oid).findFirst().orElse(null);
+  }
+
+  static @Nullable RelationEntry findByName(Catalog catalog, QualifiedName name) {
+    return streamEntries(catalog)
+        .filter(entry -> entry.name.equals(name.name()))
+        .filter(
+            entry ->
+                name.schema() == null
+                    ? entry.namespace.isInSearchPath()
+                    : entry.namespace.getName().equals(name.schema()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns {@code relkind}. */
+  String getKindCode() {
+    return switch (userRelation) {
+      case null -> "v";
+      case CatalogRelation.OfTable _ -> "r";
+      case CatalogRelation.OfIndex _ -> "i";
+      case CatalogRelation.OfSequence _ -> "S";
+    };
+  }
+
+  boolean isTable() {
+    return userRelation instanceof CatalogRelation.OfTable;
+  }
+
+  /** Returns the name as SQL text, with its schema only if that is needed. */
+  String formatName() {
+    return (namespace.isInSearchPath() ? "" : namespace.getName() + ".")
+        + Identifiers.quoteIdentifier(name);
+  }
+
+  List<AttributeEntry> listAttributes() {
+    return switch (userRelation) {
+      case null ->
+          IntStream.range(0, systemColumns.size())
+              .mapToObj(
+                  index ->
+                      new AttributeEntry(
+                          this,
+                          index + 1,
+                          systemColumns.get(index).name(),
+                          systemColumns.get(index).type(),
+                          -1,
+                          null))
+              .toList();
+      case CatalogRelation.OfTable(Table table) ->
+          table.columns().stream()
+              .filter(Column::isVisible)
+              .map(
+                  column ->
+                      describeColumn(AttributeEntry.getNumber(table, column.id()), column, column))
+              .toList();
+      case CatalogRelation.OfIndex(Table table, Index index) ->
+          IntStream.range(0, index.columnIds().size())
+              .mapToObj(
+                  position ->
+                      describeColumn(
+                          position + 1, table.columns().get(index.columnIds().get(position)), null))
+              .toList();
+      case CatalogRelation.OfSequence _ -> List.of();
+    };
+  }
+
+  private AttributeEntry describeColumn(int number, Column column, @Nullable Column tableColumn) {
+    return new AttributeEntry(
+        this,
+        number,
+        column.name(),
+        SqlType.of(column.type().dataType()),
+        column.type().modifier(),
+        tableColumn);
+  }
+
+  private static RelationEntry describeSystemRelation(RelationDefinition<?> definition, int index) {
+    QualifiedName name = definition.getName();
+    long oid = name.name().equals("pg_class") ? Oids.PG_CLASS : Oids.FIRST_SYSTEM_RELATION + index;
+    Namespace namespace =
+        requireNonNull(
+            Namespace.findNamespace(candidate -> candidate.getName().equals(name.schema())));
+    return new RelationEntry(oid, namespace, name.name(), null, definition.getColumns());
+  }
+}

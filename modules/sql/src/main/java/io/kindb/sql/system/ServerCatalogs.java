@@ -1,0 +1,174 @@
+package io.kindb.sql.system;
+
+import static io.kindb.sql.system.RelationDefinition.defineCatalog;
+import static io.kindb.sql.system.RelationDefinition.defineLocal;
+import static io.kindb.sql.type.SqlType.BOOLEAN;
+import static io.kindb.sql.type.SqlType.INTEGER;
+import static io.kindb.sql.type.SqlType.INTERNAL_CHAR;
+import static io.kindb.sql.type.SqlType.NAME;
+import static io.kindb.sql.type.SqlType.OID;
+import static io.kindb.sql.type.SqlType.REGPROC;
+import static io.kindb.sql.type.SqlType.SMALLINT;
+import static io.kindb.sql.type.SqlType.TEXT;
+import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
+import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
+import static io.kindb.sql.type.SqlType.UNKNOWN;
+
+import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCategory;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Defines the pg_catalog relations that do not depend on the user's schema. */
+final class ServerCatalogs {
+  static final int UTF8_ENCODING = 6;
+
+  private record NamedObject(long oid, String name) {}
+
+  private record Setting(String name, @Nullable String value) {}
+
+  private ServerCatalogs() {}
+
+  static List<RelationDefinition<?>> defineRelations() {
+    return List.of(
+        defineNamespaces(),
+        defineTypes(),
+        defineAccessMethods(),
+        defineCollations(),
+        defineTablespaces(),
+        defineDatabases(),
+        defineRoles(),
+        defineUsers(),
+        defineSettings());
+  }
+
+  private static RelationDefinition<?> defineNamespaces() {
+    return defineCatalog("pg_namespace", _ -> Stream.of(Namespace.values()))
+        .addColumn("oid", OID, Namespace::getOid)
+        .addColumn("nspname", NAME, Namespace::getName)
+        .addConstants(OID, Oids.ROLE, "nspowner")
+        .addConstants(TEXT_ARRAY, null, "nspacl");
+  }
+
+  private static RelationDefinition<?> defineTypes() {
+    return defineCatalog("pg_type", _ -> Stream.of(SqlType.values()))
+        .addColumn("oid", OID, SqlType::getOid)
+        .addColumn("typname", NAME, SqlType::getInternalName)
+        .addConstants(OID, Namespace.PG_CATALOG.getOid(), "typnamespace")
+        .addConstants(OID, Oids.ROLE, "typowner")
+        .addColumn("typlen", SMALLINT, SqlType::getLength)
+        .addColumn(
+            "typtype",
+            INTERNAL_CHAR,
+            type -> type.getCategory() == TypeCategory.PSEUDO || type == UNKNOWN ? "p" : "b")
+        .addColumn(
+            "typcategory", INTERNAL_CHAR, type -> String.valueOf(type.getCategory().getCode()))
+        .addColumn("typispreferred", BOOLEAN, SqlType::isPreferred)
+        .addConstants(BOOLEAN, true, "typisdefined")
+        .addConstants(INTERNAL_CHAR, ",", "typdelim")
+        .addConstants(OID, 0, "typrelid", "typbasetype")
+        .addColumn("typelem", OID, type -> type.isArray() ? type.getElementType().getOid() : 0)
+        .addColumn(
+            "typarray",
+            OID,
+            type -> type.findArrayType() == null ? 0 : type.getArrayType().getOid())
+        .addColumn("typinput", REGPROC, ReferenceFunctions::getInputFunction)
+        .addConstants(INTERNAL_CHAR, "p", "typstorage")
+        .addConstants(BOOLEAN, false, "typnotnull")
+        .addConstants(INTEGER, -1, "typtypmod")
+        .addConstants(INTEGER, 0, "typndims")
+        .addColumn("typcollation", OID, Oids::getCollationOid)
+        .addConstants(TEXT, null, "typdefault");
+  }
+
+  private static RelationDefinition<?> defineAccessMethods() {
+    return defineNamedObjects(
+            "pg_am",
+            "amname",
+            new NamedObject(Oids.HEAP_ACCESS_METHOD, "heap"),
+            new NamedObject(Oids.BTREE_ACCESS_METHOD, "btree"))
+        .addColumn(
+            "amtype", INTERNAL_CHAR, method -> method.oid() == Oids.HEAP_ACCESS_METHOD ? "t" : "i");
+  }
+
+  private static RelationDefinition<?> defineCollations() {
+    return defineNamedObjects(
+            "pg_collation", "collname", new NamedObject(Oids.DEFAULT_COLLATION, "default"))
+        .addConstants(OID, Namespace.PG_CATALOG.getOid(), "collnamespace");
+  }
+
+  private static RelationDefinition<?> defineTablespaces() {
+    return defineNamedObjects(
+        "pg_tablespace", "spcname", new NamedObject(Oids.DEFAULT_TABLESPACE, "pg_default"));
+  }
+
+  private static RelationDefinition<?> defineDatabases() {
+    return defineSingleObject("pg_database", EvaluationContext::getDatabaseName)
+        .addConstants(OID, Oids.DATABASE, "oid")
+        .addColumn("datname", NAME, name -> name)
+        .addConstants(OID, Oids.ROLE, "datdba")
+        .addConstants(INTEGER, UTF8_ENCODING, "encoding")
+        .addConstants(INTERNAL_CHAR, "c", "datlocprovider")
+        .addConstants(BOOLEAN, false, "datistemplate")
+        .addConstants(BOOLEAN, true, "datallowconn")
+        .addConstants(INTEGER, -1, "datconnlimit")
+        .addConstants(OID, Oids.DEFAULT_TABLESPACE, "dattablespace")
+        .addConstants(TEXT, "C", "datcollate", "datctype")
+        .addConstants(TEXT, null, "daticulocale", "daticurules")
+        .addConstants(TEXT_ARRAY, null, "datacl");
+  }
+
+  private static RelationDefinition<?> defineRoles() {
+    return defineSingleObject("pg_roles", EvaluationContext::getUserName)
+        .addColumn("rolname", NAME, name -> name)
+        .addConstants(BOOLEAN, true, "rolinherit", "rolcanlogin")
+        .addConstants(
+            BOOLEAN,
+            false,
+            "rolsuper",
+            "rolcreaterole",
+            "rolcreatedb",
+            "rolreplication",
+            "rolbypassrls")
+        .addConstants(INTEGER, -1, "rolconnlimit")
+        .addConstants(TIMESTAMPTZ, null, "rolvaliduntil")
+        .addConstants(OID, Oids.ROLE, "oid");
+  }
+
+  private static RelationDefinition<?> defineUsers() {
+    return defineSingleObject("pg_user", EvaluationContext::getUserName)
+        .addColumn("usename", NAME, name -> name)
+        .addConstants(OID, Oids.ROLE, "usesysid")
+        .addConstants(BOOLEAN, false, "usecreatedb", "usesuper");
+  }
+
+  private static RelationDefinition<?> defineSettings() {
+    return new RelationDefinition<Setting>(
+            Namespace.PG_CATALOG,
+            "pg_settings",
+            (sources, context) ->
+                Promise.of(
+                    sources.settingNames().stream()
+                        .map(name -> new Setting(name, context.findSetting(name)))
+                        .toList()))
+        .addColumn("name", TEXT, Setting::name)
+        .addColumn("setting", TEXT, Setting::value);
+  }
+
+  private static RelationDefinition<NamedObject> defineNamedObjects(
+      String relationName, String nameColumn, NamedObject... objects) {
+    return defineCatalog(relationName, _ -> Stream.of(objects))
+        .addColumn("oid", OID, NamedObject::oid)
+        .addColumn(nameColumn, NAME, NamedObject::name);
+  }
+
+  private static RelationDefinition<String> defineSingleObject(
+      String relationName, Function<EvaluationContext, String> objectName) {
+    return defineLocal(
+        Namespace.PG_CATALOG, relationName, context -> Stream.of(objectName.apply(context)));
+  }
+}

@@ -1,0 +1,44 @@
+package io.kindb.sql.system;
+
+import io.kindb.sql.ast.QualifiedName;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds system relations by name. Each instance belongs to one event loop. */
+public final class SystemRelations {
+  private static final List<RelationDefinition<?>> DEFINITIONS =
+      Stream.of(
+              ClusterViews.defineRelations(),
+              RelationCatalogs.defineRelations(),
+              ConstraintCatalogs.defineRelations(),
+              ServerCatalogs.defineRelations(),
+              EmptyCatalogs.defineRelations(),
+              InformationSchema.defineRelations())
+          .flatMap(List::stream)
+          .toList();
+
+  private static final Map<QualifiedName, RelationDefinition<?>> DEFINITIONS_BY_NAME =
+      DEFINITIONS.stream()
+          .collect(Collectors.toMap(RelationDefinition::getName, definition -> definition));
+
+  private final SystemSources sources;
+
+  public SystemRelations(SystemSources sources) {
+    this.sources = sources;
+  }
+
+  /** Returns the relation, if it exists. A name without a schema finds only pg_catalog's. */
+  public @Nullable VirtualTable findTable(QualifiedName name) {
+    RelationDefinition<?> definition =
+        DEFINITIONS_BY_NAME.get(
+            name.schema() == null ? Namespace.PG_CATALOG.qualifyName(name.name()) : name);
+    return definition == null ? null : new VirtualTable(definition, sources);
+  }
+
+  static List<RelationDefinition<?>> getDefinitions() {
+    return DEFINITIONS;
+  }
+}

@@ -1,0 +1,17 @@
+package io.kindb.sql.system;
+
+import io.kindb.control.ClusterInspector;
+import io.kindb.integrity.cascade.RunningCascade;
+import io.kindb.runtime.Promise;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Where system relations obtain what the catalog does not hold. It belongs to one event loop.
+ *
+ * @param settingNames the session parameters that {@code pg_settings} lists
+ */
+public record SystemSources(
+    ClusterInspector inspector,
+    Supplier<Promise<List<RunningCascade>>> cascadeLister,
+    List<String> settingNames) {}
