@@ -28,13 +28,13 @@ final class GiantCommand extends BenchSubcommand {
 
   @Option(
       names = "--shape",
-      description = "tree: the usual five tables; direct: direct children only.")
+      description = "tree: a workspace of the usual shape; direct: a task with attachments only.")
   GiantWorkspace.Shape shape = GiantWorkspace.Shape.TREE;
 
   @Option(
       names = "--descendants",
       converter = Converters.PositiveInteger.class,
-      description = "Rows below the workspace.")
+      description = "Rows below the deleted row.")
   int descendantCount = 500_000;
 
   @Option(
@@ -89,16 +89,16 @@ final class GiantCommand extends BenchSubcommand {
       var giant = new GiantWorkspace(pool, mix.getDataset(), mix.getViolations());
       printProgress("Loading %,d descendants", descendantCount);
       giant.loadRows(shape, descendantCount);
-      printProgress("Deleting the workspace");
+      printProgress("Deleting their root");
       GiantWorkspace.DeleteTimes times;
       Interval interval = null;
       if (rate == 0) {
-        times = giant.deleteWorkspace();
+        times = giant.deleteRoot();
       } else {
         try (Traffic traffic = mix.startTraffic(rate)) {
           Thread.sleep(trafficOptions.getWarmup());
           interval = traffic.startInterval();
-          times = giant.deleteWorkspace();
+          times = giant.deleteRoot();
         }
       }
       giant.verifyDeleted();

@@ -1,5 +1,7 @@
 package io.kindb.bench.giant;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.bench.jdbc.Session;
 import io.kindb.bench.jdbc.SessionPool;
 import io.kindb.bench.load.Loader;
@@ -18,6 +20,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 
 /** One workspace outside the data set, which the traffic mix neither uses nor checks. */
@@ -26,13 +29,16 @@ public final class GiantWorkspace {
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(10);
   private static final WorkspaceKey KEY =
       new WorkspaceKey(WorkspaceKey.GIANT_INDEX, WorkspaceGenerator.ROOT_ID);
-  private static final Row ROOT = new Row(Table.WORKSPACES, KEY.rootId(), Row.NONE, Row.NONE, 0);
+  private static final Row WORKSPACE =
+      new Row(Table.WORKSPACES, KEY.rootId(), Row.NONE, Row.NONE, 0);
 
   /** How the descendants are arranged. */
   public enum Shape {
-    /** Users, projects, tasks, comments and attachments in their usual proportions. */
+    /**
+     * A workspace with users, projects, tasks, comments and attachments in the usual proportions.
+     */
     TREE,
-    /** Projects only, all direct children of the workspace. */
+    /** A task whose descendants are all attachments. */
     DIRECT;
 
     @Override
@@ -47,45 +53,53 @@ public final class GiantWorkspace {
   private final SessionPool pool;
   private final Dataset dataset;
   private final ViolationLog violations;
-  private final List<TableMapping> mappings;
+  private final Map<Table, TableMapping> mappings;
+  private Row root = WORKSPACE;
+  private int survivingRowCount;
 
   public GiantWorkspace(SessionPool pool, Dataset dataset, ViolationLog violations) {
     this.violations = violations;
     this.pool = pool;
     this.dataset = dataset;
-    this.mappings = List.copyOf(dataset.createMappings().values());
+    this.mappings = dataset.createMappings();
   }
 
   /** Loads the workspace, replacing any that an interrupted run left. */
   public void loadRows(Shape shape, int descendantCount) throws SQLException, InterruptedException {
-    deleteWorkspace();
+    deleteRow(WORKSPACE);
     RowStore rows =
         switch (shape) {
           case TREE -> WorkspaceGenerator.generateTree(dataset, descendantCount);
           case DIRECT -> WorkspaceGenerator.generateDirectChildren(dataset, descendantCount);
         };
+    survivingRowCount = rows.getRowCount() - descendantCount - 1;
+    root = rows.getRow(survivingRowCount);
     var loader = new Loader(pool, dataset);
     loader.loadWorkspace(KEY, rows);
     loader.analyzeTables();
     verifyRowCount(rows.getRowCount());
   }
 
-  /** Deletes the workspace row and waits until its cascade is complete. */
-  public DeleteTimes deleteWorkspace() throws SQLException, InterruptedException {
-    TableMapping workspaces = mappings.getFirst();
-    RowStatement delete = workspaces.getStatements().buildDelete();
+  /** Deletes the root of the descendants and waits until its cascade is complete. */
+  public DeleteTimes deleteRoot() throws SQLException, InterruptedException {
+    return deleteRow(root);
+  }
+
+  private DeleteTimes deleteRow(Row row) throws SQLException, InterruptedException {
+    TableMapping mapping = requireNonNull(mappings.get(row.table()));
+    RowStatement delete = mapping.getStatements().buildDelete();
     try (var session = new Session(pool.database(), 0)) {
       session.runWithRetry(_ -> session.getConnection());
       long startNanos = System.nanoTime();
       boolean complete =
           session.runWithRetry(
               _ -> {
-                PreparedStatement statement = delete.bindRow(session, KEY, ROOT);
+                PreparedStatement statement = delete.bindRow(session, KEY, row);
                 return statement.executeUpdate() == 1 && statement.getWarnings() == null;
               });
       long acknowledgementNanos = System.nanoTime();
       if (!complete) {
-        waitForCascade(session, workspaces.formatId(KEY, ROOT));
+        waitForCascade(session, mapping.formatId(KEY, row));
       }
       long completionNanos = complete ? acknowledgementNanos : System.nanoTime();
       return new DeleteTimes(
@@ -99,24 +113,26 @@ public final class GiantWorkspace {
     while (CascadeView.readKeyValues(session).contains(id)) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new SQLException(
-            "the cascade from workspace id=%s is unfinished after %d s"
+            "the cascade from row id=%s is unfinished after %d s"
                 .formatted(id, COMPLETION_TIMEOUT.toSeconds()));
       }
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
-  /** Reports any row of the workspace that is left. */
+  /** Reports any descendant that is left, then removes the ancestors of the deleted root. */
   public void verifyDeleted() throws SQLException, InterruptedException {
-    verifyRowCount(0);
+    verifyRowCount(survivingRowCount);
+    deleteRow(WORKSPACE);
   }
 
   /** Counts the workspace's rows by scanning every table, and reports an unexpected total. */
   private void verifyRowCount(long expectedCount) throws SQLException, InterruptedException {
     var rowCount = new LongAdder();
+    List<String> queries =
+        mappings.values().stream().map(mapping -> mapping.buildCount(KEY)).toList();
     pool.runTasks(
-        mappings.size(),
-        (session, index) -> rowCount.add(session.queryLong(mappings.get(index).buildCount(KEY))));
+        queries.size(), (session, index) -> rowCount.add(session.queryLong(queries.get(index))));
     if (rowCount.sum() != expectedCount) {
       violations.recordViolation(
           "the giant workspace has %d rows, expected %d".formatted(rowCount.sum(), expectedCount));

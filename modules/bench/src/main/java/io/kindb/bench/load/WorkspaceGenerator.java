@@ -64,10 +64,12 @@ public final class WorkspaceGenerator {
     return generator.rows;
   }
 
-  /** Generates a workspace whose descendants are all projects. */
+  /** Generates a workspace with one project, one task, and {@code childCount} attachments. */
   public static RowStore generateDirectChildren(Dataset dataset, int childCount) {
     var generator = new WorkspaceGenerator(dataset, WorkspaceKey.GIANT_INDEX);
-    generator.addRows(childCount, () -> generator.addRow(Table.PROJECTS, ROOT_ID, Row.NONE));
+    int projectId = generator.addRow(Table.PROJECTS, ROOT_ID, Row.NONE);
+    int taskId = generator.addRow(Table.TASKS, projectId, Row.NONE);
+    generator.addRows(childCount, () -> generator.addRow(Table.ATTACHMENTS, taskId, Row.NONE));
     return generator.rows;
   }
 

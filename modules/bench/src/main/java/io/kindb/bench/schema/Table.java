@@ -10,8 +10,11 @@ import java.util.Locale;
  */
 public enum Table {
   WORKSPACES,
-  USERS,
+  /**
+   * Precedes users, so that PostgreSQL deletes a workspace's tasks before it nulls their assignees.
+   */
   PROJECTS,
+  USERS,
   TASKS,
   COMMENTS,
   ATTACHMENTS,
