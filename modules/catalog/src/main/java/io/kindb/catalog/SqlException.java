@@ -15,7 +15,8 @@ public class SqlException extends RuntimeException {
     CONTEXT,
     TABLE,
     COLUMN,
-    CONSTRAINT
+    CONSTRAINT,
+    ROUTINE
   }
 
   private final SqlState sqlState;

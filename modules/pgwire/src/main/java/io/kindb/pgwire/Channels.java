@@ -1,0 +1,35 @@
+package io.kindb.pgwire;
+
+import io.kindb.runtime.EventLoop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Objects;
+import io.netty.channel.Channel;
+import java.io.IOException;
+
+/** Ends connections. */
+final class Channels {
+  private static final Logger LOG = LoggerFactory.getLogger(Channels.class);
+
+  private Channels() {}
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure to close leaves nothing to do.
+  static void close(Channel channel) {
+    channel.close();
+  }
+
+  /** Closes {@code channel} after a pipeline failure. An {@link Error} also stops the node. */
+  static void closeAfterFailure(Channel channel, EventLoop loop, Throwable failure) {
+    close(channel);
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    if (failure instanceof Error error) {
+      loop.execute(() -> {
+        throw error;
+      });
+    } else if (cause instanceof IOException) {
+      LOG.debug("Lost the client at {}", channel.remoteAddress(), failure);
+    } else {
+      LOG.warn("Closed the connection of the client at {}", channel.remoteAddress(), failure);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.kindb.pgwire;
+
+import io.kindb.runtime.EventLoop;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import io.kindb.sql.session.Session;
+import io.kindb.sql.session.SessionClient;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+
+/**
+ * Drives an open session from its channel's events. It processes one message at a time, in constant
+ * stack depth, and flushes only when it can make no further progress.
+ */
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+  private final Channel channel;
+  private final EventLoop loop;
+  private final BackendWriter writer;
+  private final InputQueue input;
+  private final SessionEndpoint endpoint;
+  private final Session session;
+  private final QueryProcessor processor;
+  private boolean isMessageRunning;
+  private boolean isInProcessingLoop;
+  private boolean isDraining;
+  private boolean isClosed;
+
+  /** Opens the session, which writes its initial ParameterStatus messages. */
+  ClientConnection(Channel channel, EventLoop loop, BackendWriter writer, InputQueue input, Function<SessionClient, Session> openSession) {
+    this.channel = channel;
+    this.loop = loop;
+    this.writer = writer;
+    this.input = input;
+    endpoint = new SessionEndpoint(channel, writer, input);
+    session = openSession.apply(endpoint);
+    processor = new QueryProcessor(session, endpoint, writer);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof FrontendMessage.FramingError(SqlException error)) {
+      terminate(error);
+    } else {
+      input.add((FrontendMessage) message);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    resume();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      // The event can fire inside a flush that the session itself caused.
+      loop.executeNextTurn(this::resume);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == ConnectionEvent.CANCEL && isMessageRunning && !isClosed) {
+      session.cancel();
+      endpoint.interruptSession(new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+    } else if (event == ConnectionEvent.DRAIN) {
+      isDraining = true;
+      processMessages();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    isClosed = true;
+    session.close();
+    endpoint.interruptSession(new SqlException(SqlState.CONNECTION_FAILURE, "connection to client lost"));
+    writer.output().flush();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    Channels.closeAfterFailure(channel, loop, failure);
+  }
+
+  private void resume() {
+    if (!isClosed) {
+      endpoint.resumeSession();
+      processMessages();
+    }
+  }
+
+  private void processMessages() {
+    if (isInProcessingLoop) {
+      return;
+    }
+    isInProcessingLoop = true;
+    while (!isMessageRunning && !isClosed && channel.isWritable()) {
+      FrontendMessage message = input.poll();
+      if (message == null) {
+        break;
+      }
+      startMessage(message);
+    }
+    isInProcessingLoop = false;
+    processor.flushIfNeeded();
+    if (isDraining && !isMessageRunning && !isClosed && processor.isIdle()) {
+      terminate(new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+    }
+  }
+
+  private void startMessage(FrontendMessage message) {
+    switch (message) {
+      case FrontendMessage.Terminate _ -> close();
+      case FrontendMessage.HandshakeMessage _ -> terminate(new SqlException(SqlState.PROTOCOL_VIOLATION, "unexpected authentication message"));
+      default -> {
+        isMessageRunning = true;
+        processor.startMessage(message, input.isSyncNext()).onComplete((_, failure) -> finishMessage(message, failure));
+      }
+    }
+  }
+
+  private void finishMessage(FrontendMessage message, @Nullable RuntimeException failure) {
+    isMessageRunning = false;
+    if (isClosed) {
+      writer.output().flush();
+      return;
+    }
+    processor.finishMessage(message, failure);
+    processMessages();
+  }
+
+  private void terminate(SqlException error) {
+    writer.writeFatalError(error);
+    close();
+  }
+
+  private void close() {
+    isClosed = true;
+    writer.output().flush();
+    Channels.close(channel);
+  }
+}

@@ -1,0 +1,102 @@
+package io.kindb.pgwire;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+
+/**
+ * Splits the client's bytes into {@link FrontendMessage}s. No input makes it throw, and it never
+ * buffers more than one message of the permitted size.
+ */
+final class FrontendDecoder extends ByteToMessageDecoder {
+  static final int MAX_MESSAGE_BYTES = 32 << 20;
+  private static final int MAX_HANDSHAKE_MESSAGE_BYTES = 10_000;
+  private static final String MESSAGE_TYPES = "QPBDECSHdcfXpF";
+
+  private boolean hasStarted;
+  private int maxMessageBytes = MAX_HANDSHAKE_MESSAGE_BYTES;
+  private long bytesToSkip;
+  private long decodedByteCount;
+
+  /** Raises the size limit, which is low until the client has authenticated. */
+  void allowLargeMessages() {
+    maxMessageBytes = MAX_MESSAGE_BYTES;
+  }
+
+  /** Returns the total size of the messages emitted so far. */
+  long getDecodedByteCount() {
+    return decodedByteCount;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    if (bytesToSkip > 0) {
+      int byteCount = (int) Math.min(bytesToSkip, input.readableBytes());
+      input.skipBytes(byteCount);
+      bytesToSkip -= byteCount;
+      return;
+    }
+    FrontendMessage message;
+    try {
+      message = hasStarted ? decodeTypedMessage(input) : decodeInitialMessage(input);
+    } catch (SqlException error) {
+      message = new FrontendMessage.FramingError(error);
+      input.skipBytes(input.readableBytes());
+      bytesToSkip = Long.MAX_VALUE;
+    }
+    if (message != null) {
+      output.add(message);
+    }
+  }
+
+  private @Nullable FrontendMessage decodeInitialMessage(ByteBuf input) {
+    if (input.readableBytes() < Integer.BYTES) {
+      return null;
+    }
+    int length = input.getInt(input.readerIndex());
+    if (length < 2 * Integer.BYTES || length > MAX_HANDSHAKE_MESSAGE_BYTES) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid length of startup packet");
+    }
+    if (input.readableBytes() < length) {
+      return null;
+    }
+    FrontendMessage message = new MessageParser(input.skipBytes(Integer.BYTES).readSlice(length - Integer.BYTES)).parseInitialMessage();
+    hasStarted = message instanceof FrontendMessage.Startup;
+    if (message instanceof FrontendMessage.SslRequest && input.isReadable()) {
+      // These bytes would otherwise be taken for part of the encrypted conversation.
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
+    }
+    return message;
+  }
+
+  private @Nullable FrontendMessage decodeTypedMessage(ByteBuf input) {
+    if (input.readableBytes() < 1 + Integer.BYTES) {
+      return null;
+    }
+    char type = (char) input.getUnsignedByte(input.readerIndex());
+    int length = input.getInt(input.readerIndex() + 1);
+    if (MESSAGE_TYPES.indexOf(type) < 0 || length < Integer.BYTES) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid frontend message of type " + (int) type + " and length " + length);
+    }
+    if (length > maxMessageBytes) {
+      input.skipBytes(1);
+      bytesToSkip = length;
+      decodedByteCount += length;
+      return new FrontendMessage.Rejected(type,
+          new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "message of " + length + " bytes exceeds the maximum of " + maxMessageBytes));
+    }
+    if (input.readableBytes() <= length) {
+      return null;
+    }
+    decodedByteCount += length;
+    try {
+      return new MessageParser(input.skipBytes(1 + Integer.BYTES).readSlice(length - Integer.BYTES)).parseTypedMessage(type);
+    } catch (SqlException error) {
+      return new FrontendMessage.Rejected(type, error);
+    }
+  }
+}

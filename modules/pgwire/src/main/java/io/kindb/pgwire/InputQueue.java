@@ -1,0 +1,50 @@
+package io.kindb.pgwire;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import io.netty.channel.Channel;
+
+/**
+ * The messages that wait for their turn. Reading stops once {@code MAX_QUEUED_BYTES} have arrived
+ * since the consumer last ran out of messages, and resumes when it runs out again.
+ */
+final class InputQueue {
+  private static final int MAX_QUEUED_BYTES = 256 << 10;
+
+  private final ArrayDeque<FrontendMessage> messages = new ArrayDeque<>();
+  private final Channel channel;
+  private final FrontendDecoder decoder;
+  private long consumedByteCount;
+
+  InputQueue(Channel channel, FrontendDecoder decoder) {
+    this.channel = channel;
+    this.decoder = decoder;
+  }
+
+  void add(FrontendMessage message) {
+    messages.add(message);
+    if (decoder.getDecodedByteCount() - consumedByteCount > MAX_QUEUED_BYTES) {
+      channel.config().setAutoRead(false);
+    }
+  }
+
+  /**
+   * Removes the next message, or returns null to wait for more input. An Execute is withheld until
+   * its successor arrives, which decides whether it runs in autocommit mode. No client can depend on
+   * it earlier, because its response is due only after a Sync or Flush.
+   */
+  @Nullable FrontendMessage poll() {
+    if (messages.size() > (messages.peek() instanceof FrontendMessage.Execute ? 1 : 0)) {
+      return messages.poll();
+    }
+    consumedByteCount = decoder.getDecodedByteCount();
+    if (!channel.config().isAutoRead()) {
+      channel.config().setAutoRead(true);
+    }
+    return null;
+  }
+
+  boolean isSyncNext() {
+    return messages.peek() instanceof FrontendMessage.Sync;
+  }
+}

@@ -1,0 +1,132 @@
+package io.kindb.pgwire;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.Utf8;
+import io.netty.buffer.ByteBuf;
+
+/** Parses the body of one message. Malformed content raises a {@link SqlException}. */
+record MessageParser(ByteBuf body) {
+  private static final int PROTOCOL_MAJOR_VERSION = 3;
+  private static final int CANCEL_REQUEST_CODE = 80_877_102;
+  private static final int SSL_REQUEST_CODE = 80_877_103;
+  private static final int GSS_ENCRYPTION_REQUEST_CODE = 80_877_104;
+
+  /** Parses one of the messages that have no type code. */
+  FrontendMessage parseInitialMessage() {
+    int code = readInt();
+    return checkEnd(switch (code) {
+      case SSL_REQUEST_CODE -> new FrontendMessage.SslRequest();
+      case GSS_ENCRYPTION_REQUEST_CODE -> new FrontendMessage.GssEncryptionRequest();
+      case CANCEL_REQUEST_CODE -> new FrontendMessage.CancelRequest(new SessionRegistry.CancelKey(readInt(), readInt()));
+      default -> parseStartup(code >>> Short.SIZE, code & 0xFFFF);
+    });
+  }
+
+  FrontendMessage parseTypedMessage(char type) {
+    return checkEnd(switch (type) {
+      case 'Q' -> new FrontendMessage.Query(readString());
+      case 'P' -> new FrontendMessage.Parse(readString(), readString(), readOids());
+      case 'B' -> new FrontendMessage.Bind(readString(), readString(), readFormats(), readParameters(), readFormats());
+      case 'D' -> new FrontendMessage.Describe(readIsPortal(), readString());
+      case 'E' -> new FrontendMessage.Execute(readString(), Math.max(0, readInt()));
+      case 'C' -> new FrontendMessage.Close(readIsPortal(), readString());
+      case 'S' -> new FrontendMessage.Sync();
+      case 'H' -> new FrontendMessage.Flush();
+      case 'd' -> new FrontendMessage.CopyData(readBytes(body.readableBytes()));
+      case 'c' -> new FrontendMessage.CopyDone();
+      case 'f' -> new FrontendMessage.CopyFail(readString());
+      case 'X' -> new FrontendMessage.Terminate();
+      case 'p' -> new FrontendMessage.SaslResponse(readBytes(body.readableBytes()));
+      default -> throw SqlException.createUnsupported("the FunctionCall message");
+    });
+  }
+
+  private FrontendMessage parseStartup(int majorVersion, int minorVersion) {
+    if (majorVersion != PROTOCOL_MAJOR_VERSION) {
+      throw SqlException.createUnsupported("frontend protocol " + majorVersion + "." + minorVersion);
+    }
+    var parameters = new LinkedHashMap<String, String>();
+    for (String name = readString(); !name.isEmpty(); name = readString()) {
+      parameters.put(name, readString());
+    }
+    return new FrontendMessage.Startup(minorVersion, parameters);
+  }
+
+  private int[] readOids() {
+    var oids = new int[readCount(Integer.BYTES)];
+    Arrays.setAll(oids, _ -> body.readInt());
+    return oids;
+  }
+
+  private short[] readFormats() {
+    var formats = new short[readCount(Short.BYTES)];
+    for (int index = 0; index < formats.length; index++) {
+      formats[index] = body.readShort();
+      FormatCodes.checkCode(formats[index]);
+    }
+    return formats;
+  }
+
+  private List<byte @Nullable []> readParameters() {
+    int parameterCount = readCount(Integer.BYTES);
+    var parameters = new ArrayList<byte @Nullable []>(parameterCount);
+    for (int index = 0; index < parameterCount; index++) {
+      int length = readInt();
+      parameters.add(length == -1 ? null : readBytes(length));
+    }
+    return parameters;
+  }
+
+  private boolean readIsPortal() {
+    byte kind = requireBytes(1).readByte();
+    if (kind != 'P' && kind != 'S') {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message subtype " + kind);
+    }
+    return kind == 'P';
+  }
+
+  /** Reads an element count, and checks that the body can hold that many elements. */
+  private int readCount(int minElementBytes) {
+    int count = requireBytes(Short.BYTES).readUnsignedShort();
+    requireBytes(count * minElementBytes);
+    return count;
+  }
+
+  private String readString() {
+    int length = body.bytesBefore((byte) 0);
+    String text = length == 0 ? "" : Utf8.decode(readBytes(length));
+    body.skipBytes(1);
+    return text;
+  }
+
+  private int readInt() {
+    return requireBytes(Integer.BYTES).readInt();
+  }
+
+  private byte[] readBytes(int length) {
+    requireBytes(length);
+    var bytes = new byte[length];
+    body.readBytes(bytes);
+    return bytes;
+  }
+
+  private ByteBuf requireBytes(int byteCount) {
+    if (byteCount < 0 || byteCount > body.readableBytes()) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "insufficient data left in message");
+    }
+    return body;
+  }
+
+  private FrontendMessage checkEnd(FrontendMessage message) {
+    if (body.isReadable()) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message format");
+    }
+    return message;
+  }
+}

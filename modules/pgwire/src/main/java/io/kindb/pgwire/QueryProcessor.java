@@ -1,0 +1,177 @@
+package io.kindb.pgwire;
+
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import io.kindb.sql.session.PortalDescription;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.session.Session;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.session.StatementDescription;
+import io.kindb.sql.session.TransactionStatus;
+import io.kindb.sql.type.TypeCodec;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.type.Utf8;
+import io.kindb.pgwire.BackendWriter.EmptyMessage;
+
+/**
+ * Maps the messages of the simple and extended query protocols to session operations.
+ *
+ * <p>Invariant: each Query and each Sync is answered by exactly one ReadyForQuery. After an error in
+ * any other message, all messages up to the next Sync are skipped.
+ */
+final class QueryProcessor {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryProcessor.class);
+  private static final Promise<Unit> DONE = Promise.done();
+
+  private final Session session;
+  private final SessionEndpoint endpoint;
+  private final BackendWriter writer;
+  private boolean skipsUntilSync;
+  private boolean isReady = true;
+  private boolean needsFlush;
+
+  QueryProcessor(Session session, SessionEndpoint endpoint, BackendWriter writer) {
+    this.session = session;
+    this.endpoint = endpoint;
+    this.writer = writer;
+  }
+
+  /** Starts to process {@code message}. The caller passes the outcome to {@link #finishMessage}. */
+  Promise<?> startMessage(FrontendMessage message, boolean syncFollows) {
+    if (isSync(message)) {
+      skipsUntilSync = false;
+    }
+    try {
+      return skipsUntilSync ? DONE : dispatchMessage(message, syncFollows);
+    } catch (RuntimeException failure) {
+      return Promise.failed(failure);
+    }
+  }
+
+  void finishMessage(FrontendMessage message, @Nullable RuntimeException failure) {
+    endpoint.reset();
+    if (failure != null) {
+      session.abortTransaction();
+      writer.writeError(convertFailure(failure));
+      skipsUntilSync = !endsBatch(message);
+      needsFlush = true;
+    }
+    isReady = !skipsUntilSync && endsBatch(message);
+    if (isReady) {
+      writer.writeReadyForQuery(session.getTransactionStatus());
+      needsFlush = true;
+    }
+  }
+
+  /** Sends the buffered responses if the client is waiting for any of them. */
+  void flushIfNeeded() {
+    if (needsFlush) {
+      needsFlush = false;
+      writer.output().flush();
+    }
+  }
+
+  /** Returns whether the last response was ReadyForQuery outside a transaction block. */
+  boolean isIdle() {
+    return isReady && session.getTransactionStatus() == TransactionStatus.IDLE;
+  }
+
+  /** Returns the error for the client. Any failure other than a SQL error is a defect, and is logged. */
+  static SqlException convertFailure(RuntimeException failure) {
+    if (failure instanceof SqlException error) {
+      return error;
+    }
+    LOG.error("A client's request failed unexpectedly", failure);
+    return new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
+  }
+
+  private Promise<?> dispatchMessage(FrontendMessage message, boolean syncFollows) {
+    return switch (message) {
+      case FrontendMessage.Query(String sql) -> {
+        endpoint.expectSimpleResults(session::getTimeZone);
+        yield session.executeQuery(sql);
+      }
+      case FrontendMessage.Parse(String name, String sql, int[] typeOids) ->
+          session.prepare(name, sql, typeOids).then(_ -> acknowledge(EmptyMessage.PARSE_COMPLETE));
+      case FrontendMessage.Bind bind -> {
+        session.bind(bind.portalName(), bind.statementName(), decodeParameters(bind), bind.resultFormats());
+        yield acknowledge(EmptyMessage.BIND_COMPLETE);
+      }
+      case FrontendMessage.Describe describe -> describeObject(describe);
+      case FrontendMessage.Execute(String portalName, int rowLimit) -> {
+        endpoint.expectPortalResults(session.describePortal(portalName).resultFormats(), session.getTimeZone());
+        yield session.execute(portalName, rowLimit, syncFollows).then(isSuspended -> isSuspended ? acknowledge(EmptyMessage.PORTAL_SUSPENDED) : DONE);
+      }
+      case FrontendMessage.Close close -> closeObject(close);
+      case FrontendMessage.Sync _ -> session.sync();
+      case FrontendMessage.Flush _ -> {
+        needsFlush = true;
+        yield DONE;
+      }
+      // The remainder of a COPY that has already failed.
+      case FrontendMessage.CopyData _, FrontendMessage.CopyDone _, FrontendMessage.CopyFail _ -> DONE;
+      case FrontendMessage.Rejected rejected -> rejected.type() == 'd' ? DONE : Promise.failed(rejected.error());
+      case FrontendMessage.HandshakeMessage _, FrontendMessage.Terminate _, FrontendMessage.FramingError _ ->
+          throw new IllegalArgumentException("not a query message: " + message);
+    };
+  }
+
+  private @Nullable Object[] decodeParameters(FrontendMessage.Bind bind) {
+    List<Integer> typeOids = session.describeStatement(bind.statementName()).parameterTypeOids();
+    if (bind.parameters().size() != typeOids.size()) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION,
+          "bind message supplies %d parameters, but prepared statement \"%s\" requires %d".formatted(bind.parameters().size(), bind.statementName(), typeOids.size()));
+    }
+    FormatCodes.checkCount(bind.parameterFormats(), typeOids.size());
+    @Nullable Object[] values = new Object[typeOids.size()];
+    for (int index = 0; index < values.length; index++) {
+      byte[] bytes = bind.parameters().get(index);
+      if (bytes != null) {
+        TypeCodec codec = TypeCodec.of(SqlType.fromOid(typeOids.get(index)));
+        values[index] = FormatCodes.isBinary(bind.parameterFormats(), index) ? codec.parseBinary(bytes) : codec.parseText(Utf8.decode(bytes), session.getTimeZone());
+      }
+    }
+    return values;
+  }
+
+  private Promise<Unit> describeObject(FrontendMessage.Describe describe) {
+    if (describe.isPortal()) {
+      PortalDescription portal = session.describePortal(describe.name());
+      writer.writeRowDescription(portal.columns(), portal.resultFormats());
+    } else {
+      StatementDescription statement = session.describeStatement(describe.name());
+      writer.writeParameterDescription(statement.parameterTypeOids());
+      writer.writeRowDescription(statement.columns(), FormatCodes.ALL_TEXT);
+    }
+    return DONE;
+  }
+
+  private Promise<Unit> closeObject(FrontendMessage.Close close) {
+    if (close.isPortal()) {
+      session.closePortal(close.name());
+    } else {
+      session.closeStatement(close.name());
+    }
+    return acknowledge(EmptyMessage.CLOSE_COMPLETE);
+  }
+
+  private Promise<Unit> acknowledge(EmptyMessage response) {
+    writer.writeEmptyMessage(response);
+    return DONE;
+  }
+
+  private static boolean isSync(FrontendMessage message) {
+    return message instanceof FrontendMessage.Sync || (message instanceof FrontendMessage.Rejected rejected && rejected.type() == 'S');
+  }
+
+  /** Returns whether the response to {@code message} ends with ReadyForQuery. */
+  private static boolean endsBatch(FrontendMessage message) {
+    return isSync(message)
+        || message instanceof FrontendMessage.Query
+        || (message instanceof FrontendMessage.Rejected rejected && (rejected.type() == 'Q' || rejected.type() == 'F'));
+  }
+}

@@ -1,0 +1,168 @@
+package io.kindb.pgwire;
+
+import static java.util.Objects.requireNonNull;
+import java.util.function.Function;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.session.ResultColumn;
+import io.kindb.sql.session.SessionClient;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import java.util.function.Supplier;
+import io.kindb.runtime.Unit;
+import io.kindb.pgwire.BackendWriter.EmptyMessage;
+import io.netty.channel.Channel;
+import java.time.ZoneId;
+
+/** The connection as its session sees it: a sink of results and a source of COPY data. */
+final class SessionEndpoint implements SessionClient {
+  private final Channel channel;
+  private final BackendWriter writer;
+  private final InputQueue input;
+  private @Nullable Function<List<ResultColumn>, RowEncoder> beginResultSet;
+  private @Nullable RowEncoder rowEncoder;
+  private @Nullable Promise<Unit> writability;
+  private @Nullable Promise<byte[]> copyChunk;
+
+  SessionEndpoint(Channel channel, BackendWriter writer, InputQueue input) {
+    this.channel = channel;
+    this.writer = writer;
+    this.input = input;
+  }
+
+  /** Prepares for a simple query, whose result sets are in text and are described first. */
+  void expectSimpleResults(Supplier<ZoneId> getZone) {
+    beginResultSet = columns -> {
+      writer.writeRowDescription(columns, FormatCodes.ALL_TEXT);
+      return new RowEncoder(columns, FormatCodes.ALL_TEXT, getZone.get());
+    };
+  }
+
+  void expectPortalResults(short[] formats, ZoneId zone) {
+    beginResultSet = columns -> new RowEncoder(columns, formats, zone);
+  }
+
+  /** Forgets the state of the operation that has ended, including a wait that it abandoned. */
+  void reset() {
+    rowEncoder = null;
+    writability = null;
+    copyChunk = null;
+  }
+
+  /** Completes the session's wait for input or for buffer space, if that is now possible. */
+  void resumeSession() {
+    Promise<Unit> waiter = writability;
+    if (waiter != null && channel.isWritable()) {
+      writability = null;
+      waiter.complete(Unit.VALUE);
+    }
+    Promise<byte[]> reader = copyChunk;
+    if (reader != null) {
+      copyChunk = null;
+      readCopyData().forwardTo(reader);
+    }
+  }
+
+  /** Fails the session's wait, if there is one. */
+  void interruptSession(SqlException reason) {
+    Promise<?> waiter = writability != null ? writability : copyChunk;
+    writability = null;
+    copyChunk = null;
+    if (waiter != null) {
+      waiter.fail(reason);
+    }
+  }
+
+  @Override
+  public void beginRows(List<ResultColumn> columns) {
+    rowEncoder = requireNonNull(beginResultSet).apply(columns);
+  }
+
+  @Override
+  public void sendRow(@Nullable Object[] values) {
+    requireNonNull(rowEncoder).writeRow(writer.output(), values);
+  }
+
+  @Override
+  public Promise<Unit> awaitWritable() {
+    if (channel.isWritable()) {
+      return Promise.done();
+    }
+    writability = new Promise<>();
+    return writability;
+  }
+
+  @Override
+  public void completeCommand(String commandTag) {
+    writer.writeCommandComplete(commandTag);
+  }
+
+  @Override
+  public void completeEmptyQuery() {
+    writer.writeEmptyMessage(EmptyMessage.EMPTY_QUERY_RESPONSE);
+  }
+
+  @Override
+  public void sendNotice(Severity severity, SqlException notice) {
+    writer.writeNotice(severity, notice);
+    writer.output().flush();
+  }
+
+  @Override
+  public void reportParameter(String name, String value) {
+    writer.writeParameterStatus(name, value);
+  }
+
+  @Override
+  public void beginCopyIn(int columnCount) {
+    writer.writeCopyResponse(true, columnCount);
+    writer.output().flush();
+  }
+
+  @Override
+  public Promise<byte[]> readCopyData() {
+    while (true) {
+      switch (input.poll()) {
+        case null -> {
+          copyChunk = new Promise<>();
+          return copyChunk;
+        }
+        case FrontendMessage.CopyData(byte[] data) when data.length > 0 -> {
+          return Promise.of(data);
+        }
+        // Clients send Sync and Flush before they learn that the statement is a COPY.
+        case FrontendMessage.CopyData _, FrontendMessage.Sync _, FrontendMessage.Flush _ -> {}
+        case FrontendMessage.CopyDone _ -> {
+          return Promise.of(new byte[0]);
+        }
+        case FrontendMessage other -> {
+          return Promise.failed(createCopyError(other));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void beginCopyOut(int columnCount) {
+    writer.writeCopyResponse(false, columnCount);
+  }
+
+  @Override
+  public void sendCopyData(byte[] line, int length) {
+    writer.writeCopyData(line, length);
+  }
+
+  @Override
+  public void endCopyOut() {
+    writer.writeEmptyMessage(EmptyMessage.COPY_DONE);
+  }
+
+  private static SqlException createCopyError(FrontendMessage message) {
+    return switch (message) {
+      case FrontendMessage.CopyFail(String reason) -> new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason);
+      case FrontendMessage.Rejected rejected -> rejected.error();
+      default -> new SqlException(SqlState.PROTOCOL_VIOLATION, "unexpected " + message.getClass().getSimpleName() + " message during COPY from stdin");
+    };
+  }
+}
