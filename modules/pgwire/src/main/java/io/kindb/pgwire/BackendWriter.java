@@ -1,16 +1,16 @@
 package io.kindb.pgwire;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.kindb.sql.session.ResultColumn;
-import io.kindb.sql.session.SessionClient;
-import io.kindb.catalog.SqlException;
-import io.kindb.sql.type.SqlType;
-import io.kindb.sql.session.TransactionStatus;
 import static io.kindb.pgwire.OutputBuffer.writeString;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.sql.session.ResultColumn;
+import io.kindb.sql.session.SessionClient;
+import io.kindb.sql.session.TransactionStatus;
+import io.kindb.sql.type.SqlType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the backend messages other than DataRow. */
 record BackendWriter(OutputBuffer output) {
@@ -57,7 +57,8 @@ record BackendWriter(OutputBuffer output) {
 
   /** Tells the client that only minor version 0 is served, without the protocol options named. */
   void writeNegotiateProtocolVersion(List<String> unknownOptions) {
-    ByteBuf message = output.beginMessage('v').writeInt(3 << Short.SIZE).writeInt(unknownOptions.size());
+    ByteBuf message =
+        output.beginMessage('v').writeInt(3 << Short.SIZE).writeInt(unknownOptions.size());
     unknownOptions.forEach(option -> writeString(message, option));
     output.endMessage(message);
   }
@@ -74,11 +75,12 @@ record BackendWriter(OutputBuffer output) {
   }
 
   void writeReadyForQuery(TransactionStatus status) {
-    char code = switch (status) {
-      case IDLE -> 'I';
-      case IN_BLOCK -> 'T';
-      case FAILED -> 'E';
-    };
+    char code =
+        switch (status) {
+          case IDLE -> 'I';
+          case IN_BLOCK -> 'T';
+          case FAILED -> 'E';
+        };
     output.endMessage(output.beginMessage('Z').writeByte(code));
   }
 
@@ -105,8 +107,13 @@ record BackendWriter(OutputBuffer output) {
     for (int index = 0; index < columns.size(); index++) {
       ResultColumn column = columns.get(index);
       writeString(message, column.name());
-      message.writeInt(column.tableId()).writeShort(column.columnNumber()).writeInt(column.typeOid());
-      message.writeShort(SqlType.fromOid(column.typeOid()).getLength()).writeInt(column.typeModifier());
+      message
+          .writeInt(column.tableId())
+          .writeShort(column.columnNumber())
+          .writeInt(column.typeOid());
+      message
+          .writeShort(SqlType.fromOid(column.typeOid()).getLength())
+          .writeInt(column.typeModifier());
       message.writeShort(FormatCodes.isBinary(formats, index) ? 1 : 0);
     }
     output.endMessage(message);
@@ -114,7 +121,12 @@ record BackendWriter(OutputBuffer output) {
 
   /** Writes CopyInResponse or CopyOutResponse, with the text format overall and for each column. */
   void writeCopyResponse(boolean isCopyIn, int columnCount) {
-    output.endMessage(output.beginMessage(isCopyIn ? 'G' : 'H').writeByte(0).writeShort(columnCount).writeZero(columnCount * Short.BYTES));
+    output.endMessage(
+        output
+            .beginMessage(isCopyIn ? 'G' : 'H')
+            .writeByte(0)
+            .writeShort(columnCount)
+            .writeZero(columnCount * Short.BYTES));
   }
 
   void writeCopyData(byte[] data, int length) {
@@ -140,7 +152,9 @@ record BackendWriter(OutputBuffer output) {
     writeString(message.writeByte('V'), severity);
     writeString(message.writeByte('C'), report.getSqlState().getCode());
     writeString(message.writeByte('M'), String.valueOf(report.getMessage()));
-    report.getFields().forEach((field, text) -> writeString(message.writeByte(getFieldCode(field)), text));
+    report
+        .getFields()
+        .forEach((field, text) -> writeString(message.writeByte(getFieldCode(field)), text));
     output.endMessage(message.writeByte(0));
   }
 

@@ -1,11 +1,11 @@
 package io.kindb.pgwire;
 
 import io.kindb.runtime.EventLoop;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Objects;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Ends connections. */
 final class Channels {
@@ -23,9 +23,10 @@ final class Channels {
     close(channel);
     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
     if (failure instanceof Error error) {
-      loop.execute(() -> {
-        throw error;
-      });
+      loop.execute(
+          () -> {
+            throw error;
+          });
     } else if (cause instanceof IOException) {
       LOG.debug("Lost the client at {}", channel.remoteAddress(), failure);
     } else {

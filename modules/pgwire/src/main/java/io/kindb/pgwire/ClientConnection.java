@@ -1,15 +1,15 @@
 package io.kindb.pgwire;
 
-import io.kindb.runtime.EventLoop;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import io.kindb.sql.session.Session;
-import io.kindb.sql.session.SessionClient;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.EventLoop;
+import io.kindb.sql.session.Session;
+import io.kindb.sql.session.SessionClient;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives an open session from its channel's events. It processes one message at a time, in constant
@@ -29,7 +29,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean isClosed;
 
   /** Opens the session, which writes its initial ParameterStatus messages. */
-  ClientConnection(Channel channel, EventLoop loop, BackendWriter writer, InputQueue input, Function<SessionClient, Session> openSession) {
+  ClientConnection(
+      Channel channel,
+      EventLoop loop,
+      BackendWriter writer,
+      InputQueue input,
+      Function<SessionClient, Session> openSession) {
     this.channel = channel;
     this.loop = loop;
     this.writer = writer;
@@ -65,7 +70,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event == ConnectionEvent.CANCEL && isMessageRunning && !isClosed) {
       session.cancel();
-      endpoint.interruptSession(new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+      endpoint.interruptSession(
+          new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
     } else if (event == ConnectionEvent.DRAIN) {
       isDraining = true;
       processMessages();
@@ -76,7 +82,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     isClosed = true;
     session.close();
-    endpoint.interruptSession(new SqlException(SqlState.CONNECTION_FAILURE, "connection to client lost"));
+    endpoint.interruptSession(
+        new SqlException(SqlState.CONNECTION_FAILURE, "connection to client lost"));
     writer.output().flush();
   }
 
@@ -107,17 +114,23 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     isInProcessingLoop = false;
     processor.flushIfNeeded();
     if (isDraining && !isMessageRunning && !isClosed && processor.isIdle()) {
-      terminate(new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+      terminate(
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
     }
   }
 
   private void startMessage(FrontendMessage message) {
     switch (message) {
       case FrontendMessage.Terminate _ -> close();
-      case FrontendMessage.HandshakeMessage _ -> terminate(new SqlException(SqlState.PROTOCOL_VIOLATION, "unexpected authentication message"));
+      case FrontendMessage.HandshakeMessage _ ->
+          terminate(
+              new SqlException(SqlState.PROTOCOL_VIOLATION, "unexpected authentication message"));
       default -> {
         isMessageRunning = true;
-        processor.startMessage(message, input.isSyncNext()).onComplete((_, failure) -> finishMessage(message, failure));
+        processor
+            .startMessage(message, input.isSyncNext())
+            .onComplete((_, failure) -> finishMessage(message, failure));
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.kindb.pgwire;
 
-
 /** The events that other threads fire through a connection's pipeline. */
 enum ConnectionEvent {
   /** Cancel the running statement. */

@@ -3,6 +3,7 @@ package io.kindb.pgwire;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.TypeErrors;
+
 /** Interprets a list of format codes: none means text for all values, and one applies to all. */
 final class FormatCodes {
   static final short[] ALL_TEXT = {};
@@ -23,7 +24,9 @@ final class FormatCodes {
 
   static void checkCount(short[] codes, int valueCount) {
     if (codes.length > 1 && codes.length != valueCount) {
-      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "bind message has " + codes.length + " format codes for " + valueCount + " values");
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message has " + codes.length + " format codes for " + valueCount + " values");
     }
   }
 }

@@ -1,12 +1,12 @@
 package io.kindb.pgwire;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits the client's bytes into {@link FrontendMessage}s. No input makes it throw, and it never
@@ -64,11 +64,14 @@ final class FrontendDecoder extends ByteToMessageDecoder {
     if (input.readableBytes() < length) {
       return null;
     }
-    FrontendMessage message = new MessageParser(input.skipBytes(Integer.BYTES).readSlice(length - Integer.BYTES)).parseInitialMessage();
+    FrontendMessage message =
+        new MessageParser(input.skipBytes(Integer.BYTES).readSlice(length - Integer.BYTES))
+            .parseInitialMessage();
     hasStarted = message instanceof FrontendMessage.Startup;
     if (message instanceof FrontendMessage.SslRequest && input.isReadable()) {
       // These bytes would otherwise be taken for part of the encrypted conversation.
-      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
     }
     return message;
   }
@@ -80,21 +83,27 @@ final class FrontendDecoder extends ByteToMessageDecoder {
     char type = (char) input.getUnsignedByte(input.readerIndex());
     int length = input.getInt(input.readerIndex() + 1);
     if (MESSAGE_TYPES.indexOf(type) < 0 || length < Integer.BYTES) {
-      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid frontend message of type " + (int) type + " and length " + length);
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "invalid frontend message of type " + (int) type + " and length " + length);
     }
     if (length > maxMessageBytes) {
       input.skipBytes(1);
       bytesToSkip = length;
       decodedByteCount += length;
-      return new FrontendMessage.Rejected(type,
-          new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "message of " + length + " bytes exceeds the maximum of " + maxMessageBytes));
+      return new FrontendMessage.Rejected(
+          type,
+          new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "message of " + length + " bytes exceeds the maximum of " + maxMessageBytes));
     }
     if (input.readableBytes() <= length) {
       return null;
     }
     decodedByteCount += length;
     try {
-      return new MessageParser(input.skipBytes(1 + Integer.BYTES).readSlice(length - Integer.BYTES)).parseTypedMessage(type);
+      return new MessageParser(input.skipBytes(1 + Integer.BYTES).readSlice(length - Integer.BYTES))
+          .parseTypedMessage(type);
     } catch (SqlException error) {
       return new FrontendMessage.Rejected(type, error);
     }

@@ -1,9 +1,10 @@
 package io.kindb.pgwire;
 
+import io.kindb.catalog.SqlException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.kindb.catalog.SqlException;
+
 /** A message from the client, under its name in the protocol's documentation. */
 sealed interface FrontendMessage {
   /** A message that is valid only before the session opens. */
@@ -21,9 +22,15 @@ sealed interface FrontendMessage {
 
   record Query(String sql) implements FrontendMessage {}
 
-  record Parse(String statementName, String sql, int[] parameterTypeOids) implements FrontendMessage {}
+  record Parse(String statementName, String sql, int[] parameterTypeOids)
+      implements FrontendMessage {}
 
-  record Bind(String portalName, String statementName, short[] parameterFormats, List<byte @Nullable []> parameters, short[] resultFormats)
+  record Bind(
+      String portalName,
+      String statementName,
+      short[] parameterFormats,
+      List<byte @Nullable []> parameters,
+      short[] resultFormats)
       implements FrontendMessage {}
 
   record Describe(boolean isPortal, String name) implements FrontendMessage {}

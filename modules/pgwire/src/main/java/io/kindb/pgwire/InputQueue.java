@@ -1,8 +1,8 @@
 package io.kindb.pgwire;
 
+import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
-import io.netty.channel.Channel;
 
 /**
  * The messages that wait for their turn. Reading stops once {@code MAX_QUEUED_BYTES} have arrived
@@ -30,8 +30,8 @@ final class InputQueue {
 
   /**
    * Removes the next message, or returns null to wait for more input. An Execute is withheld until
-   * its successor arrives, which decides whether it runs in autocommit mode. No client can depend on
-   * it earlier, because its response is due only after a Sync or Flush.
+   * its successor arrives, which decides whether it runs in autocommit mode. No client can depend
+   * on it earlier, because its response is due only after a Sync or Flush.
    */
   @Nullable FrontendMessage poll() {
     if (messages.size() > (messages.peek() instanceof FrontendMessage.Execute ? 1 : 0)) {

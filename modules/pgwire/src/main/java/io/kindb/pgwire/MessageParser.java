@@ -1,14 +1,14 @@
 package io.kindb.pgwire;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.Utf8;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
-import io.kindb.sql.type.Utf8;
-import io.netty.buffer.ByteBuf;
 
 /** Parses the body of one message. Malformed content raises a {@link SqlException}. */
 record MessageParser(ByteBuf body) {
@@ -20,36 +20,43 @@ record MessageParser(ByteBuf body) {
   /** Parses one of the messages that have no type code. */
   FrontendMessage parseInitialMessage() {
     int code = readInt();
-    return checkEnd(switch (code) {
-      case SSL_REQUEST_CODE -> new FrontendMessage.SslRequest();
-      case GSS_ENCRYPTION_REQUEST_CODE -> new FrontendMessage.GssEncryptionRequest();
-      case CANCEL_REQUEST_CODE -> new FrontendMessage.CancelRequest(new SessionRegistry.CancelKey(readInt(), readInt()));
-      default -> parseStartup(code >>> Short.SIZE, code & 0xFFFF);
-    });
+    return checkEnd(
+        switch (code) {
+          case SSL_REQUEST_CODE -> new FrontendMessage.SslRequest();
+          case GSS_ENCRYPTION_REQUEST_CODE -> new FrontendMessage.GssEncryptionRequest();
+          case CANCEL_REQUEST_CODE ->
+              new FrontendMessage.CancelRequest(
+                  new SessionRegistry.CancelKey(readInt(), readInt()));
+          default -> parseStartup(code >>> Short.SIZE, code & 0xFFFF);
+        });
   }
 
   FrontendMessage parseTypedMessage(char type) {
-    return checkEnd(switch (type) {
-      case 'Q' -> new FrontendMessage.Query(readString());
-      case 'P' -> new FrontendMessage.Parse(readString(), readString(), readOids());
-      case 'B' -> new FrontendMessage.Bind(readString(), readString(), readFormats(), readParameters(), readFormats());
-      case 'D' -> new FrontendMessage.Describe(readIsPortal(), readString());
-      case 'E' -> new FrontendMessage.Execute(readString(), Math.max(0, readInt()));
-      case 'C' -> new FrontendMessage.Close(readIsPortal(), readString());
-      case 'S' -> new FrontendMessage.Sync();
-      case 'H' -> new FrontendMessage.Flush();
-      case 'd' -> new FrontendMessage.CopyData(readBytes(body.readableBytes()));
-      case 'c' -> new FrontendMessage.CopyDone();
-      case 'f' -> new FrontendMessage.CopyFail(readString());
-      case 'X' -> new FrontendMessage.Terminate();
-      case 'p' -> new FrontendMessage.SaslResponse(readBytes(body.readableBytes()));
-      default -> throw SqlException.createUnsupported("the FunctionCall message");
-    });
+    return checkEnd(
+        switch (type) {
+          case 'Q' -> new FrontendMessage.Query(readString());
+          case 'P' -> new FrontendMessage.Parse(readString(), readString(), readOids());
+          case 'B' ->
+              new FrontendMessage.Bind(
+                  readString(), readString(), readFormats(), readParameters(), readFormats());
+          case 'D' -> new FrontendMessage.Describe(readIsPortal(), readString());
+          case 'E' -> new FrontendMessage.Execute(readString(), Math.max(0, readInt()));
+          case 'C' -> new FrontendMessage.Close(readIsPortal(), readString());
+          case 'S' -> new FrontendMessage.Sync();
+          case 'H' -> new FrontendMessage.Flush();
+          case 'd' -> new FrontendMessage.CopyData(readBytes(body.readableBytes()));
+          case 'c' -> new FrontendMessage.CopyDone();
+          case 'f' -> new FrontendMessage.CopyFail(readString());
+          case 'X' -> new FrontendMessage.Terminate();
+          case 'p' -> new FrontendMessage.SaslResponse(readBytes(body.readableBytes()));
+          default -> throw SqlException.createUnsupported("the FunctionCall message");
+        });
   }
 
   private FrontendMessage parseStartup(int majorVersion, int minorVersion) {
     if (majorVersion != PROTOCOL_MAJOR_VERSION) {
-      throw SqlException.createUnsupported("frontend protocol " + majorVersion + "." + minorVersion);
+      throw SqlException.createUnsupported(
+          "frontend protocol " + majorVersion + "." + minorVersion);
     }
     var parameters = new LinkedHashMap<String, String>();
     for (String name = readString(); !name.isEmpty(); name = readString()) {

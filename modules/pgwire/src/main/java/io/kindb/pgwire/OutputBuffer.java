@@ -1,9 +1,9 @@
 package io.kindb.pgwire;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frames backend messages into one pooled buffer, which exists only between the first write and the

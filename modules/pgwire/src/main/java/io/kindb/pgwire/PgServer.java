@@ -1,8 +1,6 @@
 package io.kindb.pgwire;
 
 import io.kindb.runtime.EventLoop;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import io.kindb.sql.session.SessionFactory;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -18,14 +16,17 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts PostgreSQL clients. The public methods block, so they are called outside the loops. */
 public final class PgServer implements AutoCloseable {
   /** The sockets allowed beyond {@code maxConnections}, for cancel requests and refusals. */
   private static final int SPARE_SOCKET_COUNT = 1024;
 
-  private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(64 << 10, 256 << 10);
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(64 << 10, 256 << 10);
 
   private final ChannelGroup listeners = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
@@ -39,37 +40,53 @@ public final class PgServer implements AutoCloseable {
    * @param getSessionFactory is called on the loop that it receives
    * @throws IllegalArgumentException if the TLS files are unusable
    */
-  public PgServer(EventLoopGroup group, Class<? extends ServerChannel> channelClass, Function<Channel, EventLoop> getEventLoop,
-      Function<EventLoop, SessionFactory> getSessionFactory, PgServerOptions options) {
+  public PgServer(
+      EventLoopGroup group,
+      Class<? extends ServerChannel> channelClass,
+      Function<Channel, EventLoop> getEventLoop,
+      Function<EventLoop, SessionFactory> getSessionFactory,
+      PgServerOptions options) {
     String password = options.password();
     requiresPassword = password != null;
-    var admission = new Admission(password == null ? null : ScramVerifier.create(password), createSslContext(options.tlsFiles()), new SessionRegistry(options.maxConnections()));
-    var initializer = new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel channel) {
-        if (clients.size() - SPARE_SOCKET_COUNT >= options.maxConnections()) {
-          Channels.close(channel);
-          return;
-        }
-        clients.add(channel);
-        EventLoop loop = getEventLoop.apply(channel);
-        StartupHandler.install(channel, loop, admission, (parameters, client) -> getSessionFactory.apply(loop).openSession(parameters, client));
-      }
-    };
-    bootstrap = new ServerBootstrap()
-        .group(group)
-        .channel(channelClass)
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(ChannelOption.TCP_NODELAY, true)
-        .childOption(ChannelOption.SO_KEEPALIVE, true)
-        .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
-        .childHandler(initializer);
+    var admission =
+        new Admission(
+            password == null ? null : ScramVerifier.create(password),
+            createSslContext(options.tlsFiles()),
+            new SessionRegistry(options.maxConnections()));
+    var initializer =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            if (clients.size() - SPARE_SOCKET_COUNT >= options.maxConnections()) {
+              Channels.close(channel);
+              return;
+            }
+            clients.add(channel);
+            EventLoop loop = getEventLoop.apply(channel);
+            StartupHandler.install(
+                channel,
+                loop,
+                admission,
+                (parameters, client) ->
+                    getSessionFactory.apply(loop).openSession(parameters, client));
+          }
+        };
+    bootstrap =
+        new ServerBootstrap()
+            .group(group)
+            .channel(channelClass)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+            .childHandler(initializer);
   }
 
   /** Starts to listen, and returns the bound address. Port 0 selects a free port. */
   public InetSocketAddress bind(InetAddress address, int port) {
     if (!requiresPassword && !address.isLoopbackAddress()) {
-      throw new IllegalArgumentException("listening on " + address.getHostAddress() + " requires a client password");
+      throw new IllegalArgumentException(
+          "listening on " + address.getHostAddress() + " requires a client password");
     }
     Channel listener = bootstrap.bind(address, port).syncUninterruptibly().channel();
     listeners.add(listener);
@@ -98,7 +115,9 @@ public final class PgServer implements AutoCloseable {
       return null;
     }
     try {
-      return SslContextBuilder.forServer(files.certificateChain().toFile(), files.privateKey().toFile()).build();
+      return SslContextBuilder.forServer(
+              files.certificateChain().toFile(), files.privateKey().toFile())
+          .build();
     } catch (SSLException exception) {
       throw new IllegalArgumentException("cannot use " + files, exception);
     }

@@ -1,7 +1,8 @@
 package io.kindb.pgwire;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The configuration of a {@link PgServer}.
  *
@@ -9,12 +10,19 @@ import java.nio.file.Path;
  *     clients are trusted, and the server listens only on loopback addresses
  * @param tlsFiles if present, clients that are not on a loopback address must use TLS
  */
-public record PgServerOptions(@Nullable String password, int maxConnections, @Nullable TlsFiles tlsFiles) {
+public record PgServerOptions(
+    @Nullable String password, int maxConnections, @Nullable TlsFiles tlsFiles) {
   /** PEM files with the server's certificate chain and its unencrypted PKCS#8 private key. */
   public record TlsFiles(Path certificateChain, Path privateKey) {}
 
   @Override
   public String toString() {
-    return "PgServerOptions[hasPassword=" + (password != null) + ", maxConnections=" + maxConnections + ", tlsFiles=" + tlsFiles + "]";
+    return "PgServerOptions[hasPassword="
+        + (password != null)
+        + ", maxConnections="
+        + maxConnections
+        + ", tlsFiles="
+        + tlsFiles
+        + "]";
   }
 }

@@ -1,27 +1,27 @@
 package io.kindb.pgwire;
 
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import io.kindb.sql.session.PortalDescription;
-import io.kindb.runtime.Promise;
-import io.kindb.sql.session.Session;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.sql.type.SqlType;
+import io.kindb.pgwire.BackendWriter.EmptyMessage;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.session.PortalDescription;
+import io.kindb.sql.session.Session;
 import io.kindb.sql.session.StatementDescription;
 import io.kindb.sql.session.TransactionStatus;
+import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
-import io.kindb.runtime.Unit;
 import io.kindb.sql.type.Utf8;
-import io.kindb.pgwire.BackendWriter.EmptyMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Maps the messages of the simple and extended query protocols to session operations.
  *
- * <p>Invariant: each Query and each Sync is answered by exactly one ReadyForQuery. After an error in
- * any other message, all messages up to the next Sync are skipped.
+ * <p>Invariant: each Query and each Sync is answered by exactly one ReadyForQuery. After an error
+ * in any other message, all messages up to the next Sync are skipped.
  */
 final class QueryProcessor {
   private static final Logger LOG = LoggerFactory.getLogger(QueryProcessor.class);
@@ -80,7 +80,10 @@ final class QueryProcessor {
     return isReady && session.getTransactionStatus() == TransactionStatus.IDLE;
   }
 
-  /** Returns the error for the client. Any failure other than a SQL error is a defect, and is logged. */
+  /**
+   * Returns the error for the client. Any failure other than a SQL error is a defect, and is
+   * logged.
+   */
   static SqlException convertFailure(RuntimeException failure) {
     if (failure instanceof SqlException error) {
       return error;
@@ -98,13 +101,17 @@ final class QueryProcessor {
       case FrontendMessage.Parse(String name, String sql, int[] typeOids) ->
           session.prepare(name, sql, typeOids).then(_ -> acknowledge(EmptyMessage.PARSE_COMPLETE));
       case FrontendMessage.Bind bind -> {
-        session.bind(bind.portalName(), bind.statementName(), decodeParameters(bind), bind.resultFormats());
+        session.bind(
+            bind.portalName(), bind.statementName(), decodeParameters(bind), bind.resultFormats());
         yield acknowledge(EmptyMessage.BIND_COMPLETE);
       }
       case FrontendMessage.Describe describe -> describeObject(describe);
       case FrontendMessage.Execute(String portalName, int rowLimit) -> {
-        endpoint.expectPortalResults(session.describePortal(portalName).resultFormats(), session.getTimeZone());
-        yield session.execute(portalName, rowLimit, syncFollows).then(isSuspended -> isSuspended ? acknowledge(EmptyMessage.PORTAL_SUSPENDED) : DONE);
+        endpoint.expectPortalResults(
+            session.describePortal(portalName).resultFormats(), session.getTimeZone());
+        yield session
+            .execute(portalName, rowLimit, syncFollows)
+            .then(isSuspended -> isSuspended ? acknowledge(EmptyMessage.PORTAL_SUSPENDED) : DONE);
       }
       case FrontendMessage.Close close -> closeObject(close);
       case FrontendMessage.Sync _ -> session.sync();
@@ -113,9 +120,13 @@ final class QueryProcessor {
         yield DONE;
       }
       // The remainder of a COPY that has already failed.
-      case FrontendMessage.CopyData _, FrontendMessage.CopyDone _, FrontendMessage.CopyFail _ -> DONE;
-      case FrontendMessage.Rejected rejected -> rejected.type() == 'd' ? DONE : Promise.failed(rejected.error());
-      case FrontendMessage.HandshakeMessage _, FrontendMessage.Terminate _, FrontendMessage.FramingError _ ->
+      case FrontendMessage.CopyData _, FrontendMessage.CopyDone _, FrontendMessage.CopyFail _ ->
+          DONE;
+      case FrontendMessage.Rejected rejected ->
+          rejected.type() == 'd' ? DONE : Promise.failed(rejected.error());
+      case FrontendMessage.HandshakeMessage _,
+          FrontendMessage.Terminate _,
+          FrontendMessage.FramingError _ ->
           throw new IllegalArgumentException("not a query message: " + message);
     };
   }
@@ -123,8 +134,10 @@ final class QueryProcessor {
   private @Nullable Object[] decodeParameters(FrontendMessage.Bind bind) {
     List<Integer> typeOids = session.describeStatement(bind.statementName()).parameterTypeOids();
     if (bind.parameters().size() != typeOids.size()) {
-      throw new SqlException(SqlState.PROTOCOL_VIOLATION,
-          "bind message supplies %d parameters, but prepared statement \"%s\" requires %d".formatted(bind.parameters().size(), bind.statementName(), typeOids.size()));
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message supplies %d parameters, but prepared statement \"%s\" requires %d"
+              .formatted(bind.parameters().size(), bind.statementName(), typeOids.size()));
     }
     FormatCodes.checkCount(bind.parameterFormats(), typeOids.size());
     @Nullable Object[] values = new Object[typeOids.size()];
@@ -132,7 +145,10 @@ final class QueryProcessor {
       byte[] bytes = bind.parameters().get(index);
       if (bytes != null) {
         TypeCodec codec = TypeCodec.of(SqlType.fromOid(typeOids.get(index)));
-        values[index] = FormatCodes.isBinary(bind.parameterFormats(), index) ? codec.parseBinary(bytes) : codec.parseText(Utf8.decode(bytes), session.getTimeZone());
+        values[index] =
+            FormatCodes.isBinary(bind.parameterFormats(), index)
+                ? codec.parseBinary(bytes)
+                : codec.parseText(Utf8.decode(bytes), session.getTimeZone());
       }
     }
     return values;
@@ -165,13 +181,15 @@ final class QueryProcessor {
   }
 
   private static boolean isSync(FrontendMessage message) {
-    return message instanceof FrontendMessage.Sync || (message instanceof FrontendMessage.Rejected rejected && rejected.type() == 'S');
+    return message instanceof FrontendMessage.Sync
+        || (message instanceof FrontendMessage.Rejected rejected && rejected.type() == 'S');
   }
 
   /** Returns whether the response to {@code message} ends with ReadyForQuery. */
   private static boolean endsBatch(FrontendMessage message) {
     return isSync(message)
         || message instanceof FrontendMessage.Query
-        || (message instanceof FrontendMessage.Rejected rejected && (rejected.type() == 'Q' || rejected.type() == 'F'));
+        || (message instanceof FrontendMessage.Rejected rejected
+            && (rejected.type() == 'Q' || rejected.type() == 'F'));
   }
 }

@@ -1,15 +1,15 @@
 package io.kindb.pgwire;
 
-import java.util.Arrays;
 import io.kindb.runtime.ByteWriter;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the DataRow messages of one result set. */
 final class RowEncoder {
@@ -48,10 +48,13 @@ final class RowEncoder {
     } else if (FormatCodes.isBinary(formats, columnIndex)) {
       binaryValue.truncate(0);
       codecs[columnIndex].writeBinary(binaryValue, value);
-      message.writeInt(binaryValue.getSize()).writeBytes(binaryValue.getBuffer(), 0, binaryValue.getSize());
+      message
+          .writeInt(binaryValue.getSize())
+          .writeBytes(binaryValue.getBuffer(), 0, binaryValue.getSize());
     } else {
       int lengthIndex = message.writerIndex();
-      int length = ByteBufUtil.writeUtf8(message.writeInt(0), codecs[columnIndex].formatText(value, zone));
+      int length =
+          ByteBufUtil.writeUtf8(message.writeInt(0), codecs[columnIndex].formatText(value, zone));
       message.setInt(lengthIndex, length);
     }
   }

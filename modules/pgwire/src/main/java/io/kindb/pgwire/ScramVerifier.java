@@ -1,6 +1,5 @@
 package io.kindb.pgwire;
 
-
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
@@ -14,7 +13,16 @@ record ScramVerifier(byte[] salt, byte[] storedKey, byte[] serverKey) {
 
   static ScramVerifier create(String password) {
     byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
-    byte[] saltedPassword = ScramFunctions.saltedPassword(MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, ITERATION_COUNT);
-    return new ScramVerifier(salt, ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword)), ScramFunctions.serverKey(MECHANISM, saltedPassword));
+    byte[] saltedPassword =
+        ScramFunctions.saltedPassword(
+            MECHANISM,
+            StringPreparation.POSTGRESQL_PREPARATION,
+            password.toCharArray(),
+            salt,
+            ITERATION_COUNT);
+    return new ScramVerifier(
+        salt,
+        ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword)),
+        ScramFunctions.serverKey(MECHANISM, saltedPassword));
   }
 }

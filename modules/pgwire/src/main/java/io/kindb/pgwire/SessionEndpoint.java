@@ -1,19 +1,20 @@
 package io.kindb.pgwire;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.kindb.runtime.Promise;
-import io.kindb.sql.session.ResultColumn;
-import io.kindb.sql.session.SessionClient;
+
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import java.util.function.Supplier;
-import io.kindb.runtime.Unit;
 import io.kindb.pgwire.BackendWriter.EmptyMessage;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.session.ResultColumn;
+import io.kindb.sql.session.SessionClient;
 import io.netty.channel.Channel;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The connection as its session sees it: a sink of results and a source of COPY data. */
 final class SessionEndpoint implements SessionClient {
@@ -33,10 +34,11 @@ final class SessionEndpoint implements SessionClient {
 
   /** Prepares for a simple query, whose result sets are in text and are described first. */
   void expectSimpleResults(Supplier<ZoneId> getZone) {
-    beginResultSet = columns -> {
-      writer.writeRowDescription(columns, FormatCodes.ALL_TEXT);
-      return new RowEncoder(columns, FormatCodes.ALL_TEXT, getZone.get());
-    };
+    beginResultSet =
+        columns -> {
+          writer.writeRowDescription(columns, FormatCodes.ALL_TEXT);
+          return new RowEncoder(columns, FormatCodes.ALL_TEXT, getZone.get());
+        };
   }
 
   void expectPortalResults(short[] formats, ZoneId zone) {
@@ -160,9 +162,15 @@ final class SessionEndpoint implements SessionClient {
 
   private static SqlException createCopyError(FrontendMessage message) {
     return switch (message) {
-      case FrontendMessage.CopyFail(String reason) -> new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason);
+      case FrontendMessage.CopyFail(String reason) ->
+          new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason);
       case FrontendMessage.Rejected rejected -> rejected.error();
-      default -> new SqlException(SqlState.PROTOCOL_VIOLATION, "unexpected " + message.getClass().getSimpleName() + " message during COPY from stdin");
+      default ->
+          new SqlException(
+              SqlState.PROTOCOL_VIOLATION,
+              "unexpected "
+                  + message.getClass().getSimpleName()
+                  + " message during COPY from stdin");
     };
   }
 }

@@ -1,13 +1,13 @@
 package io.kindb.pgwire;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Map;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.netty.channel.Channel;
 import java.security.SecureRandom;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Limits the number of sessions, and finds the target of a cancel request. Thread-safe. */
 final class SessionRegistry {
@@ -30,14 +30,18 @@ final class SessionRegistry {
   CancelKey register(Channel channel) {
     if (!freeSlots.tryAcquire()) {
       throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already")
-          .withField(SqlException.Field.DETAIL, "This node accepts " + maxSessionCount + " connections.");
+          .withField(
+              SqlException.Field.DETAIL, "This node accepts " + maxSessionCount + " connections.");
     }
     var key = new CancelKey(lastProcessId.incrementAndGet() & Integer.MAX_VALUE, random.nextInt());
     channelsByKey.put(key, channel);
-    channel.closeFuture().addListener(_ -> {
-      channelsByKey.remove(key);
-      freeSlots.release();
-    });
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              channelsByKey.remove(key);
+              freeSlots.release();
+            });
     return key;
   }
 

@@ -1,18 +1,13 @@
 package io.kindb.pgwire;
 
 import static java.util.Objects.requireNonNull;
-import io.kindb.runtime.EventLoop;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.kindb.sql.session.SessionFactory;
-import java.util.Set;
+
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.sql.session.TransactionStatus;
 import io.kindb.pgwire.BackendWriter.AuthenticationStep;
+import io.kindb.runtime.EventLoop;
+import io.kindb.sql.session.SessionFactory;
+import io.kindb.sql.session.TransactionStatus;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,6 +15,12 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Handles a connection until its session opens: optional encryption requests, then a cancel request
@@ -41,7 +42,8 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   private @Nullable ScramExchange exchange;
   private boolean isClosed;
 
-  private StartupHandler(Channel channel, EventLoop loop, Admission admission, SessionFactory sessionFactory) {
+  private StartupHandler(
+      Channel channel, EventLoop loop, Admission admission, SessionFactory sessionFactory) {
     this.channel = channel;
     this.loop = loop;
     this.admission = admission;
@@ -51,7 +53,8 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   }
 
   /** Sets up the pipeline of a new connection. */
-  static void install(Channel channel, EventLoop loop, Admission admission, SessionFactory sessionFactory) {
+  static void install(
+      Channel channel, EventLoop loop, Admission admission, SessionFactory sessionFactory) {
     var handler = new StartupHandler(channel, loop, admission, sessionFactory);
     channel.pipeline().addLast(handler.decoder, handler);
   }
@@ -100,7 +103,10 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
       case FrontendMessage.Terminate _ -> close();
       case FrontendMessage.Rejected rejected -> throw rejected.error();
       case FrontendMessage.FramingError(SqlException error) -> throw error;
-      default -> throw new SqlException(SqlState.PROTOCOL_VIOLATION, "expected a SASL response, got " + message.getClass().getSimpleName());
+      default ->
+          throw new SqlException(
+              SqlState.PROTOCOL_VIOLATION,
+              "expected a SASL response, got " + message.getClass().getSimpleName());
     }
   }
 
@@ -109,7 +115,8 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
     if (!encryptionRequests.add(request)) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "repeated encryption request");
     }
-    channel.writeAndFlush(Unpooled.buffer(1).writeByte(sslContext == null ? 'N' : 'S'), channel.voidPromise());
+    channel.writeAndFlush(
+        Unpooled.buffer(1).writeByte(sslContext == null ? 'N' : 'S'), channel.voidPromise());
     if (sslContext != null) {
       channel.pipeline().addFirst(sslContext.newHandler(channel.alloc()));
     }
@@ -117,23 +124,33 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
 
   private void handleStartup(FrontendMessage.Startup startup) {
     parameters = new LinkedHashMap<>(startup.parameters());
-    List<String> protocolOptions = parameters.keySet().stream().filter(name -> name.startsWith(PROTOCOL_OPTION_PREFIX)).toList();
+    List<String> protocolOptions =
+        parameters.keySet().stream()
+            .filter(name -> name.startsWith(PROTOCOL_OPTION_PREFIX))
+            .toList();
     protocolOptions.forEach(parameters::remove);
     if (startup.minorVersion() > 0 || !protocolOptions.isEmpty()) {
       writer.writeNegotiateProtocolVersion(protocolOptions);
     }
     if (getUserName().isEmpty()) {
-      throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
     }
     parameters.putIfAbsent("database", getUserName());
-    boolean isLoopback = channel.remoteAddress() instanceof InetSocketAddress address && address.getAddress().isLoopbackAddress();
-    if (admission.sslContext() != null && !isLoopback && channel.pipeline().get(SslHandler.class) == null) {
-      throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
+    boolean isLoopback =
+        channel.remoteAddress() instanceof InetSocketAddress address
+            && address.getAddress().isLoopbackAddress();
+    if (admission.sslContext() != null
+        && !isLoopback
+        && channel.pipeline().get(SslHandler.class) == null) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
     }
     if (admission.verifier() == null) {
       openSession();
     } else {
-      writer.writeAuthentication(AuthenticationStep.SASL, ScramVerifier.MECHANISM.getName() + "\0\0");
+      writer.writeAuthentication(
+          AuthenticationStep.SASL, ScramVerifier.MECHANISM.getName() + "\0\0");
     }
   }
 
@@ -142,7 +159,8 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
       exchange = new ScramExchange(requireNonNull(admission.verifier()), response);
       writer.writeAuthentication(AuthenticationStep.SASL_CONTINUE, exchange.formatServerFirst());
     } else {
-      writer.writeAuthentication(AuthenticationStep.SASL_FINAL, exchange.verifyClientFinal(response, getUserName()));
+      writer.writeAuthentication(
+          AuthenticationStep.SASL_FINAL, exchange.verifyClientFinal(response, getUserName()));
       openSession();
     }
   }
@@ -150,7 +168,13 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   private void openSession() {
     SessionRegistry.CancelKey key = admission.sessions().register(channel);
     writer.writeAuthentication(AuthenticationStep.OK, "");
-    var connection = new ClientConnection(channel, loop, writer, new InputQueue(channel, decoder), client -> sessionFactory.openSession(parameters, client));
+    var connection =
+        new ClientConnection(
+            channel,
+            loop,
+            writer,
+            new InputQueue(channel, decoder),
+            client -> sessionFactory.openSession(parameters, client));
     writer.writeBackendKeyData(key);
     writer.writeReadyForQuery(TransactionStatus.IDLE);
     decoder.allowLargeMessages();
