@@ -12,6 +12,8 @@ import io.kindb.catalog.Table;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.control.SchemaChangeStatus;
+import io.kindb.integrity.audit.AuditReport;
+import io.kindb.integrity.audit.Finding;
 import io.kindb.integrity.cascade.RunningCascade;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.EvaluationContext;
@@ -20,6 +22,7 @@ import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** Defines the views of the schema {@code kindb}, which report the cluster's current state. */
 final class ClusterViews {
@@ -28,7 +31,8 @@ final class ClusterViews {
   private ClusterViews() {}
 
   static List<RelationDefinition<?>> defineRelations() {
-    return List.of(defineNodes(), definePartitions(), defineCascades(), defineSchemaChanges());
+    return List.of(
+        defineNodes(), definePartitions(), defineCascades(), defineSchemaChanges(), defineCheck());
   }
 
   private static RelationDefinition<?> defineNodes() {
@@ -77,6 +81,19 @@ final class ClusterViews {
         .addColumn("state", TEXT, SchemaChangeStatus::state)
         .addColumn("progress", DOUBLE, SchemaChangeStatus::progress)
         .addColumn("error", TEXT, SchemaChangeStatus::error);
+  }
+
+  /** Each scan runs the audit, and has no rows if the cluster is clean. */
+  private static RelationDefinition<?> defineCheck() {
+    return new RelationDefinition<Finding>(
+            Namespace.KINDB,
+            "check",
+            (sources, _) -> sources.auditor().get().map(AuditReport::findings))
+        .addColumn("kind", TEXT, finding -> finding.kind().name().toLowerCase(Locale.ROOT))
+        .addColumn("table_name", TEXT, Finding::tableName)
+        .addColumn("constraint_name", TEXT, Finding::constraintName)
+        .addColumn("key", TEXT, Finding::key)
+        .addColumn("detail", TEXT, Finding::detail);
   }
 
   private static Promise<List<CascadeRow>> listCascades(

@@ -1,6 +1,7 @@
 package io.kindb.sql.system;
 
 import io.kindb.control.ClusterInspector;
+import io.kindb.integrity.audit.AuditReport;
 import io.kindb.integrity.cascade.RunningCascade;
 import io.kindb.runtime.Promise;
 import java.util.List;
@@ -14,4 +15,5 @@ import java.util.function.Supplier;
 public record SystemSources(
     ClusterInspector inspector,
     Supplier<Promise<List<RunningCascade>>> cascadeLister,
+    Supplier<Promise<AuditReport>> auditor,
     List<String> settingNames) {}
