@@ -4,5 +4,4 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a portal. {@code columns} is null if its statement returns no rows. */
-@SuppressWarnings("ArrayRecordComponent")
 public record PortalDescription(@Nullable List<ResultColumn> columns, short[] resultFormats) {}

@@ -1,0 +1,146 @@
+package io.kindb.sql.copy;
+
+import io.kindb.catalog.SqlException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes COPY FROM data into rows of text fields. Its errors, and those passed to {@link
+ * #addColumnContext} and {@link #addLineNumber}, name the line as PostgreSQL's do.
+ */
+public final class CopyDecoder {
+  private static final int MAX_QUOTED_LENGTH = 100;
+
+  private final CopyFormat format;
+  private final String tableName;
+  private final List<String> columnNames;
+  private final LineScanner scanner;
+  private final FieldSplitter splitter;
+  private final List<@Nullable String> fields = new ArrayList<>();
+  private boolean headerPending;
+
+  public CopyDecoder(CopyFormat format, String tableName, List<String> columnNames) {
+    this.format = format;
+    this.tableName = tableName;
+    this.columnNames = columnNames;
+    scanner = new LineScanner(format);
+    splitter = new FieldSplitter(format);
+    headerPending = format.header() != CopyFormat.Header.ABSENT;
+  }
+
+  /** Appends {@code chunk} to the input. An empty chunk ends the input. */
+  public void append(byte[] chunk) {
+    scanner.append(chunk);
+  }
+
+  /** Advances to the next row, or returns false if the input so far holds no complete row. */
+  public boolean readRow() {
+    while (findNextLine()) {
+      try {
+        if (!headerPending) {
+          splitLine();
+          checkFieldCount();
+          return true;
+        }
+        readHeader();
+      } catch (SqlException exception) {
+        throw addLineContext(exception);
+      }
+    }
+    return false;
+  }
+
+  /** Returns a field of the current row; null denotes SQL NULL. */
+  public @Nullable String getField(int columnIndex) {
+    String text = fields.get(columnIndex);
+    if (text == null) {
+      return format.forceNotNull().get(columnIndex) ? format.nullText() : null;
+    }
+    return format.forceNull().get(columnIndex) && text.equals(format.nullText()) ? null : text;
+  }
+
+  /** Adds the current line, and the name and text of one of its fields, to {@code exception}. */
+  public SqlException addColumnContext(SqlException exception, int columnIndex) {
+    String text = getField(columnIndex);
+    String quoted = text == null ? "null input" : quoteText(text);
+    return addContext(
+        exception, getLineNumber(), ", column " + columnNames.get(columnIndex) + ": " + quoted);
+  }
+
+  /** Adds the number of an earlier line to {@code exception}. */
+  public SqlException addLineNumber(SqlException exception, long lineNumber) {
+    return addContext(exception, lineNumber, "");
+  }
+
+  public long getLineNumber() {
+    return scanner.getLineNumber();
+  }
+
+  public boolean isInputEnded() {
+    return scanner.isInputEnded();
+  }
+
+  private SqlException addLineContext(SqlException exception) {
+    int start = scanner.getLineStart();
+    int length = Math.min(scanner.getLineEnd() - start, 4 * MAX_QUOTED_LENGTH + 1);
+    String text = new String(scanner.getBuffer(), start, length, StandardCharsets.UTF_8);
+    return addContext(exception, getLineNumber(), ": " + quoteText(text.replace('\0', '?')));
+  }
+
+  private SqlException addContext(SqlException exception, long lineNumber, String suffix) {
+    String context = "COPY " + tableName + ", line " + lineNumber + suffix;
+    return exception.withField(SqlException.Field.CONTEXT, context);
+  }
+
+  private static String quoteText(String text) {
+    boolean truncated = text.length() > MAX_QUOTED_LENGTH;
+    return '"' + (truncated ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text) + '"';
+  }
+
+  private boolean findNextLine() {
+    try {
+      return scanner.findNextLine();
+    } catch (SqlException exception) {
+      throw addContext(exception, getLineNumber(), "");
+    }
+  }
+
+  private void splitLine() {
+    splitter.splitLine(scanner.getBuffer(), scanner.getLineStart(), scanner.getLineEnd(), fields);
+  }
+
+  private void checkFieldCount() {
+    if (fields.size() > columnNames.size()) {
+      throw LineScanner.createFormatError("extra data after last expected column");
+    }
+    if (fields.size() < columnNames.size()) {
+      throw LineScanner.createFormatError(
+          "missing data for column \"" + columnNames.get(fields.size()) + "\"");
+    }
+  }
+
+  private void readHeader() {
+    headerPending = false;
+    if (format.header() != CopyFormat.Header.MATCH) {
+      return;
+    }
+    splitLine();
+    if (fields.size() != columnNames.size()) {
+      throw LineScanner.createFormatError(
+          "wrong number of fields in header line: got %d, expected %d"
+              .formatted(fields.size(), columnNames.size()));
+    }
+    for (int index = 0; index < fields.size(); index++) {
+      String name = fields.get(index);
+      if (!columnNames.get(index).equals(name)) {
+        String actual =
+            name == null ? "null value (\"" + format.nullText() + "\")" : quoteText(name);
+        throw LineScanner.createFormatError(
+            "column name mismatch in header line field %d: got %s, expected \"%s\""
+                .formatted(index + 1, actual, columnNames.get(index)));
+      }
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.kindb.sql.execution;
+
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.expression.Accumulator;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups rows in a hash table. Without keys there is always exactly one group.
+ *
+ * <p>The result for a group is its first row, extended to {@code columnCount} columns with the keys
+ * from {@code inputColumnCount} on and the result of each call at its index. So expressions above
+ * this operator read grouped columns where those below it do.
+ */
+public record Aggregate(
+    Operator input,
+    int inputColumnCount,
+    List<BoundExpression> keys,
+    List<AggregateCall> calls,
+    List<Integer> resultIndexes,
+    int columnCount)
+    implements Operator {
+  private record EvaluatedRow(
+      @Nullable Object[] row,
+      @Nullable Object[] keyValues,
+      @Nullable Object[] @Nullable [] callInputs) {}
+
+  private record Group(@Nullable Object[] row, List<Accumulator> accumulators) {}
+
+  @Override
+  public RowSource open(Frame frame, long rowLimit) {
+    var groups = new LinkedHashMap<List<@Nullable Object>, Group>();
+    if (keys.isEmpty()) {
+      groups.put(List.of(), createGroup(frame, Frame.EMPTY_ROW, Frame.EMPTY_ROW));
+    }
+    Promise<Unit> grouped =
+        input
+            .open(frame, NO_LIMIT)
+            .forEachBatch(
+                batch ->
+                    frame
+                        .evaluateRows(batch, row -> evaluateRow(frame, row))
+                        .map(rows -> addRows(frame, groups, rows)));
+    return RowSource.defer(
+        grouped.map(_ -> frame.createSource(groups.values(), this::finishGroup)));
+  }
+
+  private EvaluatedRow evaluateRow(Frame frame, @Nullable Object[] row) {
+    var callInputs = new Object[calls.size()][];
+    Arrays.setAll(callInputs, index -> calls.get(index).evaluateInputs(frame, row));
+    return new EvaluatedRow(row, frame.evaluateAll(keys, row), callInputs);
+  }
+
+  private Unit addRows(
+      Frame frame, Map<List<@Nullable Object>, Group> groups, List<EvaluatedRow> rows) {
+    for (EvaluatedRow evaluated : rows) {
+      Group group =
+          groups.computeIfAbsent(
+              HashKeys.createKey(keys, evaluated.keyValues),
+              _ -> createGroup(frame, evaluated.row, evaluated.keyValues));
+      for (int index = 0; index < calls.size(); index++) {
+        if (evaluated.callInputs[index] != null) {
+          group.accumulators.get(index).add(evaluated.callInputs[index]);
+        }
+      }
+    }
+    return Unit.VALUE;
+  }
+
+  private Group createGroup(
+      Frame frame, @Nullable Object[] firstRow, @Nullable Object[] keyValues) {
+    @Nullable Object[] row = Arrays.copyOf(firstRow, columnCount);
+    System.arraycopy(keyValues, 0, row, inputColumnCount, keyValues.length);
+    var accumulators = new ArrayList<Accumulator>(calls.size());
+    calls.forEach(call -> accumulators.add(call.createAccumulator(frame)));
+    return new Group(frame.reserveRow(row), accumulators);
+  }
+
+  private @Nullable Object[] finishGroup(Group group) {
+    for (int index = 0; index < calls.size(); index++) {
+      group.row[resultIndexes.get(index)] = group.accumulators.get(index).getResult();
+    }
+    return group.row;
+  }
+
+  @Override
+  public PlanDescription describe() {
+    return PlanDescription.of(keys.isEmpty() ? "Aggregate" : "HashAggregate", input);
+  }
+}

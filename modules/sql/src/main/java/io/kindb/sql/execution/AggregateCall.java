@@ -1,0 +1,102 @@
+package io.kindb.sql.execution;
+
+import io.kindb.sql.expression.Accumulator;
+import io.kindb.sql.expression.BoundAggregate;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.type.SqlType;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of an aggregate, with its clauses.
+ *
+ * @param inputs the aggregate's arguments, then the expressions of its ORDER BY
+ * @param order an order of the values of {@code inputs}; it has no keys without ORDER BY
+ */
+public record AggregateCall(
+    BoundAggregate aggregate,
+    List<BoundExpression> inputs,
+    boolean distinct,
+    RowOrder order,
+    BoundExpression filter) {
+  private static final long ACCUMULATOR_BYTES = 64;
+
+  /** Returns the inputs for {@code row}, or null if FILTER rejects it. */
+  @Nullable Object @Nullable [] evaluateInputs(Frame frame, @Nullable Object[] row) {
+    return filter.isSatisfied(row, frame) ? frame.evaluateAll(inputs, row) : null;
+  }
+
+  Accumulator createAccumulator(Frame frame) {
+    frame.reserveMemory(ACCUMULATOR_BYTES);
+    Accumulator accumulator =
+        order.keys().isEmpty() ? createUnordered(frame) : new OrderedAccumulator(this, frame);
+    return distinct
+        ? new DistinctAccumulator(this, frame, accumulator, new HashSet<>())
+        : accumulator;
+  }
+
+  private Accumulator createUnordered(Frame frame) {
+    SqlType type = aggregate.type();
+    String name = aggregate.function().signature().name();
+    boolean retainsInputs = type.getLength() < 0 && name.endsWith("_agg");
+    Accumulator accumulator = aggregate.createAccumulator();
+    return retainsInputs ? new ReservingAccumulator(frame, accumulator) : accumulator;
+  }
+
+  /**
+   * Reserves memory for an aggregate such as {@code array_agg}, whose state grows with each row.
+   */
+  private record ReservingAccumulator(Frame frame, Accumulator delegate) implements Accumulator {
+    @Override
+    public void add(@Nullable Object[] arguments) {
+      delegate.add(frame.reserveRow(arguments));
+    }
+
+    @Override
+    public @Nullable Object getResult() {
+      return delegate.getResult();
+    }
+  }
+
+  private record DistinctAccumulator(
+      AggregateCall call, Frame frame, Accumulator delegate, Set<List<@Nullable Object>> seenKeys)
+      implements Accumulator {
+    @Override
+    public void add(@Nullable Object[] arguments) {
+      if (seenKeys.add(HashKeys.createKey(call.aggregate.arguments(), arguments))) {
+        delegate.add(frame.reserveRow(arguments));
+      }
+    }
+
+    @Override
+    public @Nullable Object getResult() {
+      return delegate.getResult();
+    }
+  }
+
+  /** Sorts the inputs first. Its result is read once, since a window call has no ORDER BY. */
+  private record OrderedAccumulator(BoundAggregate aggregate, RowSorter sorter)
+      implements Accumulator {
+    OrderedAccumulator(AggregateCall call, Frame frame) {
+      this(call.aggregate, new RowSorter(frame, call.order, Operator.NO_LIMIT));
+    }
+
+    @Override
+    public void add(@Nullable Object[] arguments) {
+      sorter.addRow(arguments);
+    }
+
+    @Override
+    public @Nullable Object getResult() {
+      Accumulator accumulator = aggregate.createAccumulator();
+      int argumentCount = aggregate.arguments().size();
+      sorter
+          .finish()
+          .forEachRemaining(inputs -> accumulator.add(Arrays.copyOf(inputs, argumentCount)));
+      return accumulator.getResult();
+    }
+  }
+}

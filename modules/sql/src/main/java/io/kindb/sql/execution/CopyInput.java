@@ -1,0 +1,11 @@
+package io.kindb.sql.execution;
+
+import io.kindb.runtime.Promise;
+
+/** The client's data for COPY FROM STDIN. */
+public interface CopyInput {
+  void beginCopyIn(int columnCount);
+
+  /** Yields the next chunk, or an empty array after the last. */
+  Promise<byte[]> readCopyData();
+}

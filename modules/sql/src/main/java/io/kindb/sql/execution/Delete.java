@@ -1,0 +1,61 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * Deletes the target row of each input row, and emits the input row. The layout is {@link
+ * Update}'s.
+ */
+public record Delete(Operator input, TableSchema table) implements Operator {
+  @Override
+  public RowSource open(Frame frame, long rowLimit) {
+    int handleIndex = table.getTable().columns().size();
+    return input
+        .open(frame, NO_LIMIT)
+        .mapRows(
+            row -> {
+              frame.getRowAccess().deleteRow(table, (Row) row[handleIndex]);
+              return row;
+            });
+  }
+
+  @Override
+  public PlanDescription describe() {
+    return describeDelete(table, input.describe());
+  }
+
+  /** Describes a delete from {@code table}, with every constraint that it can cross. */
+  static PlanDescription describeDelete(TableSchema table, PlanDescription source) {
+    var details = new ArrayList<String>();
+    var reachedTableIds = new HashSet<>(List.of(table.getId()));
+    var pendingTables = new ArrayDeque<>(List.of(table));
+    while (!pendingTables.isEmpty()) {
+      for (Edge edge : pendingTables.remove().getChildEdges()) {
+        DeleteBehavior behavior = edge.getDeleteBehavior();
+        if (behavior != DeleteBehavior.IGNORE) {
+          details.add(describeEdge(edge));
+        }
+        if (behavior == DeleteBehavior.CASCADE && reachedTableIds.add(edge.getChild().getId())) {
+          pendingTables.add(edge.getChild());
+        }
+      }
+    }
+    return new PlanDescription("Delete on " + table.getTable().name(), details, List.of(source));
+  }
+
+  private static String describeEdge(Edge edge) {
+    return "Constraint %s: %s from %s to %s"
+        .formatted(
+            edge.getForeignKey().name(),
+            edge.getDeleteBehavior().name().replace('_', ' '),
+            edge.getParent().getTable().name(),
+            edge.getChild().getTable().name());
+  }
+}

@@ -1,0 +1,9 @@
+package io.kindb.sql.execution;
+
+import io.kindb.integrity.Database;
+import io.kindb.runtime.EventLoop;
+import java.util.function.LongSupplier;
+
+/** What all statements of one event loop share. */
+public record ExecutionServices(
+    EventLoop loop, LongSupplier wallClockMicros, Database database, MemoryPool memoryPool) {}

@@ -1,0 +1,176 @@
+package io.kindb.sql.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.integrity.RowAccess;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a statement's plan, or of a correlated subquery's, with the values that it takes from
+ * the enclosing query. Operators evaluate expressions only inside {@link #evaluateRows} and {@link
+ * #evaluateOnce}, which wait for the subqueries and sequences that the expressions read.
+ */
+public final class Frame extends SessionEvaluation {
+  static final @Nullable Object[] EMPTY_ROW = {};
+
+  /** By nesting depth, how many rows of a batch may wait for reads at the same time. */
+  private static final int[] CONCURRENT_ROW_COUNTS = {64, 4, 1};
+
+  /** A function of one row. It may be called again, so its effects must follow its evaluations. */
+  interface RowFunction<T> {
+    @Nullable T apply(@Nullable Object[] row);
+  }
+
+  private final StatementExecution execution;
+  private final @Nullable Object[] arguments;
+  private final int depth;
+  private @Nullable RowEvaluation evaluation;
+  private long reservedBytes;
+
+  Frame(StatementExecution execution, @Nullable Object[] arguments, int depth) {
+    super(execution.getServices(), execution.getInvocation().session());
+    this.execution = execution;
+    this.arguments = arguments;
+    this.depth = depth;
+  }
+
+  Frame openChild(@Nullable Object[] childArguments) {
+    return new Frame(execution, childArguments, depth + 1);
+  }
+
+  void close() {
+    execution.releaseMemory(reservedBytes);
+    reservedBytes = 0;
+  }
+
+  StatementExecution getExecution() {
+    return execution;
+  }
+
+  RowAccess getRowAccess() {
+    execution.checkRunning();
+    return execution.getInvocation().rows();
+  }
+
+  /** Applies {@code function} to each row, and yields the non-null results in order. */
+  <T> Promise<List<T>> evaluateRows(List<@Nullable Object[]> rows, RowFunction<T> function) {
+    var results = new ArrayList<T>(rows.size());
+    if (execution.getSlots().isEmpty()) {
+      for (int index = 0; index < rows.size(); index++) {
+        T result = function.apply(rows.get(index));
+        if (result != null) {
+          results.add(result);
+        }
+      }
+      return Promise.of(results);
+    }
+    return Batches.forEachInTurn(
+            splitForConcurrency(rows), chunk -> evaluateConcurrently(chunk, function, results))
+        .map(_ -> results);
+  }
+
+  private <T> Promise<Unit> evaluateConcurrently(
+      List<@Nullable Object[]> rows, RowFunction<T> function, List<T> results) {
+    var promises = new ArrayList<Promise<Optional<T>>>(rows.size());
+    rows.forEach(row -> promises.add(new RowEvaluation(this, row).applyFunction(function)));
+    return Promise.all(promises)
+        .map(
+            values -> {
+              values.forEach(value -> value.ifPresent(results::add));
+              return Unit.VALUE;
+            });
+  }
+
+  /** Applies {@code function}, whose result is not null, to the row that has no columns. */
+  <T> Promise<T> evaluateOnce(RowFunction<T> function) {
+    return execution.getSlots().isEmpty()
+        ? Promise.of(requireNonNull(function.apply(EMPTY_ROW)))
+        : new RowEvaluation(this, EMPTY_ROW).applyFunction(function).map(Optional::orElseThrow);
+  }
+
+  @Nullable Object[] evaluateAll(List<BoundExpression> expressions, @Nullable Object[] row) {
+    @Nullable Object[] values = new Object[expressions.size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = expressions.get(index).evaluate(row, this);
+    }
+    return values;
+  }
+
+  /** Splits {@code items} into chunks whose reads may be in progress together. */
+  <T> List<List<T>> splitForConcurrency(List<T> items) {
+    return Batches.splitIntoChunks(
+        items, CONCURRENT_ROW_COUNTS[Math.min(depth, CONCURRENT_ROW_COUNTS.length - 1)]);
+  }
+
+  /** Sets the row evaluation that is in progress, and returns the previous one. */
+  @Nullable RowEvaluation replaceEvaluation(@Nullable RowEvaluation newEvaluation) {
+    RowEvaluation previous = evaluation;
+    evaluation = newEvaluation;
+    return previous;
+  }
+
+  RowSource createSource(Iterator<@Nullable Object[]> rows) {
+    return () -> {
+      var batch = new ArrayList<@Nullable Object[]>();
+      while (batch.size() < RowSource.BATCH_SIZE && rows.hasNext()) {
+        batch.add(rows.next());
+      }
+      return emitBatch(batch);
+    };
+  }
+
+  /** Returns a source that converts each item to a row when it is read. */
+  <T> RowSource createSource(Collection<T> items, Function<T, @Nullable Object[]> converter) {
+    return createSource(items.stream().map(converter).iterator());
+  }
+
+  /** Yields {@code batch}, in a later turn if the statement has used up this one. */
+  Promise<List<@Nullable Object[]>> emitBatch(List<@Nullable Object[]> batch) {
+    return execution.recordProgress(batch.size()).map(_ -> batch);
+  }
+
+  void reserveMemory(long byteCount) {
+    execution.reserveMemory(byteCount);
+    reservedBytes += byteCount;
+  }
+
+  /** Reserves memory for {@code row} until this frame closes, and returns the row. */
+  public @Nullable Object[] reserveRow(@Nullable Object[] row) {
+    reserveMemory(MemoryPool.estimateRowBytes(row));
+    return row;
+  }
+
+  void releaseRow(@Nullable Object[] row) {
+    long byteCount = MemoryPool.estimateRowBytes(row);
+    execution.releaseMemory(byteCount);
+    reservedBytes -= byteCount;
+  }
+
+  @Override
+  public @Nullable Object getParameter(int index) {
+    return execution.getInvocation().parameters()[index];
+  }
+
+  @Override
+  public @Nullable Object getSlot(int index) {
+    return switch (execution.getSlots().get(index)) {
+      case Slot.Argument argument -> arguments[argument.index()];
+      case Slot.Deferred deferred -> requireNonNull(evaluation).getDeferredValue(index, deferred);
+    };
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return getRowAccess().getSchema().getCatalog();
+  }
+}

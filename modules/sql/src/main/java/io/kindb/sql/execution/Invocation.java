@@ -1,0 +1,17 @@
+package io.kindb.sql.execution;
+
+import io.kindb.integrity.Cancellation;
+import io.kindb.integrity.RowAccess;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a statement, as its session presents it.
+ *
+ * @param parameters a value for each parameter of the plan
+ */
+public record Invocation(
+    SessionContext session,
+    RowAccess rows,
+    @Nullable Object[] parameters,
+    Cancellation cancellation,
+    CopyInput copyInput) {}

@@ -1,0 +1,111 @@
+package io.kindb.sql.execution;
+
+import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins each row of {@code left} with the candidates that {@code right} finds for it and that
+ * satisfy {@code condition}. Both sides use the row layout of their query block. The order of the
+ * left rows is preserved.
+ */
+public record Join(Type type, Operator left, Input right, BoundExpression condition)
+    implements Operator {
+  /** The treatment of the left rows. */
+  public enum Type {
+    INNER,
+    /** Also emits each left row that has no match. */
+    LEFT,
+    /** Emits only the left rows that have no match. */
+    ANTI
+  }
+
+  /** A way to find the right rows for left rows. */
+  public interface Input {
+    Matcher open(Frame frame);
+
+    /** Returns the name of the join method. */
+    String getMethodName();
+
+    PlanDescription describe();
+  }
+
+  /** The right side of one run. */
+  public interface Matcher {
+    /** Yields for each left row a source of that row merged with each of its candidates. */
+    Promise<List<RowSource>> openCandidates(List<@Nullable Object[]> leftRows);
+  }
+
+  @Override
+  public RowSource open(Frame frame, long rowLimit) {
+    Matcher matcher = right.open(frame);
+    return left.open(frame, type == Type.LEFT ? rowLimit : NO_LIMIT)
+        .flatMapBatches(
+            batch ->
+                ConcatenatedSource.of(
+                    frame.splitForConcurrency(batch), rows -> joinRows(frame, matcher, rows)));
+  }
+
+  private RowSource joinRows(Frame frame, Matcher matcher, List<@Nullable Object[]> leftRows) {
+    Iterator<@Nullable Object[]> remainingRows = leftRows.iterator();
+    return RowSource.defer(
+        matcher
+            .openCandidates(leftRows)
+            .map(
+                sources ->
+                    coalesceBatches(
+                        ConcatenatedSource.of(
+                            sources, source -> joinRow(frame, remainingRows.next(), source)))));
+  }
+
+  private RowSource joinRow(Frame frame, @Nullable Object[] leftRow, RowSource candidates) {
+    RowSource matches =
+        condition.equals(BoundConstant.TRUE)
+            ? candidates
+            : candidates.mapBatches(batch -> Filter.filterBatch(frame, batch, condition));
+    if (type == Type.INNER) {
+      return matches;
+    }
+    return RowSource.defer(
+        matches
+            .readBatch()
+            .map(
+                batch -> {
+                  if (batch.isEmpty()) {
+                    return RowSource.ofBatch(Promise.of(Collections.singletonList(leftRow)));
+                  }
+                  return type == Type.ANTI
+                      ? RowSource.EMPTY
+                      : matches.prependBatch(Promise.of(batch));
+                }));
+  }
+
+  /** Merges small batches, so that a join above this one can batch its lookups too. */
+  private static RowSource coalesceBatches(RowSource source) {
+    return () -> {
+      var rows = new ArrayList<@Nullable Object[]>();
+      return Promise.repeatWhile(
+              () ->
+                  source
+                      .readBatch()
+                      .map(batch -> rows.addAll(batch) && rows.size() < RowSource.BATCH_SIZE))
+          .map(_ -> rows);
+    };
+  }
+
+  @Override
+  public PlanDescription describe() {
+    String suffix =
+        switch (type) {
+          case INNER -> " Join";
+          case LEFT -> " Left Join";
+          case ANTI -> " Anti Join";
+        };
+    return PlanDescription.of(right.getMethodName() + suffix, left).addChild(right.describe());
+  }
+}

@@ -1,0 +1,70 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.Table;
+import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads rows by their whole primary key, many keys in one request. */
+public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath {
+  @Override
+  public RowSource open(Frame frame, long rowLimit) {
+    return RowSource.defer(
+        frame.evaluateOnce(row -> openKeys(frame, key.evaluatePrefixes(frame, row))));
+  }
+
+  private RowSource openKeys(Frame frame, List<@Nullable Object[]> keys) {
+    if (keys.isEmpty()) {
+      return RowSource.EMPTY;
+    }
+    if (keys.size() > RowSource.BATCH_SIZE) {
+      return ConcatenatedSource.of(
+          Batches.splitIntoChunks(keys, RowSource.BATCH_SIZE), chunk -> openKeys(frame, chunk));
+    }
+    return RowSource.ofBatch(
+        frame.getRowAccess().getRows(source.table(), keys).map(source::convertRows));
+  }
+
+  @Override
+  public Promise<List<RowSource>> openForRows(Frame frame, List<@Nullable Object[]> outerRows) {
+    if (key.hasMultipleValues()) {
+      return frame.evaluateRows(
+          outerRows, row -> openKeys(frame, key.evaluatePrefixes(frame, row)));
+    }
+    return frame
+        .evaluateRows(outerRows, row -> key.evaluatePrefixes(frame, row))
+        .then(keyLists -> readTogether(frame, keyLists));
+  }
+
+  private Promise<List<RowSource>> readTogether(
+      Frame frame, List<List<@Nullable Object[]>> keyLists) {
+    var keys = new ArrayList<@Nullable Object[]>();
+    keyLists.forEach(keys::addAll);
+    return frame
+        .getRowAccess()
+        .getRows(source.table(), keys)
+        .map(
+            storedRows -> {
+              var sources = new ArrayList<RowSource>();
+              int start = 0;
+              for (List<@Nullable Object[]> keyList : keyLists) {
+                int end = start + keyList.size();
+                sources.add(
+                    RowSource.ofBatch(
+                        Promise.of(source.convertRows(storedRows.subList(start, end)))));
+                start = end;
+              }
+              return sources;
+            });
+  }
+
+  @Override
+  public PlanDescription describe() {
+    Table table = source.table().getTable();
+    return new PlanDescription(
+        "Key Lookup using " + table.primaryKeyName() + " on " + table.name(),
+        List.of("Index Cond: " + String.join(" AND ", key.describeConditions())),
+        List.of());
+  }
+}

@@ -1,0 +1,73 @@
+package io.kindb.sql.execution;
+
+import io.kindb.sql.expression.BoundSetCall;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats each row for the values of set-returning calls, which are stored at {@code
+ * resultIndexes}. The calls advance together, and those that end early yield NULL.
+ *
+ * @param ordinalityIndex the column for the number of each repetition, or -1
+ */
+public record ProjectSet(
+    Operator input,
+    List<BoundSetCall> calls,
+    List<Integer> resultIndexes,
+    int ordinalityIndex,
+    int columnCount)
+    implements Operator {
+  @Override
+  public RowSource open(Frame frame, long rowLimit) {
+    return input
+        .open(frame, NO_LIMIT)
+        .flatMapBatches(
+            batch ->
+                RowSource.defer(
+                    frame
+                        .evaluateRows(batch, row -> expandRow(frame, row))
+                        .map(
+                            expansions -> ConcatenatedSource.of(expansions, frame::createSource))));
+  }
+
+  private Iterator<@Nullable Object[]> expandRow(Frame frame, @Nullable Object[] row) {
+    var iterators = new ArrayList<Iterator<?>>();
+    calls.forEach(call -> iterators.add(call.evaluate(row, frame)));
+    return new Iterator<>() {
+      private long ordinality;
+
+      @Override
+      public boolean hasNext() {
+        for (Iterator<?> iterator : iterators) {
+          if (iterator.hasNext()) {
+            return true;
+          }
+        }
+        return false;
+      }
+
+      @Override
+      public @Nullable Object[] next() {
+        @Nullable Object[] expanded = Arrays.copyOf(row, columnCount);
+        for (int index = 0; index < iterators.size(); index++) {
+          Iterator<?> iterator = iterators.get(index);
+          expanded[resultIndexes.get(index)] = iterator.hasNext() ? iterator.next() : null;
+        }
+        if (ordinalityIndex >= 0) {
+          expanded[ordinalityIndex] = ++ordinality;
+        }
+        return expanded;
+      }
+    };
+  }
+
+  @Override
+  public PlanDescription describe() {
+    return input.equals(Values.ONE_EMPTY_ROW)
+        ? PlanDescription.of("Function Scan")
+        : PlanDescription.of("ProjectSet", input);
+  }
+}

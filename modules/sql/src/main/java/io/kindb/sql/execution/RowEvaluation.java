@@ -1,0 +1,65 @@
+package io.kindb.sql.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.runtime.Promise;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a synchronous function to one row, although its expressions may need I/O.
+ *
+ * <p>Reading a {@link Slot.Deferred} that is not ready abandons the call. When the value arrives,
+ * the function is called again, and finds it. So a subquery in a CASE branch that is not taken
+ * never runs, as in PostgreSQL. The function must have no effect before its last evaluation.
+ */
+final class RowEvaluation {
+
+  private final Frame frame;
+  private final @Nullable Object[] row;
+  private @Nullable Map<Integer, Promise<Optional<Object>>> valuesBySlotIndex;
+  private @Nullable Promise<Optional<Object>> awaitedValue;
+
+  RowEvaluation(Frame frame, @Nullable Object[] row) {
+    this.frame = frame;
+    this.row = row;
+  }
+
+  <T> Promise<Optional<T>> applyFunction(Frame.RowFunction<T> function) {
+    RowEvaluation enclosing = frame.replaceEvaluation(this);
+    try {
+      return Promise.of(Optional.ofNullable(function.apply(row)));
+    } catch (Suspension _) {
+      return requireNonNull(awaitedValue).then(_ -> applyFunction(function));
+    } finally {
+      frame.replaceEvaluation(enclosing);
+    }
+  }
+
+  @Nullable Object getDeferredValue(int slotIndex, Slot.Deferred slot) {
+    if (valuesBySlotIndex == null) {
+      valuesBySlotIndex = new HashMap<>();
+    }
+    Promise<Optional<Object>> value = valuesBySlotIndex.get(slotIndex);
+    if (value == null) {
+      value = slot.computeValue(frame, frame.evaluateAll(slot.operands(), row));
+      valuesBySlotIndex.put(slotIndex, value);
+    }
+    if (!value.isDone()) {
+      awaitedValue = value;
+      throw new Suspension();
+    }
+    return value.getValue().orElse(null);
+  }
+
+  /** Unwinds the evaluation. It has no stack trace and no other state. */
+  private static final class Suspension extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Suspension() {
+      super(null, null, false, false);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.kindb.sql.execution;
+
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.ValueOrder;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An order of rows by some of their columns. */
+public record RowOrder(List<Key> keys) implements Comparator<@Nullable Object[]> {
+  /** One column of the order. */
+  public record Key(int columnIndex, SqlType type, boolean descending, boolean nullsFirst) {
+    int compareValues(@Nullable Object left, @Nullable Object right) {
+      if (left == null || right == null) {
+        int order = Boolean.compare(left == null, right == null);
+        return nullsFirst ? -order : order;
+      }
+      return descending
+          ? ValueOrder.compare(type, right, left)
+          : ValueOrder.compare(type, left, right);
+    }
+  }
+
+  @Override
+  public int compare(@Nullable Object[] left, @Nullable Object[] right) {
+    for (int index = 0; index < keys.size(); index++) {
+      Key key = keys.get(index);
+      int order = key.compareValues(left[key.columnIndex], right[key.columnIndex]);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+}

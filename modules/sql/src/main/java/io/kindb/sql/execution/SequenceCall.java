@@ -1,0 +1,118 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.parser.Identifiers;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call of a sequence function.
+ *
+ * @param sequence null if the first operand, the sequence's name, is not a constant
+ */
+public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExpression> operands)
+    implements Slot.Deferred {
+  /** The functions, named as in SQL. */
+  public enum Kind {
+    NEXTVAL,
+    SETVAL,
+    CURRVAL,
+    LASTVAL
+  }
+
+  /** Returns the sequence that {@code text} names, with or without its schema and quotes. */
+  public static Sequence resolveSequence(Catalog catalog, String text) {
+    QualifiedName name = Identifiers.parseQualifiedName(text);
+    return catalog.sequences().stream()
+        .filter(
+            candidate ->
+                candidate.name().equals(name.name())
+                    && (name.schema() == null || name.schema().equals("public")))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+  }
+
+  @Override
+  public Promise<Optional<Object>> computeValue(Frame frame, @Nullable Object[] operandValues) {
+    if (Arrays.asList(operandValues).contains(null)) {
+      return Promise.of(Optional.empty());
+    }
+    SequencedMap<Integer, Long> lastValues = frame.getSession().getSequenceValues();
+    Promise<Long> value =
+        switch (kind) {
+          case NEXTVAL -> advanceSequence(frame, getSequence(frame, operandValues));
+          case SETVAL -> setValue(frame, getSequence(frame, operandValues), operandValues);
+          case CURRVAL ->
+              Promise.of(getCurrentValue(lastValues, getSequence(frame, operandValues)));
+          case LASTVAL -> Promise.of(getLastValue(lastValues));
+        };
+    return value.map(Optional::of);
+  }
+
+  private Sequence getSequence(Frame frame, @Nullable Object[] operandValues) {
+    return sequence != null
+        ? sequence
+        : resolveSequence(frame.getCatalog(), (String) operandValues[0]);
+  }
+
+  private static Promise<Long> advanceSequence(Frame frame, Sequence target) {
+    frame.getSession().checkWritable("nextval()");
+    return frame
+        .getExecution()
+        .getServices()
+        .database()
+        .getNextValue(target)
+        .map(value -> recordValue(frame, target, value));
+  }
+
+  private static Promise<Long> setValue(
+      Frame frame, Sequence target, @Nullable Object[] operandValues) {
+    frame.getSession().checkWritable("setval()");
+    long value = (Long) operandValues[1];
+    boolean called = operandValues.length < 3 || (Boolean) operandValues[2];
+    return frame
+        .getExecution()
+        .getServices()
+        .database()
+        .setValue(target, value, called)
+        .map(_ -> called ? recordValue(frame, target, value) : value);
+  }
+
+  private static long recordValue(Frame frame, Sequence target, long value) {
+    frame.getSession().getSequenceValues().putLast(target.id(), value);
+    return value;
+  }
+
+  private static long getCurrentValue(Map<Integer, Long> lastValues, Sequence target) {
+    Long value = lastValues.get(target.id());
+    if (value == null) {
+      throw createUndefinedError("currval of sequence \"" + target.name() + "\"");
+    }
+    return value;
+  }
+
+  private static long getLastValue(SequencedMap<Integer, Long> lastValues) {
+    if (lastValues.isEmpty()) {
+      throw createUndefinedError("lastval");
+    }
+    return lastValues.lastEntry().getValue();
+  }
+
+  private static SqlException createUndefinedError(String subject) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, subject + " is not yet defined in this session");
+  }
+}

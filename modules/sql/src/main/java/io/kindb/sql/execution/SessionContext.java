@@ -1,0 +1,30 @@
+package io.kindb.sql.execution;
+
+import java.time.ZoneId;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a session that its statements read and change. */
+public interface SessionContext {
+  ZoneId getTimeZone();
+
+  long getTransactionStartMicros();
+
+  long getStatementStartMicros();
+
+  String getUserName();
+
+  String getDatabaseName();
+
+  /** Returns the value that SHOW would print, or null if the setting does not exist. */
+  @Nullable String findSetting(String name);
+
+  /** Acts as SET, or as SET LOCAL if {@code local}. */
+  void changeSetting(String name, String value, boolean local);
+
+  /** Throws 25006, naming {@code operation}, in a read-only transaction. */
+  void checkWritable(String operation);
+
+  /** Returns the last value of each sequence id in this session, the most recent last. */
+  SequencedMap<Integer, Long> getSequenceValues();
+}

@@ -1,0 +1,83 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.SqlException;
+import io.kindb.sql.expression.EvaluationContext;
+import java.time.ZoneId;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The context of an expression that reads its session, but no parameter, slot or catalog. */
+public class SessionEvaluation implements EvaluationContext {
+  private final ExecutionServices services;
+  private final SessionContext session;
+
+  public SessionEvaluation(ExecutionServices services, SessionContext session) {
+    this.services = services;
+    this.session = session;
+  }
+
+  final SessionContext getSession() {
+    return session;
+  }
+
+  @Override
+  public @Nullable Object getParameter(int index) {
+    throw SqlException.createUnsupported("a parameter outside a query");
+  }
+
+  @Override
+  public @Nullable Object getSlot(int index) {
+    throw SqlException.createUnsupported("a subquery outside a query");
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    throw SqlException.createUnsupported("a catalog function outside a query");
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    return session.getTimeZone();
+  }
+
+  @Override
+  public long getTransactionStartMicros() {
+    return session.getTransactionStartMicros();
+  }
+
+  @Override
+  public long getStatementStartMicros() {
+    return session.getStatementStartMicros();
+  }
+
+  @Override
+  public long getWallClockMicros() {
+    return services.wallClockMicros().getAsLong();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return services.loop().getRandom();
+  }
+
+  @Override
+  public String getUserName() {
+    return session.getUserName();
+  }
+
+  @Override
+  public String getDatabaseName() {
+    return session.getDatabaseName();
+  }
+
+  @Override
+  public @Nullable String findSetting(String name) {
+    return session.findSetting(name);
+  }
+
+  @Override
+  public void changeSetting(String name, String value, boolean isLocal) {
+    session.changeSetting(name, value, isLocal);
+  }
+}

@@ -1,0 +1,23 @@
+package io.kindb.sql.execution;
+
+/** Orders its input in memory. Under a small row limit it keeps only the first rows. */
+public record Sort(Operator input, RowOrder order) implements Operator {
+  public static Operator of(Operator input, RowOrder order) {
+    return order.keys().isEmpty() ? input : new Sort(input, order);
+  }
+
+  @Override
+  public RowSource open(Frame frame, long rowLimit) {
+    var sorter = new RowSorter(frame, order, rowLimit);
+    return RowSource.defer(
+        input
+            .open(frame, NO_LIMIT)
+            .forEachRow(sorter::addRow)
+            .map(_ -> frame.createSource(sorter.finish())));
+  }
+
+  @Override
+  public PlanDescription describe() {
+    return PlanDescription.of("Sort", input);
+  }
+}

@@ -1,0 +1,107 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a plan: the state that all its frames share. A retry starts a new one. */
+public final class StatementExecution {
+  /** Rows that a statement may produce before it lets other work on the event loop run. */
+  private static final int ROWS_PER_TURN = 2048;
+
+  private final ExecutionServices services;
+  private final Invocation invocation;
+  private final List<Slot> slots;
+  private final Frame rootFrame;
+  private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
+  private long reservedBytes;
+  private int rowsSinceYield;
+  private boolean closed;
+
+  public StatementExecution(ExecutionServices services, Invocation invocation, List<Slot> slots) {
+    this.services = services;
+    this.invocation = invocation;
+    this.slots = slots;
+    rootFrame = new Frame(this, Frame.EMPTY_ROW, 0);
+  }
+
+  public Frame getRootFrame() {
+    return rootFrame;
+  }
+
+  /** Releases all memory. Work that is still in progress fails at its next step. */
+  public void close() {
+    closed = true;
+    services.memoryPool().release(reservedBytes);
+    reservedBytes = 0;
+  }
+
+  ExecutionServices getServices() {
+    return services;
+  }
+
+  Invocation getInvocation() {
+    return invocation;
+  }
+
+  List<Slot> getSlots() {
+    return slots;
+  }
+
+  /** Counts {@code rowCount} rows of work, and completes when the statement may do more. */
+  Promise<Unit> recordProgress(int rowCount) {
+    checkRunning();
+    rowsSinceYield += rowCount + 1;
+    if (rowsSinceYield < ROWS_PER_TURN) {
+      return Promise.done();
+    }
+    var resumed = new Promise<Unit>();
+    services
+        .loop()
+        .executeNextTurn(
+            () -> {
+              rowsSinceYield = 0;
+              resumed.complete(Unit.VALUE);
+            });
+    return resumed;
+  }
+
+  /** Returns the result that belongs to {@code planNode}, computing it on the first call. */
+  @SuppressWarnings("unchecked")
+  <T> Promise<T> computeOnce(Object planNode, Function<Frame, Promise<T>> computation) {
+    if (sharedResults == null) {
+      sharedResults = new IdentityHashMap<>();
+    }
+    var result = (Promise<T>) sharedResults.get(planNode);
+    if (result == null) {
+      result = computation.apply(rootFrame);
+      sharedResults.put(planNode, result);
+    }
+    return result;
+  }
+
+  void reserveMemory(long byteCount) {
+    checkRunning();
+    services.memoryPool().reserve(byteCount, reservedBytes);
+    reservedBytes += byteCount;
+  }
+
+  void releaseMemory(long byteCount) {
+    if (!closed) {
+      services.memoryPool().release(byteCount);
+      reservedBytes -= byteCount;
+    }
+  }
+
+  void checkRunning() {
+    invocation.cancellation().throwIfCancelled();
+    if (closed) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "the statement has ended");
+    }
+  }
+}

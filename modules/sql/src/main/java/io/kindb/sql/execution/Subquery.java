@@ -1,0 +1,57 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subquery in an expression. One without {@code operands} runs once for the whole statement.
+ *
+ * @param operands the values of the enclosing row that {@code query} reads as its arguments
+ */
+public record Subquery(Kind kind, Operator query, List<BoundExpression> operands)
+    implements Slot.Deferred {
+  /** How the value is derived from the first column of the rows. */
+  public enum Kind {
+    EXISTS,
+    SCALAR,
+    ARRAY
+  }
+
+  @Override
+  public Promise<Optional<Object>> computeValue(Frame frame, @Nullable Object[] operandValues) {
+    if (operands.isEmpty()) {
+      return frame.getExecution().computeOnce(this, this::runQuery);
+    }
+    Frame child = frame.openChild(operandValues);
+    return runQuery(child).andFinally(child::close);
+  }
+
+  private Promise<Optional<Object>> runQuery(Frame frame) {
+    return switch (kind) {
+      case EXISTS -> query.open(frame, 1).readBatch().map(batch -> Optional.of(!batch.isEmpty()));
+      case SCALAR ->
+          Limit.truncateSource(query.open(frame, 2), 2)
+              .readAll(frame)
+              .map(Subquery::getSingleValue);
+      case ARRAY ->
+          query
+              .open(frame, Operator.NO_LIMIT)
+              .readAll(frame)
+              .map(rows -> Optional.of(rows.stream().map(row -> row[0]).toList()));
+    };
+  }
+
+  private static Optional<Object> getSingleValue(List<@Nullable Object[]> rows) {
+    if (rows.size() > 1) {
+      throw new SqlException(
+          SqlState.CARDINALITY_VIOLATION,
+          "more than one row returned by a subquery used as an expression");
+    }
+    return rows.isEmpty() ? Optional.empty() : Optional.ofNullable(rows.getFirst()[0]);
+  }
+}

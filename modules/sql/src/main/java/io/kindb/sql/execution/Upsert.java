@@ -1,0 +1,122 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.integrity.RowAccess;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * INSERT ... ON CONFLICT. Emits the rows that it inserts or updates. It reads the conflicts of a
+ * whole batch together, and then applies the rows in order, since they may conflict with each
+ * other.
+ *
+ * @param arbiters the unique indexes whose conflicts are handled; an empty one is the primary key
+ * @param action null for DO NOTHING
+ */
+public record Upsert(
+    Operator input,
+    RowConstraints constraints,
+    List<Optional<IndexSchema>> arbiters,
+    @Nullable Action action)
+    implements Operator {
+  /** DO UPDATE. Its expressions read the existing row, followed by the proposed one. */
+  public record Action(BoundExpression condition, List<BoundExpression> newValues) {}
+
+  @Override
+  public RowSource open(Frame frame, long rowLimit) {
+    return input
+        .open(frame, NO_LIMIT)
+        .mapRows(row -> constraints.validateRow(frame, row))
+        .mapBatches(batch -> applyBatch(frame, batch));
+  }
+
+  private Promise<List<@Nullable Object[]>> applyBatch(
+      Frame frame, List<@Nullable Object[]> batch) {
+    var written = new ArrayList<@Nullable Object[]>();
+    return findConflicts(frame, batch)
+        .then(_ -> Batches.forEachInTurn(batch, proposed -> applyRow(frame, proposed, written)))
+        .map(_ -> written);
+  }
+
+  private Promise<List<List<@Nullable Row>>> findConflicts(
+      Frame frame, List<@Nullable Object[]> rows) {
+    RowAccess access = frame.getRowAccess();
+    return Promise.all(
+        arbiters.stream()
+            .map(arbiter -> access.findConflicts(constraints.table(), arbiter.orElse(null), rows))
+            .toList());
+  }
+
+  private Promise<Unit> applyRow(
+      Frame frame, @Nullable Object[] proposed, List<@Nullable Object[]> written) {
+    return findConflicts(frame, Collections.singletonList(proposed))
+        .then(
+            conflictsByArbiter -> {
+              for (List<@Nullable Row> conflicts : conflictsByArbiter) {
+                Row existing = conflicts.getFirst();
+                if (existing != null) {
+                  return action == null
+                      ? Promise.done()
+                      : updateRow(frame, action, existing, proposed, written);
+                }
+              }
+              frame.getRowAccess().insertRow(constraints.table(), proposed);
+              written.add(proposed);
+              return Promise.done();
+            });
+  }
+
+  private Promise<Unit> updateRow(
+      Frame frame,
+      Action update,
+      Row existing,
+      @Nullable Object[] proposed,
+      List<@Nullable Object[]> written) {
+    if (frame.getRowAccess().isWrittenByStatement(existing)) {
+      throw new SqlException(
+              SqlState.CARDINALITY_VIOLATION,
+              "ON CONFLICT DO UPDATE command cannot affect row a second time")
+          .withField(
+              SqlException.Field.HINT,
+              "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
+    }
+    @Nullable Object[] combined = Arrays.copyOf(existing.values(), 2 * proposed.length);
+    System.arraycopy(proposed, 0, combined, proposed.length, proposed.length);
+    return frame
+        .evaluateRows(
+            Collections.singletonList(combined),
+            row ->
+                update.condition.isSatisfied(row, frame)
+                    ? frame.evaluateAll(update.newValues, row)
+                    : null)
+        .map(
+            updatedRows -> {
+              for (@Nullable Object[] values : updatedRows) {
+                frame
+                    .getRowAccess()
+                    .updateRow(
+                        constraints.table(), existing, constraints.validateRow(frame, values));
+                written.add(values);
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  @Override
+  public PlanDescription describe() {
+    return new PlanDescription(
+        "Insert on " + constraints.table().getTable().name(),
+        List.of("Conflict Resolution: " + (action == null ? "NOTHING" : "UPDATE")),
+        List.of(input.describe()));
+  }
+}

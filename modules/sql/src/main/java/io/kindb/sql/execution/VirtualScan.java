@@ -1,0 +1,21 @@
+package io.kindb.sql.execution;
+
+import io.kindb.runtime.Promise;
+import io.kindb.sql.system.VirtualTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a system relation. */
+public record VirtualScan(VirtualTable table) implements Operator {
+  @Override
+  public RowSource open(Frame frame, long rowLimit) {
+    Promise<List<@Nullable Object[]>> rows =
+        frame.getExecution().computeOnce(this, table::readRows);
+    return RowSource.defer(rows.map(allRows -> frame.createSource(allRows.iterator())));
+  }
+
+  @Override
+  public PlanDescription describe() {
+    return PlanDescription.of("System Scan on " + table.getName());
+  }
+}

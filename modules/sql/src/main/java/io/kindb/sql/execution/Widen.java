@@ -1,0 +1,23 @@
+package io.kindb.sql.execution;
+
+import org.jspecify.annotations.Nullable;
+
+/** Moves the columns of each row to {@code range} of a row that has {@code columnCount} columns. */
+public record Widen(Operator input, ColumnRange range, int columnCount) implements Operator {
+  public static Operator of(Operator input, ColumnRange range, int columnCount) {
+    return range.end() - range.start() == columnCount
+        ? input
+        : new Widen(input, range, columnCount);
+  }
+
+  @Override
+  public RowSource open(Frame frame, long rowLimit) {
+    @Nullable Object[] nullRow = new Object[columnCount];
+    return input.open(frame, rowLimit).mapRows(row -> range.mergeRow(nullRow, row, 0));
+  }
+
+  @Override
+  public PlanDescription describe() {
+    return input.describe();
+  }
+}

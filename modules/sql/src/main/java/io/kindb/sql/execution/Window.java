@@ -1,0 +1,127 @@
+package io.kindb.sql.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.sql.expression.Accumulator;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes one window function, and stores its value at {@code resultIndex} of each row.
+ *
+ * @param sortExpressions the PARTITION BY expressions, then the ORDER BY expressions
+ * @param order an order of the values of {@code sortExpressions}
+ */
+public record Window(
+    Operator input,
+    WindowFunction function,
+    List<BoundExpression> sortExpressions,
+    int partitionKeyCount,
+    RowOrder order,
+    int resultIndex,
+    int columnCount)
+    implements Operator {
+  @Override
+  public RowSource open(Frame frame, long rowLimit) {
+    var sorter = new RowSorter(frame, order, NO_LIMIT);
+    return RowSource.defer(
+        input
+            .open(frame, NO_LIMIT)
+            .mapBatches(batch -> frame.evaluateRows(batch, row -> createEntry(frame, row)))
+            .forEachRow(sorter::addRow)
+            .map(_ -> frame.createSource(new ResultIterator(frame, this, sorter.finish()))));
+  }
+
+  /** Returns the sort values, followed by the extended row and the aggregate's inputs. */
+  private @Nullable Object[] createEntry(Frame frame, @Nullable Object[] row) {
+    int keyCount = sortExpressions.size();
+    @Nullable Object[] entry = Arrays.copyOf(frame.evaluateAll(sortExpressions, row), keyCount + 2);
+    entry[keyCount] = Arrays.copyOf(row, columnCount);
+    if (function instanceof WindowFunction.Aggregation(AggregateCall call)) {
+      entry[keyCount + 1] = call.evaluateInputs(frame, row);
+    }
+    return entry;
+  }
+
+  @Override
+  public PlanDescription describe() {
+    return PlanDescription.of("WindowAgg", input);
+  }
+
+  /** Computes the function for one group of peers at a time. */
+  private static final class ResultIterator implements Iterator<@Nullable Object[]> {
+    private final Frame frame;
+    private final Window window;
+    private final RowOrder partitionOrder;
+    private final Iterator<@Nullable Object[]> entries;
+    private final Deque<@Nullable Object[]> peers = new ArrayDeque<>();
+    private @Nullable Object @Nullable [] nextEntry;
+    private @Nullable Object @Nullable [] previousEntry;
+    private @Nullable Accumulator accumulator;
+    private @Nullable Object aggregateResult;
+    private long rowNumber;
+    private long rank;
+    private long denseRank;
+
+    ResultIterator(Frame frame, Window window, Iterator<@Nullable Object[]> entries) {
+      this.frame = frame;
+      this.window = window;
+      this.entries = entries;
+      partitionOrder = new RowOrder(window.order.keys().subList(0, window.partitionKeyCount));
+      nextEntry = entries.hasNext() ? entries.next() : null;
+    }
+
+    @Override
+    public boolean hasNext() {
+      return !peers.isEmpty() || nextEntry != null;
+    }
+
+    @Override
+    public @Nullable Object[] next() {
+      if (peers.isEmpty()) {
+        readPeers(requireNonNull(nextEntry));
+      }
+      @Nullable Object[] row = peers.remove();
+      rowNumber++;
+      row[window.resultIndex] =
+          switch (window.function) {
+            case WindowFunction.Ranking.ROW_NUMBER -> rowNumber;
+            case WindowFunction.Ranking.RANK -> rank;
+            case WindowFunction.Ranking.DENSE_RANK -> denseRank;
+            case WindowFunction.Aggregation _ -> aggregateResult;
+          };
+      return row;
+    }
+
+    private void readPeers(@Nullable Object[] firstEntry) {
+      if (previousEntry == null || partitionOrder.compare(previousEntry, firstEntry) != 0) {
+        startPartition();
+      }
+      previousEntry = firstEntry;
+      rank = rowNumber + 1;
+      denseRank++;
+      int keyCount = window.sortExpressions.size();
+      while (nextEntry != null && window.order.compare(firstEntry, nextEntry) == 0) {
+        peers.add((@Nullable Object[]) nextEntry[keyCount]);
+        if (accumulator != null && nextEntry[keyCount + 1] instanceof Object[] inputs) {
+          accumulator.add(inputs);
+        }
+        nextEntry = entries.hasNext() ? entries.next() : null;
+      }
+      aggregateResult = accumulator == null ? null : accumulator.getResult();
+    }
+
+    private void startPartition() {
+      rowNumber = 0;
+      denseRank = 0;
+      if (window.function instanceof WindowFunction.Aggregation(AggregateCall call)) {
+        accumulator = call.createAccumulator(frame);
+      }
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.SortKey;
+import io.kindb.sql.execution.AggregateCall;
+import io.kindb.sql.execution.RowOrder;
+import io.kindb.sql.execution.WindowFunction;
+import io.kindb.sql.expression.BoundAggregate;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the calls whose values operators compute: aggregate, window and set-returning functions.
+ *
+ * @param clause names the clause in errors
+ */
+record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> allowedKinds) {
+  /** The kinds of calls, each with the error for a clause that does not allow it. */
+  enum Kind {
+    AGGREGATE("aggregate", SqlState.GROUPING_ERROR),
+    WINDOW("window", SqlState.WINDOWING_ERROR),
+    SET_RETURNING("set-returning", SqlState.FEATURE_NOT_SUPPORTED);
+
+    private final String label;
+    private final SqlState sqlState;
+
+    Kind(String label, SqlState sqlState) {
+      this.label = label;
+      this.sqlState = sqlState;
+    }
+  }
+
+  /** Binds {@code call}, or returns null if it is that of a scalar function. */
+  @Nullable BoundExpression bindCall(Expression.FunctionCall call, ExpressionBinder binder) {
+    String name = call.name().toString();
+    PlanContext context = scope.environment().context();
+    if (call.window() != null) {
+      return bindWindow(call, call.window(), createArgumentBinder(Kind.WINDOW));
+    }
+    if (context.getFunctions().isAggregate(name)) {
+      return calls.addAggregate(bindAggregate(call, createArgumentBinder(Kind.AGGREGATE)));
+    }
+    if (context.getFunctions().isSetFunction(name)) {
+      checkNoAggregateClause(call);
+      return calls.addSetCall(
+          context
+              .getCalls()
+              .resolveSetCall(name, bindArguments(call, createArgumentBinder(Kind.SET_RETURNING))));
+    }
+    return SequenceBinder.bindCall(call, context, binder);
+  }
+
+  /**
+   * Checks that the clause allows {@code kind}. Its arguments may hold the kinds computed before
+   * it.
+   */
+  private ClauseBinder createArgumentBinder(Kind kind) {
+    if (!allowedKinds.contains(kind)) {
+      throw new SqlException(kind.sqlState, kind.label + " functions are not allowed in " + clause);
+    }
+    Set<Kind> earlierKinds = EnumSet.copyOf(allowedKinds);
+    earlierKinds.removeIf(other -> other.compareTo(kind) >= 0);
+    return new ClauseBinder(scope, kind.label + " function arguments", calls, earlierKinds);
+  }
+
+  private static List<BoundExpression> bindArguments(
+      Expression.FunctionCall call, ClauseBinder binder) {
+    return call.arguments().stream().map(binder::bindExpression).toList();
+  }
+
+  static void checkNoAggregateClause(Expression.FunctionCall call) {
+    if (call.star() || call.distinct() || !call.orderBy().isEmpty() || call.filter() != null) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, call.name() + " is not an aggregate function");
+    }
+  }
+
+  private static AggregateCall bindAggregate(Expression.FunctionCall call, ClauseBinder binder) {
+    PlanContext context = binder.getContext();
+    BoundAggregate aggregate =
+        context.getCalls().resolveAggregate(call.name().toString(), bindArguments(call, binder));
+    var inputs = new ArrayList<>(aggregate.arguments());
+    if (call.distinct()) {
+      inputs.forEach(context::requireComparable);
+    }
+    if (context.readsOnlyOuterColumns(inputs)) {
+      throw SqlException.createUnsupported("an aggregate of only an enclosing query's columns");
+    }
+    RowOrder order = appendSortKeys(call.orderBy(), binder, inputs);
+    BoundExpression filter =
+        call.filter() == null
+            ? BoundConstant.TRUE
+            : binder.bindArgument(call.filter(), SqlType.BOOLEAN, "FILTER");
+    return new AggregateCall(aggregate, inputs, call.distinct(), order, filter);
+  }
+
+  private BoundExpression bindWindow(
+      Expression.FunctionCall call, Expression.FunctionCall.Window window, ClauseBinder binder) {
+    List<SortKey> keys =
+        Stream.concat(
+                window.partitionBy().stream().map(key -> new SortKey(key, false, false)),
+                window.orderBy().stream())
+            .toList();
+    var sortExpressions = new ArrayList<BoundExpression>();
+    RowOrder order = appendSortKeys(keys, binder, sortExpressions);
+    return calls.addWindow(
+        bindWindowFunction(call, binder), sortExpressions, window.partitionBy().size(), order);
+  }
+
+  private static WindowFunction bindWindowFunction(
+      Expression.FunctionCall call, ClauseBinder binder) {
+    String name = call.name().toString();
+    if (binder.getContext().getFunctions().isAggregate(name)) {
+      if (call.distinct() || !call.orderBy().isEmpty()) {
+        throw SqlException.createUnsupported(
+            "DISTINCT or ORDER BY in the arguments of a window function");
+      }
+      return new WindowFunction.Aggregation(bindAggregate(call, binder));
+    }
+    checkNoAggregateClause(call);
+    return Stream.of(WindowFunction.Ranking.values())
+        .filter(ranking -> ranking.name().equalsIgnoreCase(name) && call.arguments().isEmpty())
+        .findFirst()
+        .orElseThrow(() -> SqlException.createUnsupported("the window function " + name));
+  }
+
+  /** Appends the expressions of {@code keys} to {@code values}, and returns their order there. */
+  private static RowOrder appendSortKeys(
+      List<SortKey> keys, ClauseBinder binder, List<BoundExpression> values) {
+    var orderKeys = new ArrayList<RowOrder.Key>();
+    for (SortKey key : keys) {
+      BoundExpression value =
+          binder.getContext().requireComparable(binder.bindExpression(key.expression()));
+      orderKeys.add(
+          new RowOrder.Key(values.size(), value.type(), key.descending(), key.nullsFirst()));
+      values.add(value);
+    }
+    return new RowOrder(orderKeys);
+  }
+}

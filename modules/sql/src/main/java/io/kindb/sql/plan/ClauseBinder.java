@@ -1,0 +1,87 @@
+package io.kindb.sql.plan;
+
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.ast.SelectItem;
+import io.kindb.sql.expression.BoundAnd;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the expressions of one clause: it resolves columns, subqueries and calls that need a plan.
+ */
+final class ClauseBinder {
+  private final Scope scope;
+  private final ExpressionBinder binder;
+  private final CallBinder callBinder;
+
+  /** Creates the binder of a clause that allows no aggregate, window or set-returning call. */
+  ClauseBinder(Scope scope, String clause) {
+    this(scope, clause, new CallCollector(0), EnumSet.noneOf(CallBinder.Kind.class));
+  }
+
+  /** Creates a binder that adds the calls of {@code allowedKinds} to {@code calls}. */
+  ClauseBinder(Scope scope, String clause, CallCollector calls, Set<CallBinder.Kind> allowedKinds) {
+    this.scope = scope;
+    binder = getContext().createBinder(this::interceptNode);
+    callBinder = new CallBinder(scope, clause, calls, allowedKinds);
+  }
+
+  PlanContext getContext() {
+    return scope.environment().context();
+  }
+
+  BoundExpression bindExpression(Expression expression) {
+    return binder.bind(expression);
+  }
+
+  /** Binds the argument of {@code construct}, which requires {@code type}. */
+  BoundExpression bindArgument(Expression expression, SqlType type, String construct) {
+    return binder.getCoercer().coerceArgument(binder.bind(expression), type, construct);
+  }
+
+  /** Returns the predicates whose conjunction is {@code condition}, or none if that is null. */
+  List<BoundExpression> bindConjuncts(@Nullable Expression condition) {
+    return condition == null
+        ? List.of()
+        : BoundAnd.splitConjuncts(binder.bindCondition(condition, callBinder.clause()));
+  }
+
+  /** Binds a select list or RETURNING list, and expands its stars. */
+  List<OutputColumn> bindItems(List<SelectItem> items) {
+    var columns = new ArrayList<OutputColumn>();
+    for (SelectItem item : items) {
+      switch (item.expression()) {
+        case Expression.Star star -> columns.addAll(scope.expandStar(star));
+        case Expression.ColumnReference reference ->
+            columns.add(scope.resolveColumn(reference).withName(ColumnNames.deriveName(item)));
+        default ->
+            columns.add(
+                OutputColumn.of(ColumnNames.deriveName(item), binder.bind(item.expression())));
+      }
+    }
+    return columns;
+  }
+
+  private @Nullable BoundExpression interceptNode(Expression node) {
+    return switch (node) {
+      case Expression.ColumnReference reference -> scope.resolveColumn(reference).value();
+      case Expression.FunctionCall call -> callBinder.bindCall(call, binder);
+      case Expression.Exists(Query query) -> new SubqueryBinder(scope, query).bindExists();
+      case Expression.ScalarSubquery(Query query) -> new SubqueryBinder(scope, query).bindScalar();
+      case Expression.ArraySubquery(Query query) -> new SubqueryBinder(scope, query).bindArray();
+      case Expression.SubqueryComparison comparison -> {
+        BoundExpression left = binder.bind(comparison.left());
+        yield new SubqueryBinder(scope, comparison.query())
+            .bindComparison(comparison.operator(), comparison.all(), left);
+      }
+      default -> null;
+    };
+  }
+}

@@ -1,0 +1,34 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.execution.Materialize;
+
+/** A planned WITH item. It is materialized once, however often it is read. */
+final class CommonTable {
+  private final String name;
+  private final QueryPlan plan;
+
+  CommonTable(Query.CommonTable item, Environment environment) {
+    name = item.name();
+    Environment nested = Environment.createNested(Scope.createEmpty(environment));
+    QueryPlan query =
+        QueryPlanner.planQuery(nested, item.query()).resolveUnknownTypes(environment.context());
+    if (!nested.getArguments().isEmpty()) {
+      throw SqlException.createUnsupported(
+          "a WITH item that refers to a column of an enclosing query");
+    }
+    plan =
+        new QueryPlan(
+            new Materialize(name, query.operator()),
+            Scope.renameColumns(name, query.columns(), item.columnNames()));
+  }
+
+  String getName() {
+    return name;
+  }
+
+  QueryPlan getPlan() {
+    return plan;
+  }
+}

@@ -1,0 +1,59 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a query block inherits from its surroundings.
+ *
+ * @param correlation the way to the columns of enclosing queries; null at the top level
+ * @param commonTables the visible WITH items, innermost last
+ */
+record Environment(
+    PlanContext context, @Nullable Correlation correlation, List<CommonTable> commonTables) {
+  static Environment createRoot(PlanContext context) {
+    return new Environment(context, null, List.of());
+  }
+
+  /** Returns the environment of a subquery that may read the columns of {@code scope}. */
+  static Environment createNested(Scope scope) {
+    return new Environment(
+        scope.environment().context, new Correlation(scope), scope.environment().commonTables);
+  }
+
+  /** Returns the values that the block reads from the enclosing row, once it has been planned. */
+  List<BoundExpression> getArguments() {
+    return correlation == null ? List.of() : correlation.getArguments();
+  }
+
+  /** Plans {@code items}, each of which sees those before it, and makes them visible. */
+  Environment addCommonTables(List<Query.CommonTable> items) {
+    Environment environment = this;
+    var names = new HashSet<String>();
+    for (Query.CommonTable item : items) {
+      if (!names.add(item.name())) {
+        throw new SqlException(
+            SqlState.DUPLICATE_ALIAS,
+            "WITH query name \"" + item.name() + "\" specified more than once");
+      }
+      var tables = new ArrayList<>(environment.commonTables);
+      tables.add(new CommonTable(item, environment));
+      environment = new Environment(context, correlation, tables);
+    }
+    return environment;
+  }
+
+  @Nullable CommonTable findCommonTable(QualifiedName name) {
+    return commonTables.reversed().stream()
+        .filter(table -> name.schema() == null && table.getName().equals(name.name()))
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,229 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.sql.ast.FromItem;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.execution.ColumnRange;
+import io.kindb.sql.execution.TableSource;
+import io.kindb.sql.execution.Values;
+import io.kindb.sql.execution.VirtualScan;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.system.VirtualTable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the items of one FROM clause, and assigns each its columns in the block's rows. */
+final class FromBinder {
+  private static final int MAX_ITEM_COUNT = 64;
+
+  /** Some items of the clause, with the names that they provide. */
+  record Items(JoinTree tree, Scope scope) {}
+
+  private final Environment environment;
+  private final PlanContext context;
+  private final Query.@Nullable RowLock lock;
+  private final Map<String, JoinTree.Stored> lockedTables = new LinkedHashMap<>();
+  private int columnCount;
+  private int itemCount;
+
+  FromBinder(Environment environment, Query.@Nullable RowLock lock) {
+    this.environment = environment;
+    this.lock = lock;
+    context = environment.context();
+  }
+
+  /** Binds the comma-separated {@code items}, of which there may be none. */
+  Items bindClause(List<FromItem> items) {
+    Scope empty = Scope.createEmpty(environment);
+    if (items.isEmpty()) {
+      return new Items(
+          new JoinTree.Derived(Values.ONE_EMPTY_ROW, List.of(), allocateRange(0)), empty);
+    }
+    return addItems(bindItem(items.getFirst(), empty), items.subList(1, items.size()));
+  }
+
+  /** Binds the target of an UPDATE or DELETE, which comes first in the row, and the other items. */
+  Items bindTarget(TableSchema table, @Nullable String alias, List<FromItem> items) {
+    var source = new TableSource(table, true);
+    var tree = new JoinTree.Stored(source, allocateRange(source.getColumnCount()));
+    String name = alias != null ? alias : table.getTable().name();
+    return addItems(
+        new Items(
+            tree,
+            Scope.createForRelation(
+                environment, name, OutputColumn.listColumns(table.getTable(), 0))),
+        items);
+  }
+
+  int getColumnCount() {
+    return columnCount;
+  }
+
+  /** Returns the tables that the locking clause applies to. */
+  Collection<JoinTree.Stored> getLockedTables() {
+    for (String name : lock == null ? List.<String>of() : lock.tableNames()) {
+      if (!lockedTables.containsKey(name)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_TABLE,
+            "relation \"" + name + "\" in FOR UPDATE clause not found in FROM clause");
+      }
+    }
+    return lockedTables.values();
+  }
+
+  private Items addItems(Items first, List<FromItem> items) {
+    Items joined = first;
+    for (FromItem item : items) {
+      Items next = bindItem(item, joined.scope);
+      joined =
+          new Items(
+              new JoinTree.Joined(FromItem.Join.Type.INNER, joined.tree, next.tree, List.of()),
+              joined.scope.combine(next.scope));
+    }
+    return joined;
+  }
+
+  /** {@code lateralScope} holds the items before {@code item}. */
+  private Items bindItem(FromItem item, Scope lateralScope) {
+    return switch (item) {
+      case FromItem.Relation relation -> bindRelation(relation);
+      case FromItem.DerivedTable table -> {
+        Environment nested = table.lateral() ? Environment.createNested(lateralScope) : environment;
+        QueryPlan plan = QueryPlanner.planQuery(nested, table.query()).resolveUnknownTypes(context);
+        yield addDerived(plan, table.lateral() ? nested.getArguments() : List.of(), table.alias());
+      }
+      case FromItem.TableFunction function ->
+          bindFunction(function, Environment.createNested(lateralScope));
+      case FromItem.Join join -> bindJoin(join, lateralScope);
+    };
+  }
+
+  private Items bindRelation(FromItem.Relation relation) {
+    FromItem.Alias alias =
+        relation.alias() != null
+            ? relation.alias()
+            : new FromItem.Alias(relation.name().name(), List.of());
+    CommonTable commonTable = environment.findCommonTable(relation.name());
+    if (commonTable != null) {
+      return addDerived(commonTable.getPlan(), List.of(), alias);
+    }
+    VirtualTable virtualTable = context.findSystemTable(relation.name());
+    if (virtualTable != null) {
+      return addDerived(planVirtualTable(virtualTable), List.of(), alias);
+    }
+    var source = new TableSource(context.resolveTable(relation.name()), isLocked(alias));
+    var tree = new JoinTree.Stored(source, allocateRange(source.getColumnCount()));
+    if (source.includesHandle()) {
+      lockedTables.put(alias.name(), tree);
+    }
+    return createItems(
+        tree, alias, OutputColumn.listColumns(source.table().getTable(), tree.range().start()));
+  }
+
+  private static QueryPlan planVirtualTable(VirtualTable table) {
+    List<OutputColumn> columns =
+        table.getColumns().stream()
+            .map(column -> OutputColumn.of(column.name(), new BoundColumn(0, column.type(), -1)))
+            .toList();
+    return QueryPlan.of(new VirtualScan(table), columns);
+  }
+
+  private Items bindFunction(FromItem.TableFunction function, Environment nested) {
+    String name =
+        function.alias() != null ? function.alias().name() : function.call().name().name();
+    var calls = new CallCollector(0);
+    BoundExpression value =
+        new ClauseBinder(
+                Scope.createEmpty(nested),
+                "functions in FROM",
+                calls,
+                EnumSet.of(CallBinder.Kind.SET_RETURNING))
+            .bindExpression(function.call());
+    var outputs = new ArrayList<>(List.of(OutputColumn.of(name, value)));
+    if (function.withOrdinality()) {
+      outputs.add(OutputColumn.of("ordinality", calls.addOrdinality()));
+    }
+    QueryPlan plan =
+        QueryPlan.project(calls.planSetCalls(Values.ONE_EMPTY_ROW), outputs)
+            .resolveUnknownTypes(context);
+    return addDerived(
+        plan,
+        nested.getArguments(),
+        function.alias() != null ? function.alias() : new FromItem.Alias(name, List.of()));
+  }
+
+  private Items addDerived(QueryPlan plan, List<BoundExpression> arguments, FromItem.Alias alias) {
+    if (isLocked(alias)) {
+      throw SqlException.createUnsupported("FOR UPDATE or FOR SHARE of anything but a table");
+    }
+    List<OutputColumn> columns = plan.columns();
+    ColumnRange range = allocateRange(columns.size());
+    return createItems(
+        new JoinTree.Derived(plan.operator(), arguments, range),
+        alias,
+        IntStream.range(0, columns.size())
+            .mapToObj(index -> columns.get(index).moveTo(range.start() + index))
+            .toList());
+  }
+
+  private Items createItems(JoinTree tree, FromItem.Alias alias, List<OutputColumn> columns) {
+    return new Items(
+        tree,
+        Scope.createForRelation(
+            environment,
+            alias.name(),
+            Scope.renameColumns(alias.name(), columns, alias.columnNames())));
+  }
+
+  private boolean isLocked(FromItem.Alias alias) {
+    return lock != null
+        && (lock.tableNames().isEmpty() || lock.tableNames().contains(alias.name()));
+  }
+
+  private Items bindJoin(FromItem.Join join, Scope lateralScope) {
+    Items left = bindItem(join.left(), lateralScope);
+    Items right = bindItem(join.right(), lateralScope.combine(left.scope));
+    var using = new UsingClause(join, left.scope, right.scope);
+    Scope scope = using.getScope();
+    List<BoundExpression> conditions =
+        join.condition() == null
+            ? using.getConditions()
+            : new ClauseBinder(scope, "JOIN conditions").bindConjuncts(join.condition());
+    JoinTree.Joined tree =
+        join.type() == FromItem.Join.Type.RIGHT
+            ? new JoinTree.Joined(FromItem.Join.Type.LEFT, right.tree, left.tree, conditions)
+            : new JoinTree.Joined(join.type(), left.tree, right.tree, conditions);
+    if (tree.type() != FromItem.Join.Type.INNER) {
+      checkNotLocked(tree.type() == FromItem.Join.Type.FULL ? tree : tree.right());
+    }
+    return new Items(tree, scope);
+  }
+
+  private void checkNotLocked(JoinTree nullableSide) {
+    if (lockedTables.values().stream()
+        .anyMatch(table -> nullableSide.range().contains(table.range().start()))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "FOR UPDATE cannot be applied to the nullable side of an outer join");
+    }
+  }
+
+  private ColumnRange allocateRange(int count) {
+    if (++itemCount > MAX_ITEM_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "a FROM clause can have at most " + MAX_ITEM_COUNT + " items");
+    }
+    columnCount += count;
+    return new ColumnRange(columnCount - count, columnCount);
+  }
+}

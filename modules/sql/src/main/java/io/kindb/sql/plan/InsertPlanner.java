@@ -1,0 +1,165 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.DmlStatement;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.execution.Insert;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Project;
+import io.kindb.sql.execution.RowConstraints;
+import io.kindb.sql.execution.Upsert;
+import io.kindb.sql.execution.Values;
+import io.kindb.sql.expression.BoundAnd;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Plans INSERT, with its ON CONFLICT clause. */
+final class InsertPlanner {
+  private final Environment environment;
+  private final DmlStatement.Insert insert;
+  private final TargetTable target;
+  private final Table table;
+  private final List<Column> columns;
+  private final Scope scope;
+
+  InsertPlanner(Environment environment, DmlStatement.Insert insert) {
+    this.environment = environment;
+    this.insert = insert;
+    target = new TargetTable(environment.context(), insert.table());
+    table = target.getSchema().getTable();
+    columns = target.resolveColumns(insert.columnNames());
+    scope =
+        Scope.createForRelation(
+            environment,
+            Objects.requireNonNullElse(insert.alias(), table.name()),
+            OutputColumn.listColumns(table, 0));
+  }
+
+  WritePlan planInsert() {
+    Operator rows = planRows(insert.source());
+    DmlStatement.OnConflict onConflict = insert.onConflict();
+    RowConstraints constraints = target.bindConstraints();
+    return new WritePlan(
+        onConflict == null
+            ? new Insert(rows, constraints)
+            : new Upsert(rows, constraints, resolveArbiters(onConflict), bindAction(onConflict)),
+        scope);
+  }
+
+  /** In a plain VALUES list each value is assigned by itself, and may be DEFAULT. */
+  private Operator planRows(Query source) {
+    if (source.body() instanceof Query.Values values && source.equals(Query.of(values))) {
+      var binder = new ClauseBinder(Scope.createEmpty(environment), "VALUES");
+      return new Values(values.rows().stream().map(row -> bindValuesRow(binder, row)).toList());
+    }
+    QueryPlan query = QueryPlanner.planQuery(environment, source);
+    checkValueCount(query.columns().size());
+    var values = new ArrayList<BoundExpression>();
+    query.getValues().forEach(value -> values.add(assignValue(columns.get(values.size()), value)));
+    return new Project(query.operator(), target.completeRow(columns, values));
+  }
+
+  private List<BoundExpression> bindValuesRow(ClauseBinder binder, List<Expression> row) {
+    checkValueCount(row.size());
+    var values = new ArrayList<BoundExpression>(row.size());
+    for (Expression value : row) {
+      Column column = columns.get(values.size());
+      values.add(
+          value instanceof Expression.Default
+              ? target.bindDefault(column)
+              : assignValue(column, binder.bindExpression(value)));
+    }
+    return target.completeRow(columns, values);
+  }
+
+  private BoundExpression assignValue(Column column, BoundExpression value) {
+    if (!insert.overridingSystemValue()) {
+      TargetTable.checkAssignable(column, "cannot insert a non-DEFAULT value into column \"%s\"");
+    }
+    return environment.context().getCoercer().coerceToColumn(value, column);
+  }
+
+  private void checkValueCount(int valueCount) {
+    if (valueCount > columns.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+    }
+    if (valueCount < insert.columnNames().size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+    }
+  }
+
+  private List<Optional<IndexSchema>> resolveArbiters(DmlStatement.OnConflict clause) {
+    boolean hasTarget = clause.constraintName() != null || !clause.columnNames().isEmpty();
+    if (!hasTarget && !clause.assignments().isEmpty()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+    }
+    Set<Integer> targetIds =
+        clause.columnNames().stream()
+            .map(name -> target.resolveColumn(name).id())
+            .collect(Collectors.toSet());
+    BiPredicate<String, List<Integer>> isArbiter =
+        (name, columnIds) ->
+            !hasTarget
+                || name.equals(clause.constraintName())
+                || targetIds.equals(new HashSet<>(columnIds));
+    var arbiters = new ArrayList<Optional<IndexSchema>>();
+    if (isArbiter.test(table.primaryKeyName(), table.primaryKeyColumnIds())) {
+      arbiters.add(Optional.empty());
+    }
+    for (IndexSchema candidate : target.getSchema().getIndexes()) {
+      Index index = candidate.getIndex();
+      if (index.kind() == Index.Kind.UNIQUE
+          && index.state() == ElementState.PUBLIC
+          && isArbiter.test(index.name(), index.columnIds())) {
+        arbiters.add(Optional.of(candidate));
+      }
+    }
+    if (arbiters.isEmpty()) {
+      throw createNoArbiterError(clause.constraintName());
+    }
+    return arbiters;
+  }
+
+  private SqlException createNoArbiterError(@Nullable String constraintName) {
+    return constraintName == null
+        ? new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "there is no unique or exclusion constraint matching the ON CONFLICT specification")
+        : new SqlException(
+            SqlState.UNDEFINED_OBJECT,
+            "constraint \"%s\" for table \"%s\" does not exist"
+                .formatted(constraintName, table.name()));
+  }
+
+  private Upsert.@Nullable Action bindAction(DmlStatement.OnConflict clause) {
+    if (clause.assignments().isEmpty()) {
+      return null;
+    }
+    Scope combined =
+        scope.combine(
+            Scope.createForRelation(
+                environment, "excluded", OutputColumn.listColumns(table, table.columns().size())));
+    return new Upsert.Action(
+        BoundAnd.combine(new ClauseBinder(combined, "WHERE").bindConjuncts(clause.where())),
+        target.bindAssignments(clause.assignments(), combined));
+  }
+}

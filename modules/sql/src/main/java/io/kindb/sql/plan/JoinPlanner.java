@@ -1,0 +1,330 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.sql.ast.FromItem;
+import io.kindb.sql.execution.Append;
+import io.kindb.sql.execution.ColumnRange;
+import io.kindb.sql.execution.Filter;
+import io.kindb.sql.execution.HashInput;
+import io.kindb.sql.execution.Join;
+import io.kindb.sql.execution.LateralInput;
+import io.kindb.sql.execution.LookupInput;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Values;
+import io.kindb.sql.execution.Widen;
+import io.kindb.sql.expression.BoundAnd;
+import io.kindb.sql.expression.BoundComparison;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ComparisonOperator;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the joins of a FROM clause, and applies each conjunct as early as its columns allow.
+ *
+ * <p>Inner joins, and the left sides of left joins, are flattened into units. A left join commutes
+ * with the joins around it once the columns of its condition are present, so its right side is a
+ * unit too. The plan is left-deep: from each promising first unit, the cheapest next one is added
+ * until none is left, and the cheapest of those plans wins.
+ */
+final class JoinPlanner {
+  private static final int MAX_FIRST_UNIT_COUNT = 8;
+  private static final double DERIVED_ROWS = 50;
+  private static final double FILTER_SELECTIVITY = 0.5;
+  private static final double HASH_BUILD_COST_FACTOR = 1000;
+
+  /**
+   * A plan for some of the units.
+   *
+   * @param ordered true if the rows arrive in the desired order
+   */
+  record Partial(
+      Operator operator,
+      BitSet columns,
+      List<BoundExpression> pendingConjuncts,
+      boolean ordered,
+      double rowCount,
+      double cost) {}
+
+  /** {@code outerConditions} is null unless the unit is the right side of a left join. */
+  private record JoinUnit(JoinTree tree, @Nullable List<BoundExpression> outerConditions) {}
+
+  private record Step(
+      Join.Input input,
+      List<BoundExpression> conditions,
+      double rowsPerLeftRow,
+      double setupCost) {}
+
+  private final PlanContext context;
+  private final int columnCount;
+
+  JoinPlanner(PlanContext context, int columnCount) {
+    this.context = context;
+    this.columnCount = columnCount;
+  }
+
+  /** Plans the rows of {@code tree} that satisfy all of {@code conjuncts}. */
+  Partial planTree(JoinTree tree, List<BoundExpression> conjuncts, DesiredOrder order) {
+    var units = new ArrayList<JoinUnit>();
+    var allConjuncts = new ArrayList<BoundExpression>();
+    flattenTree(tree, units, allConjuncts);
+    allConjuncts.addAll(conjuncts);
+    Partial best =
+        units.stream()
+            .filter(unit -> unit.outerConditions == null && isJoinable(unit, new BitSet()))
+            .map(unit -> Map.entry(unit, planFirstUnit(unit.tree, allConjuncts, order)))
+            .sorted(Comparator.comparingDouble(first -> first.getValue().cost))
+            .limit(MAX_FIRST_UNIT_COUNT)
+            .map(first -> joinRemainingUnits(first.getValue(), removeUnit(units, first.getKey())))
+            .min(Comparator.comparingDouble(Partial::cost))
+            .orElseThrow(JoinPlanner::createLateralError);
+    return new Partial(
+        Filter.of(best.operator, best.pendingConjuncts),
+        best.columns,
+        List.of(),
+        best.ordered,
+        best.rowCount,
+        best.cost);
+  }
+
+  private static void flattenTree(
+      JoinTree tree, List<JoinUnit> units, List<BoundExpression> conjuncts) {
+    if (!(tree instanceof JoinTree.Joined join) || join.type() == FromItem.Join.Type.FULL) {
+      units.add(new JoinUnit(tree, null));
+    } else if (join.type() == FromItem.Join.Type.INNER) {
+      flattenTree(join.left(), units, conjuncts);
+      flattenTree(join.right(), units, conjuncts);
+      conjuncts.addAll(join.conditions());
+    } else {
+      flattenTree(join.left(), units, conjuncts);
+      units.add(new JoinUnit(join.right(), join.conditions()));
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two units without columns may be equal.
+  private static List<JoinUnit> removeUnit(List<JoinUnit> units, JoinUnit removed) {
+    return units.stream().filter(unit -> unit != removed).toList();
+  }
+
+  private boolean isJoinable(JoinUnit unit, BitSet leftColumns) {
+    BitSet columns = combineColumns(leftColumns, unit.tree);
+    List<BoundExpression> arguments =
+        unit.tree instanceof JoinTree.Derived derived ? derived.arguments() : List.of();
+    return Stream.concat(
+            arguments.stream(),
+            Objects.requireNonNullElse(unit.outerConditions, List.<BoundExpression>of()).stream())
+        .allMatch(expression -> context.readsOnly(expression, columns));
+  }
+
+  private Partial planFirstUnit(
+      JoinTree tree, List<BoundExpression> conjuncts, DesiredOrder order) {
+    Partial source =
+        switch (tree) {
+          case JoinTree.Stored table -> {
+            AccessPathChooser.Choice choice = choosePath(table, conjuncts, new BitSet(), order);
+            yield new Partial(
+                Widen.of(choice.path(), tree.range(), columnCount),
+                tree.getColumns(),
+                removeAll(conjuncts, choice.appliedConjuncts()),
+                choice.ordered()
+                    && order.keys().stream()
+                        .allMatch(key -> tree.range().contains(key.columnIndex())),
+                choice.rowCount(),
+                choice.cost());
+          }
+          case JoinTree.Derived derived ->
+              new Partial(
+                  openDerived(derived),
+                  tree.getColumns(),
+                  conjuncts,
+                  false,
+                  DERIVED_ROWS,
+                  DERIVED_ROWS);
+          case JoinTree.Joined join ->
+              new Partial(
+                  planFullJoin(join),
+                  tree.getColumns(),
+                  conjuncts,
+                  false,
+                  AccessPathChooser.TABLE_ROWS,
+                  AccessPathChooser.TABLE_ROWS);
+        };
+    return applyFilters(source);
+  }
+
+  /** Arguments that come only from an enclosing query need a frame, but no left row. */
+  private Operator openDerived(JoinTree.Derived derived) {
+    if (derived.arguments().isEmpty()) {
+      return Widen.of(derived.operator(), derived.range(), columnCount);
+    }
+    Operator nullRow = Widen.of(Values.ONE_EMPTY_ROW, new ColumnRange(0, 0), columnCount);
+    return new Join(
+        Join.Type.INNER,
+        nullRow,
+        new LateralInput(derived.operator(), derived.arguments(), derived.range()),
+        BoundConstant.TRUE);
+  }
+
+  private AccessPathChooser.Choice choosePath(
+      JoinTree.Stored table,
+      List<BoundExpression> conjuncts,
+      BitSet leftColumns,
+      DesiredOrder order) {
+    return new AccessPathChooser(
+            table, new Restrictions(context, table, conjuncts, leftColumns), order)
+        .choosePath();
+  }
+
+  /** A full join is a left join, followed by the right rows that have no match. */
+  private Operator planFullJoin(JoinTree.Joined join) {
+    return new Append(
+        List.of(
+            planOuterJoin(Join.Type.LEFT, join.left(), join.right(), join.conditions()),
+            planOuterJoin(Join.Type.ANTI, join.right(), join.left(), join.conditions())));
+  }
+
+  private Operator planOuterJoin(
+      Join.Type type, JoinTree left, JoinTree right, List<BoundExpression> conditions) {
+    Step step = planStep(left.getColumns(), right, conditions);
+    return createJoin(type, planTree(left, List.of(), DesiredOrder.NONE), step);
+  }
+
+  private Partial joinRemainingUnits(Partial left, List<JoinUnit> units) {
+    if (units.isEmpty()) {
+      return left;
+    }
+    Map.Entry<JoinUnit, Partial> next =
+        units.stream()
+            .filter(unit -> isJoinable(unit, left.columns))
+            .map(unit -> Map.entry(unit, joinUnit(left, unit)))
+            .min(Comparator.comparingDouble(candidate -> candidate.getValue().cost))
+            .orElseThrow(JoinPlanner::createLateralError);
+    return joinRemainingUnits(next.getValue(), removeUnit(units, next.getKey()));
+  }
+
+  private Partial joinUnit(Partial left, JoinUnit unit) {
+    BitSet columns = combineColumns(left.columns, unit.tree);
+    boolean inner = unit.outerConditions == null;
+    List<BoundExpression> conditions =
+        unit.outerConditions == null
+            ? selectConjuncts(left.pendingConjuncts, columns)
+            : unit.outerConditions;
+    Step step = planStep(left.columns, unit.tree, conditions);
+    double rowCount = left.rowCount * Math.max(1, step.rowsPerLeftRow);
+    return applyFilters(
+        new Partial(
+            createJoin(inner ? Join.Type.INNER : Join.Type.LEFT, left, step),
+            columns,
+            inner ? removeAll(left.pendingConjuncts, conditions) : left.pendingConjuncts,
+            left.ordered,
+            rowCount,
+            left.cost + step.setupCost + rowCount));
+  }
+
+  private static Operator createJoin(Join.Type type, Partial left, Step step) {
+    return new Join(
+        type,
+        left.operator,
+        step.input,
+        step.conditions.isEmpty() ? BoundConstant.TRUE : BoundAnd.combine(step.conditions));
+  }
+
+  private Step planStep(BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
+    if (right instanceof JoinTree.Derived(var operator, var arguments, var range)
+        && !arguments.isEmpty()) {
+      return new Step(new LateralInput(operator, arguments, range), conditions, DERIVED_ROWS, 0);
+    }
+    if (right instanceof JoinTree.Stored table) {
+      AccessPathChooser.Choice choice =
+          choosePath(table, conditions, leftColumns, DesiredOrder.NONE);
+      boolean selective = choice.rowCount() < AccessPathChooser.TABLE_ROWS / 100;
+      if (selective && context.collectColumns(choice.appliedConjuncts()).intersects(leftColumns)) {
+        return new Step(
+            new LookupInput(choice.path(), table.range()),
+            removeAll(conditions, choice.appliedConjuncts()),
+            choice.rowCount(),
+            0);
+      }
+    }
+    return planHashStep(leftColumns, right, conditions);
+  }
+
+  private Step planHashStep(BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
+    BitSet rightColumns = right.getColumns();
+    List<BoundExpression> rightFilters = selectConjuncts(conditions, rightColumns);
+    Partial build = planTree(right, rightFilters, DesiredOrder.NONE);
+    var input = new HashInput(build.operator, right.range(), new ArrayList<>(), new ArrayList<>());
+    var residual = new ArrayList<BoundExpression>();
+    for (BoundExpression condition : removeAll(conditions, rightFilters)) {
+      if (!(condition instanceof BoundComparison(var operator, var first, var second)
+          && operator == ComparisonOperator.EQUAL
+          && !context.isVolatile(condition)
+          && (addHashKey(input, first, leftColumns, second, rightColumns)
+              || addHashKey(input, second, leftColumns, first, rightColumns)))) {
+        residual.add(condition);
+      }
+    }
+    return new Step(
+        input,
+        residual,
+        input.leftKeys().isEmpty() ? build.rowCount : 1,
+        HASH_BUILD_COST_FACTOR * build.rowCount);
+  }
+
+  private boolean addHashKey(
+      HashInput input,
+      BoundExpression leftKey,
+      BitSet leftColumns,
+      BoundExpression rightKey,
+      BitSet rightColumns) {
+    return context.readsOnly(leftKey, leftColumns)
+        && context.readsOnly(rightKey, rightColumns)
+        && input.leftKeys().add(leftKey)
+        && input.rightKeys().add(rightKey);
+  }
+
+  private Partial applyFilters(Partial plan) {
+    List<BoundExpression> filters = selectConjuncts(plan.pendingConjuncts, plan.columns);
+    return new Partial(
+        Filter.of(plan.operator, filters),
+        plan.columns,
+        removeAll(plan.pendingConjuncts, filters),
+        plan.ordered,
+        filters.isEmpty() ? plan.rowCount : plan.rowCount * FILTER_SELECTIVITY,
+        plan.cost);
+  }
+
+  /**
+   * Returns the conjuncts that can be applied to {@code columns}. A volatile one comes last of all.
+   */
+  private List<BoundExpression> selectConjuncts(List<BoundExpression> conjuncts, BitSet columns) {
+    return conjuncts.stream()
+        .filter(conjunct -> context.readsOnly(conjunct, columns) && !context.isVolatile(conjunct))
+        .toList();
+  }
+
+  private static List<BoundExpression> removeAll(
+      List<BoundExpression> conjuncts, List<BoundExpression> removed) {
+    var remaining = new LinkedHashSet<>(conjuncts);
+    removed.forEach(remaining::remove);
+    return List.copyOf(remaining);
+  }
+
+  private static BitSet combineColumns(BitSet leftColumns, JoinTree right) {
+    BitSet columns = right.getColumns();
+    columns.or(leftColumns);
+    return columns;
+  }
+
+  private static SqlException createLateralError() {
+    return SqlException.createUnsupported("a lateral reference out of a nested outer join");
+  }
+}

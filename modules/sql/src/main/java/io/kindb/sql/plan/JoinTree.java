@@ -1,0 +1,44 @@
+package io.kindb.sql.plan;
+
+import io.kindb.sql.ast.FromItem;
+import io.kindb.sql.execution.ColumnRange;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.TableSource;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.BitSet;
+import java.util.List;
+
+/** A FROM clause whose names are resolved, and whose join order and access paths are still open. */
+sealed interface JoinTree {
+  ColumnRange range();
+
+  /** A stored table. */
+  record Stored(TableSource source, ColumnRange range) implements JoinTree {}
+
+  /**
+   * Computed rows. If there are {@code arguments}, they are computed for each row that has those.
+   */
+  record Derived(Operator operator, List<BoundExpression> arguments, ColumnRange range)
+      implements JoinTree {}
+
+  /** A join. A RIGHT join is a LEFT one with its sides swapped. */
+  record Joined(
+      FromItem.Join.Type type, JoinTree left, JoinTree right, List<BoundExpression> conditions)
+      implements JoinTree {
+    @Override
+    public ColumnRange range() {
+      ColumnRange leftRange = left.range();
+      ColumnRange rightRange = right.range();
+      return new ColumnRange(
+          Math.min(leftRange.start(), rightRange.start()),
+          Math.max(leftRange.end(), rightRange.end()));
+    }
+  }
+
+  default BitSet getColumns() {
+    ColumnRange range = range();
+    var columns = new BitSet();
+    columns.set(range.start(), range.end());
+    return columns;
+  }
+}

@@ -1,0 +1,67 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.DmlStatement;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.FromItem;
+import io.kindb.sql.execution.Delete;
+import io.kindb.sql.execution.DeleteByKey;
+import io.kindb.sql.execution.Distinct;
+import io.kindb.sql.execution.KeyLookup;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Update;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans UPDATE and DELETE. */
+final class ModifyPlanner {
+  private final TargetTable target;
+  private final Scope scope;
+  private final Operator matchingRows;
+
+  ModifyPlanner(
+      Environment environment,
+      DmlStatement statement,
+      List<FromItem> otherItems,
+      @Nullable Expression where) {
+    target = new TargetTable(environment.context(), statement.table());
+    var fromBinder = new FromBinder(environment, null);
+    FromBinder.Items from =
+        fromBinder.bindTarget(target.getSchema(), statement.alias(), otherItems);
+    scope = from.scope();
+    List<BoundExpression> conjuncts = new ClauseBinder(scope, "WHERE").bindConjuncts(where);
+    Operator joined =
+        new JoinPlanner(environment.context(), fromBinder.getColumnCount())
+            .planTree(from.tree(), conjuncts, DesiredOrder.NONE)
+            .operator();
+    matchingRows =
+        otherItems.isEmpty()
+            ? joined
+            : new Distinct(joined, listKeyColumns(target.getSchema().getTable()));
+  }
+
+  private static List<BoundColumn> listKeyColumns(Table table) {
+    return table.primaryKeyColumnIds().stream()
+        .map(id -> OutputColumn.bindColumn(table.columns().get(id), 0))
+        .toList();
+  }
+
+  WritePlan planUpdate(List<DmlStatement.Assignment> assignments) {
+    return new WritePlan(
+        new Update(
+            matchingRows, target.bindConstraints(), target.bindAssignments(assignments, scope)),
+        scope);
+  }
+
+  /** A delete of one key needs no read, unless it returns the row. */
+  WritePlan planDelete(boolean returnsRows) {
+    if (!returnsRows
+        && matchingRows instanceof KeyLookup lookup
+        && !lookup.key().hasMultipleValues()) {
+      return new WritePlan(new DeleteByKey(lookup), scope);
+    }
+    return new WritePlan(new Delete(matchingRows, target.getSchema()), scope);
+  }
+}

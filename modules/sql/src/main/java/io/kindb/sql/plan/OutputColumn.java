@@ -1,0 +1,59 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.Table;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+
+/**
+ * A named value: a column of a FROM item or of a result.
+ *
+ * @param tableId the table that the value is read from unchanged, or 0
+ * @param columnNumber the column's number in that table, from 1, or 0
+ */
+public record OutputColumn(String name, BoundExpression value, int tableId, int columnNumber) {
+  static OutputColumn of(String name, BoundExpression value) {
+    return new OutputColumn(name, value, 0, 0);
+  }
+
+  /**
+   * Returns the visible columns of {@code table}, for a row that holds them from {@code offset}.
+   */
+  static List<OutputColumn> listColumns(Table table, int offset) {
+    return table.columns().stream()
+        .filter(Column::isVisible)
+        .map(
+            column ->
+                new OutputColumn(
+                    column.name(), bindColumn(column, offset), table.id(), column.id() + 1))
+        .toList();
+  }
+
+  static BoundColumn bindColumn(Column column, int offset) {
+    return new BoundColumn(
+        offset + column.id(), SqlType.of(column.type().dataType()), column.type().modifier());
+  }
+
+  public SqlType type() {
+    return value.type();
+  }
+
+  public int typeModifier() {
+    return value.typeModifier();
+  }
+
+  OutputColumn withName(String newName) {
+    return new OutputColumn(newName, value, tableId, columnNumber);
+  }
+
+  OutputColumn withValue(BoundExpression newValue) {
+    return new OutputColumn(name, newValue, tableId, columnNumber);
+  }
+
+  /** Returns this column as it is read from {@code index} of a row. */
+  OutputColumn moveTo(int index) {
+    return withValue(new BoundColumn(index, type(), typeModifier()));
+  }
+}

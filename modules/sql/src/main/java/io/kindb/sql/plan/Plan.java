@@ -1,0 +1,34 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.Schema;
+import io.kindb.sql.copy.CopyFormat;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Slot;
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable plan that sessions share. The number of rows that {@code root} emits is the count in
+ * the command tag.
+ *
+ * @param catalogVersion the version that the plan is valid for, or 0 if it is valid for all
+ * @param columns null if the rows are only counted
+ * @param copyFormat non-null for COPY TO
+ */
+public record Plan(
+    Command command,
+    long catalogVersion,
+    List<SqlType> parameterTypes,
+    @Nullable List<OutputColumn> columns,
+    @Nullable CopyFormat copyFormat,
+    Operator root,
+    List<Slot> slots) {
+  /**
+   * Returns whether this plan applies to the supplied schema, which is requested only if needed.
+   */
+  public boolean isValid(Supplier<Schema> schemaSupplier) {
+    return catalogVersion == 0 || catalogVersion == schemaSupplier.get().getVersion();
+  }
+}

@@ -1,0 +1,175 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.execution.SequenceCall;
+import io.kindb.sql.execution.Slot;
+import io.kindb.sql.expression.BindingScope;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.expression.CallResolver;
+import io.kindb.sql.expression.ComparisonBinder;
+import io.kindb.sql.expression.ComparisonOperator;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.expression.TypeCoercer;
+import io.kindb.sql.system.SystemRelations;
+import io.kindb.sql.system.VirtualTable;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the planning of one statement reads, and the slots that it defines. */
+final class PlanContext {
+  private final FunctionRegistry functions;
+  private final SystemRelations systemRelations;
+  private final ParameterTypes parameterTypes;
+  private final Supplier<Schema> schemaSupplier;
+  private final ExpressionBinder binder;
+  private final List<Slot> slots = new ArrayList<>();
+  private @Nullable Schema schema;
+  private boolean locksRows;
+
+  PlanContext(
+      FunctionRegistry functions,
+      SystemRelations systemRelations,
+      ParameterTypes parameterTypes,
+      Supplier<Schema> schemaSupplier) {
+    this.functions = functions;
+    this.systemRelations = systemRelations;
+    this.parameterTypes = parameterTypes;
+    this.schemaSupplier = schemaSupplier;
+    binder = createBinder(BindingScope.EMPTY);
+  }
+
+  ExpressionBinder createBinder(BindingScope scope) {
+    return new ExpressionBinder(functions, parameterTypes, scope);
+  }
+
+  TypeCoercer getCoercer() {
+    return binder.getCoercer();
+  }
+
+  ComparisonBinder getComparisons() {
+    return binder.getComparisons();
+  }
+
+  CallResolver getCalls() {
+    return binder.getCalls();
+  }
+
+  /** Returns {@code value} with a known type, or throws 42883 if that type has no equality. */
+  BoundExpression requireComparable(BoundExpression value) {
+    BoundExpression resolved = getCoercer().resolveUnknown(value);
+    getComparisons().bindComparison(ComparisonOperator.EQUAL, resolved, resolved);
+    return resolved;
+  }
+
+  FunctionRegistry getFunctions() {
+    return functions;
+  }
+
+  ParameterTypes getParameterTypes() {
+    return parameterTypes;
+  }
+
+  /** Returns the schema, and makes the plan depend on its version. */
+  Schema getSchema() {
+    if (schema == null) {
+      schema = schemaSupplier.get();
+    }
+    return schema;
+  }
+
+  long getCatalogVersion() {
+    return schema == null ? 0 : schema.getVersion();
+  }
+
+  @Nullable VirtualTable findSystemTable(QualifiedName name) {
+    return systemRelations.findTable(name);
+  }
+
+  TableSchema resolveTable(QualifiedName name) {
+    if (findSystemTable(name) != null) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: \"" + name + "\" is a system relation");
+    }
+    TableSchema table =
+        name.schema() == null || name.schema().equals("public")
+            ? getSchema().findTable(name.name())
+            : null;
+    if (table == null) {
+      throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+    }
+    return table;
+  }
+
+  BoundSlot addSlot(Slot slot, SqlType type, int typeModifier) {
+    slots.add(slot);
+    return new BoundSlot(slots.size() - 1, type, typeModifier);
+  }
+
+  Slot getSlot(BoundSlot reference) {
+    return slots.get(reference.index());
+  }
+
+  List<Slot> getSlots() {
+    return List.copyOf(slots);
+  }
+
+  void recordRowLock() {
+    locksRows = true;
+  }
+
+  boolean locksRows() {
+    return locksRows;
+  }
+
+  /**
+   * Returns the columns of the current row that {@code expressions} read, also through subqueries.
+   */
+  BitSet collectColumns(List<BoundExpression> expressions) {
+    var columns = new BitSet();
+    for (BoundExpression expression : expressions) {
+      switch (expression) {
+        case BoundColumn column -> columns.set(column.index());
+        case BoundSlot slot -> columns.or(collectColumns(getSlot(slot).operands()));
+        default -> columns.or(collectColumns(expression.operands()));
+      }
+    }
+    return columns;
+  }
+
+  /** Returns whether {@code expression} reads no column outside {@code columns}. */
+  boolean readsOnly(BoundExpression expression, BitSet columns) {
+    BitSet readColumns = collectColumns(List.of(expression));
+    readColumns.andNot(columns);
+    return readColumns.isEmpty();
+  }
+
+  boolean readsOnlyOuterColumns(List<BoundExpression> expressions) {
+    Predicate<BoundExpression> isOuterColumn =
+        node -> node instanceof BoundSlot slot && getSlot(slot) instanceof Slot.Argument;
+    return collectColumns(expressions).isEmpty()
+        && expressions.stream().anyMatch(expression -> expression.containsMatch(isOuterColumn));
+  }
+
+  boolean isVolatile(BoundExpression expression) {
+    return expression.isVolatile()
+        || expression.containsMatch(
+            node ->
+                node instanceof BoundSlot slot
+                    && getSlot(slot) instanceof SequenceCall call
+                    && call.kind() == SequenceCall.Kind.NEXTVAL);
+  }
+}

@@ -1,0 +1,140 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.execution.Append;
+import io.kindb.sql.execution.Distinct;
+import io.kindb.sql.execution.HashSetOperation;
+import io.kindb.sql.execution.Limit;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Project;
+import io.kindb.sql.execution.RowOrder;
+import io.kindb.sql.execution.Sort;
+import io.kindb.sql.execution.Values;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans a query of any form: SELECT, VALUES or a set operation, with its WITH items. */
+final class QueryPlanner {
+  private static final BoundConstant NO_BOUND = new BoundConstant(null, SqlType.BIGINT);
+
+  private QueryPlanner() {}
+
+  static QueryPlan planQuery(Environment enclosing, Query query) {
+    Environment environment = enclosing.addCommonTables(query.with());
+    return switch (query.body()) {
+      case Query.Select select -> new SelectPlanner(environment, query, select).planSelect();
+      case Query.Values values ->
+          planTrailingClauses(environment, query, planValues(environment, values));
+      case Query.SetOperation operation ->
+          planTrailingClauses(environment, query, planSetOperation(environment, operation));
+    };
+  }
+
+  static Operator planLimit(Environment environment, Query query, Operator input) {
+    if (query.limit() == null && query.offset() == null) {
+      return input;
+    }
+    return new Limit(
+        input,
+        bindRowCount(environment, query.limit(), "LIMIT"),
+        bindRowCount(environment, query.offset(), "OFFSET"));
+  }
+
+  private static BoundExpression bindRowCount(
+      Environment environment, @Nullable Expression expression, String clause) {
+    return expression == null
+        ? NO_BOUND
+        : new ClauseBinder(Scope.createEmpty(environment), clause)
+            .bindArgument(expression, SqlType.BIGINT, clause);
+  }
+
+  private static QueryPlan planTrailingClauses(
+      Environment environment, Query query, QueryPlan body) {
+    if (query.lock() != null) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "FOR UPDATE is not allowed with VALUES, UNION, INTERSECT or EXCEPT");
+    }
+    var outputs =
+        new OutputList(
+            new ClauseBinder(new Scope(environment, List.of(), body.columns()), "ORDER BY"),
+            body.columns());
+    RowOrder order = outputs.resolveOrder(query.orderBy());
+    Operator sorted = Sort.of(Project.of(body.operator(), outputs.getValues()), order);
+    return new QueryPlan(planLimit(environment, query, sorted), body.columns());
+  }
+
+  private static QueryPlan planValues(Environment environment, Query.Values values) {
+    var binder = new ClauseBinder(Scope.createEmpty(environment), "VALUES");
+    List<List<BoundExpression>> rows =
+        values.rows().stream().<List<BoundExpression>>map(_ -> new ArrayList<>()).toList();
+    var columns = new ArrayList<OutputColumn>();
+    for (int index = 0; index < values.rows().getFirst().size(); index++) {
+      int columnIndex = index;
+      List<BoundExpression> bound =
+          values.rows().stream().map(row -> binder.bindExpression(row.get(columnIndex))).toList();
+      Iterator<BoundExpression> coerced =
+          environment.context().getCoercer().coerceToCommonType(bound, "VALUES").iterator();
+      rows.forEach(row -> row.add(coerced.next()));
+      columns.add(
+          OutputColumn.of(
+              "column" + (index + 1),
+              new BoundColumn(index, rows.getFirst().getLast().type(), -1)));
+    }
+    return new QueryPlan(new Values(rows), columns);
+  }
+
+  private static QueryPlan planSetOperation(Environment environment, Query.SetOperation operation) {
+    QueryPlan left = planQuery(environment, operation.left());
+    QueryPlan right = planQuery(environment, operation.right());
+    String name = operation.operator().name();
+    if (left.columns().size() != right.columns().size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "each " + name + " query must have the same number of columns");
+    }
+    var leftValues = new ArrayList<BoundExpression>();
+    var rightValues = new ArrayList<BoundExpression>();
+    var columns = new ArrayList<OutputColumn>();
+    for (OutputColumn column : left.columns()) {
+      int index = columns.size();
+      List<BoundExpression> pair =
+          environment
+              .context()
+              .getCoercer()
+              .coerceToCommonType(
+                  List.of(column.value(), right.columns().get(index).value()), name);
+      leftValues.add(pair.getFirst());
+      rightValues.add(pair.getLast());
+      columns.add(
+          OutputColumn.of(column.name(), new BoundColumn(index, pair.getFirst().type(), -1)));
+    }
+    Operator leftInput = Project.of(left.operator(), leftValues);
+    Operator rightInput = Project.of(right.operator(), rightValues);
+    var union = new QueryPlan(new Append(List.of(leftInput, rightInput)), columns);
+    if (operation.operator() == Query.SetOperation.Operator.UNION && operation.all()) {
+      return union;
+    }
+    List<BoundColumn> keys = union.getBoundColumns();
+    keys.forEach(environment.context()::requireComparable);
+    Operator operator =
+        switch (operation.operator()) {
+          case UNION -> new Distinct(union.operator(), keys);
+          case INTERSECT, EXCEPT ->
+              new HashSetOperation(
+                  operation.operator() == Query.SetOperation.Operator.INTERSECT,
+                  operation.all() ? leftInput : new Distinct(leftInput, keys),
+                  rightInput,
+                  keys);
+        };
+    return new QueryPlan(operator, columns);
+  }
+}

@@ -1,0 +1,167 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.execution.Distinct;
+import io.kindb.sql.execution.Filter;
+import io.kindb.sql.execution.LockRows;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Project;
+import io.kindb.sql.execution.RowOrder;
+import io.kindb.sql.execution.Sort;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Plans one SELECT block with its ORDER BY, LIMIT and locking clauses. The operators are, from the
+ * bottom: joins, aggregation, HAVING, windows, set-returning calls, projection, sort, DISTINCT,
+ * limit and locking.
+ */
+final class SelectPlanner {
+  private final Environment environment;
+  private final PlanContext context;
+  private final Query query;
+  private final Query.Select select;
+  private final FromBinder fromBinder;
+  private final FromBinder.Items from;
+  private final List<BoundExpression> conjuncts;
+  private final CallCollector calls;
+
+  private final OutputList outputs;
+
+  SelectPlanner(Environment environment, Query query, Query.Select select) {
+    this.environment = environment;
+    this.query = query;
+    this.select = select;
+    context = environment.context();
+    fromBinder = new FromBinder(environment, query.lock());
+    from = fromBinder.bindClause(select.from());
+    conjuncts = new ClauseBinder(from.scope(), "WHERE").bindConjuncts(select.where());
+    calls = new CallCollector(fromBinder.getColumnCount() + select.groupBy().size());
+    var binder =
+        new ClauseBinder(from.scope(), "SELECT", calls, EnumSet.allOf(CallBinder.Kind.class));
+    outputs = new OutputList(binder, binder.bindItems(select.items()));
+  }
+
+  QueryPlan planSelect() {
+    RowOrder order = outputs.resolveOrder(query.orderBy());
+    List<BoundColumn> distinctColumns = resolveDistinctColumns(order);
+    List<BoundExpression> having =
+        new ClauseBinder(from.scope(), "HAVING", calls, EnumSet.of(CallBinder.Kind.AGGREGATE))
+            .bindConjuncts(select.having());
+    boolean grouped =
+        calls.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null;
+    boolean plainRows = !grouped && calls.isEmpty();
+    JoinPlanner.Partial source =
+        new JoinPlanner(context, fromBinder.getColumnCount())
+            .planTree(
+                from.tree(), conjuncts, plainRows ? translateOrder(order) : DesiredOrder.NONE);
+    boolean ordered = source.ordered() && plainRows && !translateOrder(order).keys().isEmpty();
+    Operator operator = grouped ? planGrouping(source.operator(), having) : source.operator();
+    List<UnaryOperator<Operator>> locks = planLocks(plainRows && distinctColumns.isEmpty());
+    operator = Project.of(calls.planSetCalls(calls.planWindows(operator)), outputs.getValues());
+    operator = ordered ? operator : Sort.of(operator, order);
+    operator = distinctColumns.isEmpty() ? operator : new Distinct(operator, distinctColumns);
+    operator = QueryPlanner.planLimit(environment, query, operator);
+    for (UnaryOperator<Operator> lock : locks) {
+      operator = lock.apply(operator);
+    }
+    return QueryPlan.of(operator, outputs.getVisibleColumns());
+  }
+
+  /** Expresses an order of the outputs in terms of the FROM clause, if all its keys are columns. */
+  private DesiredOrder translateOrder(RowOrder order) {
+    List<BoundExpression> values = outputs.getValues();
+    var keys = new ArrayList<RowOrder.Key>();
+    for (RowOrder.Key key : order.keys()) {
+      if (!(values.get(key.columnIndex()) instanceof BoundColumn column)) {
+        return DesiredOrder.NONE;
+      }
+      keys.add(new RowOrder.Key(column.index(), key.type(), key.descending(), key.nullsFirst()));
+    }
+    return new DesiredOrder(keys, query.limit() != null);
+  }
+
+  private List<BoundColumn> resolveDistinctColumns(RowOrder order) {
+    if (select.distinct()) {
+      if (outputs.hasHiddenColumns()) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+      }
+      return IntStream.range(0, outputs.getValues().size())
+          .mapToObj(outputs::getComparableColumn)
+          .toList();
+    }
+    List<BoundColumn> columns =
+        select.distinctOn().stream()
+            .map(key -> outputs.resolveColumn(key, "DISTINCT ON"))
+            .distinct()
+            .toList();
+    List<Integer> indexes = columns.stream().map(BoundColumn::index).toList();
+    if (!order.keys().stream()
+        .map(RowOrder.Key::columnIndex)
+        .distinct()
+        .limit(indexes.size())
+        .allMatch(indexes::contains)) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    return columns;
+  }
+
+  private Operator planGrouping(Operator input, List<BoundExpression> having) {
+    List<BoundExpression> keys = select.groupBy().stream().map(this::bindGroupingKey).toList();
+    var grouping = new Grouping(from, fromBinder.getColumnCount(), keys);
+    outputs.rewriteValues(grouping::rewriteExpression);
+    calls.listGroupedExpressions().forEach(grouping::rewriteExpression);
+    return Filter.of(
+        calls.planAggregates(input, fromBinder.getColumnCount(), keys),
+        having.stream().map(grouping::rewriteExpression).toList());
+  }
+
+  /** Unlike in ORDER BY, a name means an input column if there is one. */
+  private BoundExpression bindGroupingKey(Expression expression) {
+    boolean namesOutput =
+        expression instanceof Expression.Literal
+            || (expression instanceof Expression.ColumnReference reference
+                && Scope.findUniqueColumn(from.scope().columns(), reference.name()) == null);
+    if (!namesOutput) {
+      return context.requireComparable(
+          new ClauseBinder(from.scope(), "GROUP BY").bindExpression(expression));
+    }
+    int index = outputs.resolveColumn(expression, "GROUP BY").index();
+    BoundExpression key = outputs.getValues().get(index);
+    if (context.collectColumns(List.of(key)).length() > fromBinder.getColumnCount()) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR,
+          "aggregate, window and set-returning functions are not allowed in GROUP BY");
+    }
+    return key;
+  }
+
+  /** Carries the handle of each locked table through the projection, to lock only returned rows. */
+  private List<UnaryOperator<Operator>> planLocks(boolean plainRows) {
+    if (query.lock() != null && !plainRows) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "FOR UPDATE is not allowed with DISTINCT, GROUP BY, aggregate, window or set-returning functions");
+    }
+    var locks = new ArrayList<UnaryOperator<Operator>>();
+    for (JoinTree.Stored table : fromBinder.getLockedTables()) {
+      int handleIndex = outputs.addValue(new BoundColumn(table.range().end() - 1, SqlType.ANY, -1));
+      locks.add(input -> new LockRows(input, table.source().table(), handleIndex));
+      context.recordRowLock();
+    }
+    return locks;
+  }
+}

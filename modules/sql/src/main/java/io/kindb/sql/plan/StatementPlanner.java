@@ -1,0 +1,208 @@
+package io.kindb.sql.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.SqlException;
+import io.kindb.sql.ast.DdlStatement;
+import io.kindb.sql.ast.DmlStatement;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.FromItem;
+import io.kindb.sql.ast.Option;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.ast.SelectItem;
+import io.kindb.sql.ast.SessionStatement;
+import io.kindb.sql.ast.Statement;
+import io.kindb.sql.copy.CopyFormat;
+import io.kindb.sql.copy.CopyFormatBuilder;
+import io.kindb.sql.execution.CopyFrom;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.PlanDescription;
+import io.kindb.sql.execution.Slot;
+import io.kindb.sql.execution.Subquery;
+import io.kindb.sql.execution.Values;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one statement, by its kind. */
+final class StatementPlanner {
+  private final PlanContext context;
+  private final Environment root;
+
+  StatementPlanner(PlanContext context) {
+    this.context = context;
+    root = Environment.createRoot(context);
+  }
+
+  Plan planStatement(Statement statement) {
+    return switch (statement) {
+      case Query query -> {
+        QueryPlan plan = QueryPlanner.planQuery(root, query).resolveUnknownTypes(context);
+        yield createPlan(
+            context.locksRows() ? Command.SELECT_FOR_UPDATE : Command.SELECT,
+            plan.operator(),
+            plan.columns(),
+            null);
+      }
+      case DmlStatement write -> planWrite(write);
+      case Statement.Copy copy -> copy.from() ? planCopyFrom(copy) : planCopyTo(copy);
+      case Statement.Explain explain -> planExplain(explain);
+      case Statement.Maintenance maintenance -> {
+        maintenance.tables().forEach(context::resolveTable);
+        yield createPlan(
+            Command.valueOf(maintenance.commandTag()), new Values(List.of()), null, null);
+      }
+      case SessionStatement _, DdlStatement _ ->
+          throw SqlException.createUnsupported("EXPLAIN of a utility statement");
+    };
+  }
+
+  private Plan planWrite(DmlStatement statement) {
+    Environment environment = root.addCommonTables(statement.with());
+    return switch (statement) {
+      case DmlStatement.Insert insert ->
+          planReturning(
+              Command.INSERT, statement, new InsertPlanner(environment, insert).planInsert());
+      case DmlStatement.Update update ->
+          planReturning(
+              Command.UPDATE,
+              statement,
+              new ModifyPlanner(environment, update, update.from(), update.where())
+                  .planUpdate(update.assignments()));
+      case DmlStatement.Delete delete ->
+          planReturning(
+              Command.DELETE,
+              statement,
+              new ModifyPlanner(environment, delete, delete.using(), delete.where())
+                  .planDelete(!delete.returning().isEmpty()));
+    };
+  }
+
+  private Plan planReturning(Command command, DmlStatement statement, WritePlan write) {
+    if (statement.returning().isEmpty()) {
+      return createPlan(command, write.operator(), null, null);
+    }
+    List<OutputColumn> outputs =
+        new ClauseBinder(write.scope(), "RETURNING").bindItems(statement.returning());
+    QueryPlan plan = QueryPlan.project(write.operator(), outputs).resolveUnknownTypes(context);
+    return createPlan(command, plan.operator(), plan.columns(), null);
+  }
+
+  private Plan planCopyFrom(Statement.Copy copy) {
+    var target = new TargetTable(context, requireNonNull(copy.table()));
+    List<Column> columns = target.resolveColumns(copy.columnNames());
+    var fieldValues = new ArrayList<BoundExpression>();
+    var convertedFields = new ArrayList<BoundExpression>();
+    for (Column column : columns) {
+      int index = fieldValues.size();
+      fieldValues.add(
+          context.getCoercer().coerceToColumn(new BoundColumn(index, SqlType.UNKNOWN, -1), column));
+      convertedFields.add(
+          new BoundColumn(index, fieldValues.getLast().type(), column.type().modifier()));
+    }
+    CopyFormat format = createCopyFormat(copy, columns.stream().map(Column::name).toList());
+    var operator =
+        new CopyFrom(
+            format,
+            columns,
+            fieldValues,
+            target.completeRow(columns, convertedFields),
+            target.bindConstraints());
+    return createPlan(Command.COPY_FROM, operator, null, null);
+  }
+
+  private Plan planCopyTo(Statement.Copy copy) {
+    Query query =
+        copy.query() != null
+            ? copy.query()
+            : createTableQuery(requireNonNull(copy.table()), copy.columnNames());
+    QueryPlan plan = QueryPlanner.planQuery(root, query).resolveUnknownTypes(context);
+    if (context.locksRows()) {
+      throw SqlException.createUnsupported("FOR UPDATE in COPY");
+    }
+    CopyFormat format =
+        createCopyFormat(copy, plan.columns().stream().map(OutputColumn::name).toList());
+    return createPlan(Command.COPY_TO, plan.operator(), plan.columns(), format);
+  }
+
+  private Query createTableQuery(QualifiedName tableName, List<String> columnNames) {
+    List<SelectItem> items =
+        new TargetTable(context, tableName)
+            .resolveColumns(columnNames).stream()
+                .map(
+                    column ->
+                        new SelectItem(new Expression.ColumnReference(null, column.name()), null))
+                .toList();
+    return Query.of(
+        new Query.Select(
+            false,
+            List.of(),
+            items,
+            List.of(new FromItem.Relation(tableName, null)),
+            null,
+            List.of(),
+            null));
+  }
+
+  private static CopyFormat createCopyFormat(Statement.Copy copy, List<String> columnNames) {
+    var builder = new CopyFormatBuilder(copy.from(), columnNames);
+    copy.options().forEach(option -> builder.addOption(option.name(), option.values()));
+    return builder.build();
+  }
+
+  private Plan planExplain(Statement.Explain explain) {
+    explain.options().forEach(StatementPlanner::checkExplainOption);
+    Plan explained = planStatement(explain.statement());
+    PlanDescription description = explained.root().describe();
+    for (Slot slot : explained.slots()) {
+      if (slot instanceof Subquery subquery) {
+        String title = subquery.operands().isEmpty() ? "InitPlan" : "SubPlan";
+        description =
+            description.addChild(
+                new PlanDescription(title, List.of(), List.of(subquery.query().describe())));
+      }
+    }
+    List<List<BoundExpression>> rows =
+        description.formatLines().stream()
+            .map(line -> List.<BoundExpression>of(new BoundConstant(line, SqlType.TEXT)))
+            .toList();
+    return createPlan(
+        Command.EXPLAIN,
+        new Values(rows),
+        List.of(OutputColumn.of("QUERY PLAN", new BoundColumn(0, SqlType.TEXT, -1))),
+        null);
+  }
+
+  /** Accepts the options that ask for nothing beyond the plan as text. */
+  private static void checkExplainOption(Option option) {
+    String value = String.join(" ", option.values()).toLowerCase(Locale.ROOT);
+    if (!(option.name().equals("format")
+        ? value.equals("text")
+        : List.of("off", "false", "0").contains(value))) {
+      throw SqlException.createUnsupported(
+          ("EXPLAIN " + option.name() + " " + value).strip().toUpperCase(Locale.ROOT));
+    }
+  }
+
+  private Plan createPlan(
+      Command command,
+      Operator operator,
+      @Nullable List<OutputColumn> columns,
+      @Nullable CopyFormat copyFormat) {
+    return new Plan(
+        command,
+        context.getCatalogVersion(),
+        context.getParameterTypes().getResolvedTypes(),
+        columns,
+        copyFormat,
+        operator,
+        context.getSlots());
+  }
+}

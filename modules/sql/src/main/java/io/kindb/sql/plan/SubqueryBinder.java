@@ -1,0 +1,82 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Project;
+import io.kindb.sql.execution.SetMembership;
+import io.kindb.sql.execution.Subquery;
+import io.kindb.sql.expression.BoundArrayComparison;
+import io.kindb.sql.expression.BoundComparison;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ComparisonOperator;
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+
+/** Plans one subquery of an expression, and binds the slot through which its value is read. */
+final class SubqueryBinder {
+  private final PlanContext context;
+  private final QueryPlan plan;
+  private final List<BoundExpression> arguments;
+
+  SubqueryBinder(Scope scope, Query query) {
+    context = scope.environment().context();
+    Environment nested = Environment.createNested(scope);
+    plan = QueryPlanner.planQuery(nested, query).resolveUnknownTypes(context);
+    arguments = nested.getArguments();
+  }
+
+  BoundExpression bindExists() {
+    return context.addSlot(
+        new Subquery(Subquery.Kind.EXISTS, plan.operator(), arguments), SqlType.BOOLEAN, -1);
+  }
+
+  BoundExpression bindScalar() {
+    BoundExpression column = getOnlyColumn();
+    return context.addSlot(
+        new Subquery(Subquery.Kind.SCALAR, plan.operator(), arguments),
+        column.type(),
+        column.typeModifier());
+  }
+
+  BoundExpression bindArray() {
+    return addArraySlot(plan.operator(), getOnlyColumn().type());
+  }
+
+  /** Binds {@code left symbol ANY (subquery)}, or ALL if {@code all}. */
+  BoundExpression bindComparison(String symbol, boolean all, BoundExpression left) {
+    ComparisonOperator operator = ComparisonOperator.findBySymbol(symbol);
+    if (operator == null) {
+      throw SqlException.createUnsupported(
+          "the operator " + symbol + " with ANY or ALL of a subquery");
+    }
+    List<BoundExpression> operands =
+        context.getComparisons().bindComparison(operator, left, getOnlyColumn()).operands();
+    Operator elements = Project.of(plan.operator(), List.of(operands.getLast()));
+    BoundExpression array = addArraySlot(elements, operands.getLast().type());
+    if (!arguments.isEmpty()
+        || operator != (all ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL)) {
+      return new BoundArrayComparison(operator, all, operands.getFirst(), array);
+    }
+    BoundExpression contained =
+        context.addSlot(
+            new SetMembership(operands.getFirst(), elements, array), SqlType.BOOLEAN, -1);
+    return all
+        ? new BoundComparison(ComparisonOperator.EQUAL, contained, BoundConstant.FALSE)
+        : contained;
+  }
+
+  private BoundExpression addArraySlot(Operator elements, SqlType elementType) {
+    return context.addSlot(
+        new Subquery(Subquery.Kind.ARRAY, elements, arguments), elementType.getArrayType(), -1);
+  }
+
+  private BoundExpression getOnlyColumn() {
+    if (plan.columns().size() != 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    return plan.columns().getFirst().value();
+  }
+}

@@ -1,0 +1,169 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.sql.ast.DmlStatement;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.execution.RowConstraints;
+import io.kindb.sql.expression.BoundAnd;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.parser.SqlParser;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+
+/** The table that a statement writes: its defaults, its constraints and the rules of assignment. */
+final class TargetTable {
+  private final PlanContext context;
+  private final TableSchema schema;
+  private final Table table;
+  private final Map<Integer, BoundExpression> defaultsByColumnId = new HashMap<>();
+
+  TargetTable(PlanContext context, QualifiedName name) {
+    this.context = context;
+    schema = context.resolveTable(name);
+    table = schema.getTable();
+  }
+
+  TableSchema getSchema() {
+    return schema;
+  }
+
+  Column resolveColumn(String name) {
+    Column column = table.findColumn(name);
+    if (column == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" of relation \"%s\" does not exist".formatted(name, table.name()));
+    }
+    return column;
+  }
+
+  /** Resolves a column list. An empty one means all columns. */
+  List<Column> resolveColumns(List<String> names) {
+    if (names.isEmpty()) {
+      return table.columns().stream().filter(Column::isVisible).toList();
+    }
+    var seenNames = new HashSet<String>();
+    for (String name : names) {
+      if (!seenNames.add(name)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+    }
+    return names.stream().map(this::resolveColumn).toList();
+  }
+
+  /**
+   * Returns an expression for each column id: {@code values} for {@code columns}, else the default.
+   */
+  List<BoundExpression> completeRow(List<Column> columns, List<BoundExpression> values) {
+    BoundExpression[] row = new BoundExpression[table.columns().size()];
+    for (int index = 0; index < values.size(); index++) {
+      row[columns.get(index).id()] = values.get(index);
+    }
+    Arrays.setAll(row, id -> row[id] != null ? row[id] : bindDefault(table.columns().get(id)));
+    return List.of(row);
+  }
+
+  BoundExpression bindDefault(Column column) {
+    return defaultsByColumnId.computeIfAbsent(
+        column.id(),
+        _ -> {
+          String text = column.state().isWritable() ? column.defaultExpression() : null;
+          Expression expression =
+              text == null ? Expression.Literal.NULL : SqlParser.parseExpression(text);
+          return context
+              .getCoercer()
+              .coerceToColumn(
+                  createBinder(List.of(), "DEFAULT expressions").bindExpression(expression),
+                  column);
+        });
+  }
+
+  /** Returns an expression for each column id: the assigned value, else that at the row's start. */
+  List<BoundExpression> bindAssignments(List<DmlStatement.Assignment> assignments, Scope scope) {
+    var binder = new ClauseBinder(scope, "UPDATE");
+    var values = new ArrayList<BoundExpression>();
+    for (Column column : table.columns()) {
+      values.add(
+          column.state() == ElementState.DROPPED
+              ? bindDefault(column)
+              : OutputColumn.bindColumn(column, 0));
+    }
+    var assignedIds = new BitSet();
+    for (DmlStatement.Assignment assignment : assignments) {
+      Column column = resolveColumn(assignment.columnName());
+      if (assignedIds.get(column.id())) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
+      }
+      assignedIds.set(column.id());
+      if (assignment.value() instanceof Expression.Default) {
+        values.set(column.id(), bindDefault(column));
+      } else {
+        checkAssignable(column, "column \"%s\" can only be updated to DEFAULT");
+        values.set(
+            column.id(),
+            context.getCoercer().coerceToColumn(binder.bindExpression(assignment.value()), column));
+      }
+    }
+    return values;
+  }
+
+  /**
+   * Throws 428C9, with {@code messageFormat} applied to its name, for a GENERATED ALWAYS column.
+   */
+  static void checkAssignable(Column column, String messageFormat) {
+    if (column.identity() == Column.Identity.ALWAYS) {
+      throw new SqlException(SqlState.GENERATED_ALWAYS, messageFormat.formatted(column.name()))
+          .withField(
+              SqlException.Field.DETAIL,
+              "Column \""
+                  + column.name()
+                  + "\" is an identity column defined as GENERATED ALWAYS.");
+    }
+  }
+
+  /**
+   * Binds the enforced constraints. As in PostgreSQL, they are tested in the order of their names.
+   */
+  RowConstraints bindConstraints() {
+    List<RowConstraints.Check> checks =
+        table.checks().stream()
+            .filter(check -> check.state().isWritable())
+            .sorted(Comparator.comparing(CheckConstraint::name))
+            .map(check -> new RowConstraints.Check(check.name(), bindCheck(check)))
+            .toList();
+    return new RowConstraints(schema, checks);
+  }
+
+  /** The columns of a constraint may be rolled out with it, so they need not be visible yet. */
+  private BoundExpression bindCheck(CheckConstraint check) {
+    List<OutputColumn> columns =
+        check.columnIds().stream()
+            .distinct()
+            .map(table.columns()::get)
+            .map(column -> OutputColumn.of(column.name(), OutputColumn.bindColumn(column, 0)))
+            .toList();
+    return BoundAnd.combine(
+        createBinder(columns, "CHECK")
+            .bindConjuncts(SqlParser.parseExpression(check.expression())));
+  }
+
+  private ClauseBinder createBinder(List<OutputColumn> columns, String clause) {
+    return new ClauseBinder(
+        Scope.createForRelation(Environment.createRoot(context), table.name(), columns), clause);
+  }
+}

@@ -1,0 +1,62 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.FromItem;
+import io.kindb.sql.expression.BoundCoalesce;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ComparisonOperator;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The conditions and merged columns of {@code JOIN ... USING}. Without that clause it has neither.
+ */
+final class UsingClause {
+  private final List<BoundExpression> conditions = new ArrayList<>();
+  private final Scope scope;
+
+  UsingClause(FromItem.Join join, Scope left, Scope right) {
+    Scope combined = left.combine(right);
+    PlanContext context = left.environment().context();
+    var columns = new ArrayList<OutputColumn>();
+    for (String name : join.usingColumns()) {
+      BoundExpression leftValue = resolveColumn(left, name, "left");
+      BoundExpression rightValue = resolveColumn(right, name, "right");
+      conditions.add(
+          context.getComparisons().bindComparison(ComparisonOperator.EQUAL, leftValue, rightValue));
+      List<BoundExpression> values =
+          context.getCoercer().coerceToCommonType(List.of(leftValue, rightValue), "JOIN/USING");
+      BoundExpression merged =
+          switch (join.type()) {
+            case INNER, LEFT -> values.getFirst();
+            case RIGHT -> values.getLast();
+            case FULL -> new BoundCoalesce(values);
+          };
+      columns.add(OutputColumn.of(name, merged));
+    }
+    combined.columns().stream()
+        .filter(column -> !join.usingColumns().contains(column.name()))
+        .forEach(columns::add);
+    scope = new Scope(combined.environment(), combined.relations(), columns);
+  }
+
+  private static BoundExpression resolveColumn(Scope side, String name, String sideName) {
+    OutputColumn column = Scope.findUniqueColumn(side.columns(), name);
+    if (column == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" specified in USING clause does not exist in %s table"
+              .formatted(name, sideName));
+    }
+    return column.value();
+  }
+
+  List<BoundExpression> getConditions() {
+    return conditions;
+  }
+
+  Scope getScope() {
+    return scope;
+  }
+}

@@ -1,0 +1,40 @@
+package io.kindb.sql.session;
+
+import io.kindb.runtime.ByteWriter;
+import io.kindb.sql.copy.CopyEncoder;
+import io.kindb.sql.copy.CopyFormat;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the rows of COPY TO STDOUT. Creating it starts the COPY and writes its header. */
+final class CopyOutWriter {
+  private final SessionState state;
+  private final CopyEncoder encoder;
+  private final List<TypeCodec> codecs;
+
+  CopyOutWriter(SessionState state, CopyFormat format, List<ResultColumn> columns) {
+    this.state = state;
+    encoder = new CopyEncoder(format);
+    codecs =
+        columns.stream().map(column -> TypeCodec.of(SqlType.fromOid(column.typeOid()))).toList();
+    state.getClient().beginCopyOut(columns.size());
+    if (format.header() != CopyFormat.Header.ABSENT) {
+      sendLine(encoder.encodeHeader(columns.stream().map(ResultColumn::name).toList()));
+    }
+  }
+
+  void writeRow(@Nullable Object[] row) {
+    @Nullable String[] fields = new String[codecs.size()];
+    for (int index = 0; index < fields.length; index++) {
+      fields[index] =
+          row[index] == null ? null : codecs.get(index).formatText(row[index], state.getTimeZone());
+    }
+    sendLine(encoder.encodeRow(fields));
+  }
+
+  private void sendLine(ByteWriter line) {
+    state.getClient().sendCopyData(line.getBuffer(), line.getSize());
+  }
+}

@@ -1,0 +1,83 @@
+package io.kindb.sql.session;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * A session's prepared statements and portals. Storing under the empty name replaces the old one.
+ */
+final class NamedObjects {
+  private static final int MAX_STATEMENT_COUNT = 10_000;
+  private static final int MAX_PORTAL_COUNT = 1000;
+
+  private final Map<String, PreparedStatement> statements = new HashMap<>();
+  private final Map<String, Portal> portals = new LinkedHashMap<>();
+
+  void addStatement(String name, PreparedStatement statement) {
+    if (!name.isEmpty() && statements.containsKey(name)) {
+      throw new SqlException(
+          SqlState.DUPLICATE_PREPARED_STATEMENT,
+          "prepared statement \"" + name + "\" already exists");
+    }
+    checkCount(statements.size(), MAX_STATEMENT_COUNT, "prepared statements");
+    statements.put(name, statement);
+  }
+
+  PreparedStatement getStatement(String name) {
+    PreparedStatement statement = statements.get(name);
+    if (statement == null) {
+      throw new SqlException(
+          SqlState.INVALID_SQL_STATEMENT_NAME,
+          "prepared statement \"" + name + "\" does not exist");
+    }
+    return statement;
+  }
+
+  void removeStatement(String name) {
+    statements.remove(name);
+  }
+
+  void removeNamedStatements() {
+    statements.keySet().removeIf(name -> !name.isEmpty());
+  }
+
+  void addPortal(String name, Portal portal) {
+    if (!name.isEmpty() && portals.containsKey(name)) {
+      throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+    }
+    closePortal(name);
+    checkCount(portals.size(), MAX_PORTAL_COUNT, "portals");
+    portals.put(name, portal);
+  }
+
+  Portal getPortal(String name) {
+    Portal portal = portals.get(name);
+    if (portal == null) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_NAME, "portal \"" + name + "\" does not exist");
+    }
+    return portal;
+  }
+
+  void closePortal(String name) {
+    Portal portal = portals.remove(name);
+    if (portal != null) {
+      portal.close();
+    }
+  }
+
+  void closePortals() {
+    portals.values().forEach(Portal::close);
+    portals.clear();
+  }
+
+  private static void checkCount(int count, int maxCount, String kind) {
+    if (count >= maxCount) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + maxCount + " " + kind);
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package io.kindb.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Schema;
+import io.kindb.integrity.RowAccess;
+import io.kindb.integrity.StatementBody;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.execution.CopyInput;
+import io.kindb.sql.execution.ExecutionServices;
+import io.kindb.sql.execution.Frame;
+import io.kindb.sql.execution.Invocation;
+import io.kindb.sql.execution.MemoryPool;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.RowSource;
+import io.kindb.sql.execution.StatementExecution;
+import io.kindb.sql.plan.Command;
+import io.kindb.sql.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one planned statement, through all its attempts, and hands its rows to the session.
+ *
+ * <p>Invariant: the client never sees a row of an attempt that is retried, or of a write that does
+ * not succeed. So rows are buffered until the statement has finished. Only a read whose result
+ * outgrows the buffer gives up its retries, and streams: it pauses whenever the buffer is full.
+ */
+final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
+  private static final long BUFFER_BYTES = 256 << 10;
+
+  /** Supplies the plan for an attempt's catalog version. */
+  interface PlanResolver {
+    ResolvedPlan resolvePlan(Supplier<Schema> schemaSupplier);
+  }
+
+  record ResolvedPlan(CachedPlan cached, @Nullable Object[] parameters) {}
+
+  private final ExecutionServices services;
+  private final SessionState state;
+  private final Interruption interruption;
+  private final PlanResolver resolver;
+  private final Promise<StatementResult> result = new Promise<>();
+  private @Nullable CachedPlan cachedPlan;
+  private List<@Nullable Object[]> buffer = List.of();
+  private long bufferedBytes;
+  private long rowCount;
+  private @Nullable Promise<Unit> bufferDrained;
+  private @Nullable Promise<Unit> bufferFilled;
+  private Promise<Unit> finished = new Promise<>();
+
+  PlanRun(
+      ExecutionServices services,
+      SessionState state,
+      Interruption interruption,
+      PlanResolver resolver) {
+    this.services = services;
+    this.state = state;
+    this.interruption = interruption;
+    this.resolver = resolver;
+  }
+
+  /** Yields the result once the statement has finished or has begun to stream. */
+  Promise<StatementResult> start() {
+    finished =
+        state
+            .getBlock()
+            .executeStatement(state.createStatementSettings(interruption.getCancellation()), this);
+    finished.onComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            result.fail(failure);
+          }
+          publishRows();
+        });
+    return result;
+  }
+
+  @Override
+  public Promise<Unit> run(RowAccess rows) {
+    ResolvedPlan resolved = resolver.resolvePlan(rows::getSchema);
+    Plan plan = resolved.cached.plan();
+    if (plan.command().isWrite()) {
+      state.checkWritable(plan.command().getOperationName());
+    }
+    cachedPlan = resolved.cached;
+    buffer = new ArrayList<>();
+    bufferedBytes = 0;
+    rowCount = 0;
+    var invocation =
+        new Invocation(state, rows, resolved.parameters, interruption.getCancellation(), this);
+    var execution = new StatementExecution(services, invocation, plan.slots());
+    Frame frame = execution.getRootFrame();
+    return Promise.start(
+            () ->
+                plan.root()
+                    .open(frame, Operator.NO_LIMIT)
+                    .forEachBatch(batch -> acceptBatch(plan, frame, rows, batch)))
+        .andFinally(execution::close);
+  }
+
+  private Promise<Unit> acceptBatch(
+      Plan plan, Frame frame, RowAccess rows, List<@Nullable Object[]> batch) {
+    rowCount += batch.size();
+    if (plan.columns() == null) {
+      return Promise.done();
+    }
+    buffer.addAll(batch);
+    if (plan.command().isWrite()) {
+      batch.forEach(frame::reserveRow);
+      return Promise.done();
+    }
+    for (int index = 0; index < batch.size(); index++) {
+      bufferedBytes += MemoryPool.estimateRowBytes(batch.get(index));
+    }
+    if (bufferedBytes < BUFFER_BYTES) {
+      return Promise.done();
+    }
+    return result.isDone()
+        ? awaitDrainedBuffer()
+        : rows.beginStreaming().then(_ -> awaitDrainedBuffer());
+  }
+
+  private Promise<Unit> awaitDrainedBuffer() {
+    Promise<Unit> drained = interruption.createWait();
+    bufferDrained = drained;
+    publishRows();
+    return drained;
+  }
+
+  private void publishRows() {
+    if (!result.isDone()) {
+      CachedPlan published = requireNonNull(cachedPlan);
+      Plan plan = published.plan();
+      boolean countsSentRows = plan.command() == Command.SELECT;
+      result.complete(
+          new StatementResult(
+              published.columns(),
+              plan.copyFormat(),
+              this,
+              sentRowCount -> plan.command().formatTag(countsSentRows ? sentRowCount : rowCount)));
+    } else if (bufferFilled != null) {
+      bufferFilled.complete(Unit.VALUE);
+    }
+  }
+
+  @Override
+  public Promise<List<@Nullable Object[]>> readBatch() {
+    if (finished.isDone()) {
+      return finished.map(_ -> takeBuffer());
+    }
+    Promise<Unit> drained = bufferDrained;
+    if (drained != null && !buffer.isEmpty()) {
+      return Promise.of(takeBuffer());
+    }
+    var filled = new Promise<Unit>();
+    bufferFilled = filled;
+    bufferDrained = null;
+    if (drained != null) {
+      buffer = new ArrayList<>();
+      // A later turn bounds the stack, which would otherwise grow with each buffer.
+      services.loop().executeNextTurn(() -> drained.complete(Unit.VALUE));
+    }
+    return filled.then(_ -> readBatch());
+  }
+
+  private List<@Nullable Object[]> takeBuffer() {
+    List<@Nullable Object[]> taken = buffer;
+    buffer = List.of();
+    bufferedBytes = 0;
+    return taken;
+  }
+
+  @Override
+  public void beginCopyIn(int columnCount) {
+    state.getClient().beginCopyIn(columnCount);
+  }
+
+  @Override
+  public Promise<byte[]> readCopyData() {
+    Promise<byte[]> chunk = interruption.createWait();
+    state.getClient().readCopyData().forwardTo(chunk);
+    return chunk;
+  }
+}

@@ -1,0 +1,89 @@
+package io.kindb.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.Statement;
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement as it was described to the client. It is planned again for each new catalog version,
+ * and keeps its parameter types. It fails if its result columns change, since the client would
+ * misread the rows.
+ */
+final class PreparedStatement {
+  private final boolean named;
+  private final StatementDescription description;
+  private final List<SqlType> parameterTypes;
+  private @Nullable CachedStatement source;
+  private @Nullable CachedPlan checkedPlan;
+
+  /** {@code source} is null for the empty statement, and {@code columns} for one without rows. */
+  PreparedStatement(
+      boolean named,
+      @Nullable CachedStatement source,
+      List<SqlType> parameterTypes,
+      @Nullable List<ResultColumn> columns) {
+    this.named = named;
+    this.source = source;
+    this.parameterTypes = parameterTypes;
+    description =
+        new StatementDescription(parameterTypes.stream().map(SqlType::getOid).toList(), columns);
+  }
+
+  StatementDescription getDescription() {
+    return description;
+  }
+
+  @Nullable Statement findStatement() {
+    return source == null ? null : source.getStatement();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The same plan needs no second check.
+  CachedPlan getPlan(Supplier<Schema> schemaSupplier) {
+    CachedPlan cached = requireNonNull(source).getPlan(schemaSupplier);
+    if (cached == checkedPlan) {
+      return cached;
+    }
+    if (!cached.plan().parameterTypes().equals(parameterTypes)) {
+      source = source.withParameterTypes(parameterTypes);
+      cached = source.getPlan(schemaSupplier);
+    }
+    if (cached.plan().copyFormat() == null && !hasDescribedColumns(cached.columns())) {
+      throw createChangedResultError();
+    }
+    checkedPlan = cached;
+    return cached;
+  }
+
+  private boolean hasDescribedColumns(@Nullable List<ResultColumn> columns) {
+    List<ResultColumn> described = description.columns();
+    return Objects.equals(described, columns)
+        || (described != null
+            && columns != null
+            && listNamesAndTypes(described).equals(listNamesAndTypes(columns)));
+  }
+
+  private static List<List<Object>> listNamesAndTypes(List<ResultColumn> columns) {
+    return columns.stream()
+        .map(column -> List.<Object>of(column.name(), column.typeOid()))
+        .toList();
+  }
+
+  /** pgjdbc recognizes the error by its routine, and prepares the statement again. */
+  private SqlException createChangedResultError() {
+    return named
+        ? new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+            .withField(SqlException.Field.ROUTINE, "RevalidateCachedQuery")
+        : new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "a concurrent schema change altered the statement's result columns");
+  }
+}

@@ -1,0 +1,215 @@
+package io.kindb.sql.session;
+
+import io.kindb.catalog.DataType;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.integrity.Cancellation;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.ast.SessionStatement;
+import io.kindb.sql.ast.Statement;
+import io.kindb.sql.execution.RowSource;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the statements that concern only the session: transaction control and settings. */
+final class SessionCommands {
+  private final SessionState state;
+  private final TransactionBlock block;
+  private final NamedObjects objects;
+
+  SessionCommands(SessionState state, NamedObjects objects) {
+    this.state = state;
+    this.objects = objects;
+    block = state.getBlock();
+  }
+
+  /** Returns the result columns of {@code statement}, or null if it returns no rows. */
+  static @Nullable List<ResultColumn> describeResult(Statement statement) {
+    if (!(statement instanceof SessionStatement.ShowParameter(String name))) {
+      return null;
+    }
+    Setting setting = name == null ? null : Setting.findByName(name);
+    List<String> columnNames =
+        name == null
+            ? List.of("name", "setting", "description")
+            : List.of(setting == null ? name : setting.getSqlName());
+    return columnNames.stream()
+        .map(columnName -> new ResultColumn(columnName, DataType.TEXT.getOid(), -1, 0, 0))
+        .toList();
+  }
+
+  Promise<StatementResult> execute(SessionStatement statement, Cancellation cancellation) {
+    return switch (statement) {
+      case SessionStatement.Begin begin ->
+          complete(begin.commandTag(), () -> beginBlock(begin.modes()));
+      case SessionStatement.Commit _ -> commitBlock(cancellation);
+      case SessionStatement.Rollback _ -> complete("ROLLBACK", this::rollbackBlock);
+      case SessionStatement.Savepoint(String name) ->
+          complete("SAVEPOINT", () -> block.createSavepoint(name));
+      case SessionStatement.ReleaseSavepoint(String name) ->
+          complete("RELEASE", () -> block.releaseSavepoint(name));
+      case SessionStatement.RollbackToSavepoint(String name) ->
+          complete("ROLLBACK", () -> block.rollbackToSavepoint(name));
+      case SessionStatement.SetTransaction set -> complete("SET", () -> setTransaction(set));
+      case SessionStatement.SetParameter set -> complete("SET", () -> setParameter(set));
+      case SessionStatement.ResetParameter reset ->
+          complete("RESET", () -> resetParameter(reset.name()));
+      case SessionStatement.ShowParameter show -> Promise.of(showParameter(show));
+      case SessionStatement.SetConstraints set -> setConstraints(set, cancellation);
+      case SessionStatement.Discard discard ->
+          complete("DISCARD " + discard.target(), () -> discardState(discard.target()));
+      case SessionStatement.Deallocate(String name) ->
+          complete(name == null ? "DEALLOCATE ALL" : "DEALLOCATE", () -> deallocate(name));
+    };
+  }
+
+  private static Promise<StatementResult> complete(String commandTag, Runnable action) {
+    action.run();
+    return Promise.of(StatementResult.ofTag(commandTag));
+  }
+
+  private void beginBlock(SessionStatement.TransactionModes modes) {
+    if (block.getStatus() == TransactionStatus.IN_BLOCK) {
+      sendWarning(
+          new SqlException(
+              SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
+    }
+    applyModes(modes, "");
+    block.beginExplicit();
+  }
+
+  private Promise<StatementResult> commitBlock(Cancellation cancellation) {
+    if (block.getStatus() == TransactionStatus.FAILED) {
+      return complete("ROLLBACK", this::rollbackBlock);
+    }
+    prepareBlockEnd();
+    return block
+        .commit(() -> state.createStatementSettings(cancellation))
+        .map(_ -> StatementResult.ofTag("COMMIT"));
+  }
+
+  private void rollbackBlock() {
+    boolean incomplete = block.hasPermanentChanges();
+    prepareBlockEnd();
+    block.rollback();
+    if (incomplete) {
+      throw TransactionBlock.createIncompleteRollbackError("ROLLBACK");
+    }
+  }
+
+  private void prepareBlockEnd() {
+    if (block.getStatus() == TransactionStatus.IDLE) {
+      sendWarning(
+          new SqlException(
+              SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
+    }
+    objects.closePortals();
+  }
+
+  private void setTransaction(SessionStatement.SetTransaction statement) {
+    if (!statement.sessionDefault()) {
+      warnIfAutocommit("SET TRANSACTION");
+    }
+    applyModes(statement.modes(), statement.sessionDefault() ? "default_" : "");
+  }
+
+  private void applyModes(SessionStatement.TransactionModes modes, String namePrefix) {
+    if (modes.isolationLevel() != null) {
+      state.changeSetting(
+          namePrefix + "transaction_isolation",
+          modes.isolationLevel().name().replace('_', ' '),
+          false);
+    }
+    if (modes.readOnly() != null) {
+      state.changeSetting(namePrefix + "transaction_read_only", modes.readOnly().toString(), false);
+    }
+  }
+
+  private void setParameter(SessionStatement.SetParameter statement) {
+    if (statement.local()) {
+      warnIfAutocommit("SET LOCAL");
+    }
+    if (statement.values().isEmpty()) {
+      state.getSettings().changeValue(statement.name(), null, statement.local());
+    } else {
+      state.changeSetting(
+          statement.name(), String.join(", ", statement.values()), statement.local());
+    }
+  }
+
+  private void resetParameter(@Nullable String name) {
+    if (name == null) {
+      state.getSettings().resetAll();
+    } else {
+      state.getSettings().changeValue(name, null, false);
+    }
+  }
+
+  private StatementResult showParameter(SessionStatement.ShowParameter statement) {
+    String name = statement.name();
+    var rows = new ArrayList<@Nullable Object[]>();
+    if (name == null) {
+      for (Setting setting : Setting.values()) {
+        rows.add(new Object[] {setting.getSqlName(), state.findSetting(setting.getSqlName()), ""});
+      }
+    } else {
+      String value = state.findSetting(name);
+      if (value == null) {
+        throw Settings.createUnrecognizedError(name);
+      }
+      rows.add(new Object[] {value});
+    }
+    return new StatementResult(
+        describeResult(statement), null, RowSource.ofBatch(Promise.of(rows)), _ -> "SHOW");
+  }
+
+  private Promise<StatementResult> setConstraints(
+      SessionStatement.SetConstraints statement, Cancellation cancellation) {
+    warnIfAutocommit("SET CONSTRAINTS");
+    block.beginImplicit();
+    return block
+        .getTransaction()
+        .setConstraints(
+            state.createStatementSettings(cancellation), statement.names(), statement.deferred())
+        .map(_ -> StatementResult.ofTag("SET CONSTRAINTS"));
+  }
+
+  private void discardState(SessionStatement.Discard.Target target) {
+    switch (target) {
+      case ALL -> discardAll();
+      case SEQUENCES -> state.getSequenceValues().clear();
+      case PLANS, TEMP -> {}
+    }
+  }
+
+  private void discardAll() {
+    if (block.getStatus() != TransactionStatus.IDLE) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+    }
+    objects.closePortals();
+    objects.removeNamedStatements();
+    state.getSettings().resetAll();
+    state.getSequenceValues().clear();
+  }
+
+  private void deallocate(@Nullable String name) {
+    if (name == null) {
+      objects.removeNamedStatements();
+    } else {
+      objects.getStatement(name);
+      objects.removeStatement(name);
+    }
+  }
+
+  private void warnIfAutocommit(String command) {
+    if (block.isAutocommit()) {
+      sendWarning(TransactionBlock.createOutsideBlockError(command));
+    }
+  }
+
+  private void sendWarning(SqlException warning) {
+    state.sendNotice(SessionClient.Severity.WARNING, warning);
+  }
+}

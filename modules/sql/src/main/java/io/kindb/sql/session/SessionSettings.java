@@ -1,0 +1,98 @@
+package io.kindb.sql.session;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's settings over its transactions. SET lasts if the transaction commits, and SET LOCAL
+ * lasts until it ends. Each change of a reported setting is passed to the listener.
+ */
+final class SessionSettings {
+  private static final Setting[] REPORTED_SETTINGS =
+      Stream.of(Setting.values()).filter(Setting::isReported).toArray(Setting[]::new);
+
+  /** The state that a savepoint restores. */
+  record State(Settings current, Settings afterCommit) {}
+
+  private final Settings initial;
+  private final BiConsumer<String, String> listener;
+  private State committed;
+  private State state;
+
+  SessionSettings(Settings initial, BiConsumer<String, String> listener) {
+    this.initial = initial;
+    this.listener = listener;
+    committed = new State(initial, initial);
+    state = committed;
+    for (Setting setting : REPORTED_SETTINGS) {
+      listener.accept(setting.getSqlName(), initial.getValue(setting));
+    }
+  }
+
+  /** Applies a startup message, whose {@code options} may hold {@code -c name=value} switches. */
+  static Settings parseStartupParameters(Map<String, String> parameters) {
+    Settings settings = Settings.DEFAULTS;
+    for (String option : parameters.getOrDefault("options", "").split("(?<!\\\\)\\s+")) {
+      String[] parts =
+          option.replaceFirst("^(-c|--)", "").replaceAll("\\\\(.)", "$1").split("=", 2);
+      if (parts.length == 2) {
+        settings = settings.withValue(parts[0].replace('-', '_'), parts[1]);
+      } else if (!parts[0].isEmpty()) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "invalid command-line argument for server process: " + option);
+      }
+    }
+    for (Map.Entry<String, String> parameter : new TreeMap<>(parameters).entrySet()) {
+      if (!List.of("user", "database", "options").contains(parameter.getKey())) {
+        settings = settings.withValue(parameter.getKey(), parameter.getValue());
+      }
+    }
+    return settings;
+  }
+
+  Settings getCurrent() {
+    return state.current;
+  }
+
+  /** Sets {@code name} to {@code text}, or to its value at the session's start if that is null. */
+  void changeValue(String name, @Nullable String text, boolean local) {
+    String value = text != null ? text : Objects.requireNonNullElse(initial.findValue(name), "");
+    restoreState(
+        new State(
+            state.current.withValue(name, value),
+            local ? state.afterCommit : state.afterCommit.withValue(name, value)));
+  }
+
+  void resetAll() {
+    restoreState(new State(initial, initial));
+  }
+
+  State getState() {
+    return state;
+  }
+
+  void restoreState(State newState) {
+    Settings previous = state.current;
+    state = newState;
+    for (Setting setting : REPORTED_SETTINGS) {
+      String value = newState.current.getValue(setting);
+      if (!value.equals(previous.getValue(setting))) {
+        listener.accept(setting.getSqlName(), value);
+      }
+    }
+  }
+
+  void endTransaction(boolean commit) {
+    if (!state.equals(committed)) {
+      committed = commit ? new State(state.afterCommit, state.afterCommit) : committed;
+      restoreState(committed);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.kindb.sql.session;
+
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.integrity.Cancellation;
+import io.kindb.integrity.Database;
+import io.kindb.integrity.StatementSettings;
+import io.kindb.sql.execution.SessionContext;
+import java.time.ZoneId;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The state that a session's statements share: its client, settings and transaction. */
+final class SessionState implements SessionContext {
+  private final SessionClient client;
+  private final SchemaRegistry schemas;
+  private final String userName;
+  private final String databaseName;
+  private final SessionSettings settings;
+  private final TransactionBlock block;
+  private final SequencedMap<Integer, Long> sequenceValues = new LinkedHashMap<>();
+
+  private long transactionStartMicros;
+  private long statementStartMicros;
+  private boolean closed;
+
+  SessionState(
+      Map<String, String> startupParameters,
+      SessionClient client,
+      Database database,
+      SchemaRegistry schemas) {
+    this.client = client;
+    this.schemas = schemas;
+    userName = startupParameters.getOrDefault("user", "kindb");
+    databaseName = startupParameters.getOrDefault("database", userName);
+    settings =
+        new SessionSettings(
+            SessionSettings.parseStartupParameters(startupParameters), this::reportParameter);
+    block = new TransactionBlock(database, settings);
+  }
+
+  /** Returns the client, or throws if the session is closed. */
+  SessionClient getClient() {
+    if (closed) {
+      throw new SqlException(SqlState.CONNECTION_FAILURE, "the session is closed");
+    }
+    return client;
+  }
+
+  SessionSettings getSettings() {
+    return settings;
+  }
+
+  TransactionBlock getBlock() {
+    return block;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  void startStatement(long wallClockMicros) {
+    statementStartMicros = wallClockMicros;
+    if (block.isAutocommit()) {
+      transactionStartMicros = wallClockMicros;
+    }
+  }
+
+  StatementSettings createStatementSettings(Cancellation cancellation) {
+    Settings current = settings.getCurrent();
+    return new StatementSettings(
+        current.getCascadeWaitMillis(),
+        current.getMinCatalogVersion(),
+        cancellation,
+        notice -> sendNotice(SessionClient.Severity.NOTICE, notice));
+  }
+
+  void sendNotice(SessionClient.Severity severity, SqlException notice) {
+    String threshold = settings.getCurrent().getValue(Setting.CLIENT_MIN_MESSAGES);
+    boolean suppressed =
+        threshold.equals("error")
+            || (threshold.equals("warning") && severity == SessionClient.Severity.NOTICE);
+    if (!closed && !suppressed) {
+      client.sendNotice(severity, notice);
+    }
+  }
+
+  private void reportParameter(String name, String value) {
+    if (!closed) {
+      client.reportParameter(name, value);
+    }
+  }
+
+  @Override
+  public @Nullable String findSetting(String name) {
+    return switch (Setting.findByName(name)) {
+      case CATALOG_VERSION -> Long.toString(schemas.getLatestVersion());
+      case TRANSACTION_ISOLATION -> block.getIsolation();
+      case TRANSACTION_READ_ONLY -> block.getReadOnly();
+      case null, default -> settings.getCurrent().findValue(name);
+    };
+  }
+
+  @Override
+  public void changeSetting(String name, String value, boolean local) {
+    switch (Setting.findByName(name)) {
+      case TRANSACTION_ISOLATION ->
+          block.setIsolation(Setting.TRANSACTION_ISOLATION.normalizeValue(value));
+      case TRANSACTION_READ_ONLY ->
+          block.setReadOnly(Setting.TRANSACTION_READ_ONLY.normalizeValue(value));
+      case null, default -> settings.changeValue(name, value, local);
+    }
+  }
+
+  @Override
+  public void checkWritable(String operation) {
+    if (block.getReadOnly().equals("on")) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute " + operation + " in a read-only transaction");
+    }
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    return settings.getCurrent().getTimeZone();
+  }
+
+  @Override
+  public long getTransactionStartMicros() {
+    return transactionStartMicros;
+  }
+
+  @Override
+  public long getStatementStartMicros() {
+    return statementStartMicros;
+  }
+
+  @Override
+  public String getUserName() {
+    return userName;
+  }
+
+  @Override
+  public String getDatabaseName() {
+    return databaseName;
+  }
+
+  @Override
+  public SequencedMap<Integer, Long> getSequenceValues() {
+    return sequenceValues;
+  }
+}

@@ -1,0 +1,139 @@
+package io.kindb.sql.session;
+
+import io.kindb.sql.type.TimeZones;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Validates and normalizes the values of settings. A malformed value throws {@link
+ * IllegalArgumentException}, and one that KinDB cannot honor {@link UnsupportedOperationException};
+ * the message is a hint for the client.
+ */
+final class SettingParsers {
+  private static final Pattern DURATION =
+      Pattern.compile("\\s*(\\d{1,15}(?:\\.\\d+)?)\\s*([a-z]*)\\s*");
+  private static final List<String> SCHEMA_NAMES = List.of("", "$user", "public", "pg_catalog");
+
+  private enum DurationUnit {
+    D(86_400_000),
+    H(3_600_000),
+    MIN(60_000),
+    S(1000),
+    MS(1);
+
+    private final long millis;
+
+    DurationUnit(long millis) {
+      this.millis = millis;
+    }
+
+    String getSymbol() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  private SettingParsers() {}
+
+  static UnaryOperator<String> acceptOnly(String... supportedValues) {
+    return text ->
+        Stream.of(supportedValues)
+            .filter(text::equalsIgnoreCase)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new UnsupportedOperationException(
+                        "Supported values: '" + String.join("', '", supportedValues) + "'."));
+  }
+
+  static UnaryOperator<String> acceptOnlyBoolean(String supportedValue) {
+    return text -> acceptOnly(supportedValue).apply(normalizeBoolean(text));
+  }
+
+  static UnaryOperator<String> acceptDuration(long maxMillis) {
+    return text -> {
+      long millis = parseDurationMillis(text);
+      if (millis > maxMillis) {
+        throw new IllegalArgumentException(
+            "The valid range is 0 to " + formatDuration(maxMillis) + ".");
+      }
+      return formatDuration(millis);
+    };
+  }
+
+  static long parseDurationMillis(String text) {
+    Matcher matcher = DURATION.matcher(text);
+    if (matcher.matches()) {
+      String symbol = matcher.group(2).isEmpty() ? "ms" : matcher.group(2);
+      for (DurationUnit unit : DurationUnit.values()) {
+        if (unit.getSymbol().equals(symbol)) {
+          return Math.round(Double.parseDouble(matcher.group(1)) * unit.millis);
+        }
+      }
+    }
+    throw new IllegalArgumentException(
+        "Give a non-negative number with the unit ms, s, min, h or d.");
+  }
+
+  private static String formatDuration(long millis) {
+    DurationUnit unit =
+        Stream.of(DurationUnit.values())
+            .filter(candidate -> millis % candidate.millis == 0)
+            .findFirst()
+            .orElseThrow();
+    return millis == 0 ? "0" : millis / unit.millis + unit.getSymbol();
+  }
+
+  static String normalizeBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "on", "true", "t", "yes", "y", "1" -> "on";
+      case "off", "false", "f", "no", "n", "0" -> "off";
+      default -> throw new IllegalArgumentException("Give a Boolean value.");
+    };
+  }
+
+  static String normalizeVersion(String text) {
+    if (!text.matches("\\d{1,18}")) {
+      throw new IllegalArgumentException("Give a non-negative integer.");
+    }
+    return Long.toString(Long.parseLong(text));
+  }
+
+  /** SQL_ASCII asks for no conversion, so that client receives UTF-8 too. */
+  static String normalizeEncoding(String text) {
+    return acceptOnly("UTF8", "SQL_ASCII")
+        .apply(text.replaceFirst("(?i)^('?utf-?8'?|unicode)$", "UTF8"));
+  }
+
+  static String normalizeDateStyle(String text) {
+    if (!text.matches("(?i)(\\s*(ISO|MDY|US)\\s*,?)+")) {
+      throw new UnsupportedOperationException("The only style is 'ISO, MDY'.");
+    }
+    return "ISO, MDY";
+  }
+
+  static String normalizeIsolation(String text) {
+    return acceptOnly("read uncommitted", "read committed", "repeatable read").apply(text);
+  }
+
+  /** All tables are in the schema {@code public}, where unqualified names are always resolved. */
+  static String normalizeSearchPath(String text) {
+    for (String entry : text.split(",")) {
+      if (!SCHEMA_NAMES.contains(entry.strip().replace("\"", ""))) {
+        throw new UnsupportedOperationException("All tables are in the schema public.");
+      }
+    }
+    return text;
+  }
+
+  /** A plain number counts hours east of Greenwich, whereas a POSIX zone name counts them west. */
+  static String normalizeTimeZone(String text) {
+    String name =
+        text.matches("[+-]?\\d{1,2}") ? "UTC%+d".formatted(-Integer.parseInt(text)) : text;
+    TimeZones.getZone(name);
+    return name;
+  }
+}

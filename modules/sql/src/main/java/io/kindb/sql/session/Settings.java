@@ -1,0 +1,86 @@
+package io.kindb.sql.session;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.TimeZones;
+import java.time.ZoneId;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The values of a session's settings. Immutable, so a transaction restores them by reference. */
+final class Settings {
+  static final Settings DEFAULTS = new Settings(new EnumMap<>(Setting.class), new TreeMap<>());
+
+  private static final int MAX_CUSTOM_SETTING_COUNT = 256;
+
+  private final EnumMap<Setting, String> changedValues;
+  private final SortedMap<String, String> customValues;
+  private final long cascadeWaitMillis;
+  private final long minCatalogVersion;
+  private final long statementTimeoutMillis;
+  private final ZoneId timeZone;
+
+  private Settings(EnumMap<Setting, String> changedValues, SortedMap<String, String> customValues) {
+    this.changedValues = changedValues;
+    this.customValues = customValues;
+    cascadeWaitMillis = SettingParsers.parseDurationMillis(getValue(Setting.CASCADE_WAIT));
+    minCatalogVersion = Long.parseLong(getValue(Setting.MIN_CATALOG_VERSION));
+    statementTimeoutMillis =
+        SettingParsers.parseDurationMillis(getValue(Setting.STATEMENT_TIMEOUT));
+    timeZone = TimeZones.getZone(getValue(Setting.TIME_ZONE));
+  }
+
+  String getValue(Setting setting) {
+    return changedValues.getOrDefault(setting, setting.getDefaultValue());
+  }
+
+  @Nullable String findValue(String name) {
+    Setting setting = Setting.findByName(name);
+    return setting == null ? customValues.get(name.toLowerCase(Locale.ROOT)) : getValue(setting);
+  }
+
+  /** Changes a setting, or a custom one, whose name contains a dot. */
+  Settings withValue(String name, String text) {
+    Setting setting = Setting.findByName(name);
+    if (setting != null) {
+      var values = new EnumMap<>(changedValues);
+      values.put(setting, setting.normalizeValue(text));
+      return new Settings(values, customValues);
+    }
+    if (!name.contains(".")) {
+      throw createUnrecognizedError(name);
+    }
+    var values = new TreeMap<>(customValues);
+    values.put(name.toLowerCase(Locale.ROOT), text);
+    if (values.size() > MAX_CUSTOM_SETTING_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session can have at most " + MAX_CUSTOM_SETTING_COUNT + " custom parameters");
+    }
+    return new Settings(changedValues, values);
+  }
+
+  static SqlException createUnrecognizedError(String name) {
+    return new SqlException(
+        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+  }
+
+  long getCascadeWaitMillis() {
+    return cascadeWaitMillis;
+  }
+
+  long getMinCatalogVersion() {
+    return minCatalogVersion;
+  }
+
+  long getStatementTimeoutMillis() {
+    return statementTimeoutMillis;
+  }
+
+  ZoneId getTimeZone() {
+    return timeZone;
+  }
+}

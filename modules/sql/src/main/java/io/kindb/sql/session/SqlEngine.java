@@ -1,0 +1,100 @@
+package io.kindb.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.integrity.StatementSettings;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.ddl.DdlExecutor;
+import io.kindb.sql.execution.ExecutionServices;
+import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.plan.Planner;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The SQL layer of one event loop: it opens sessions, and holds what they share. */
+public final class SqlEngine implements SessionFactory {
+  private final ExecutionServices services;
+  private final SchemaRegistry schemas;
+  private final StatementCache cache;
+  private final DdlExecutor ddlExecutor;
+
+  public SqlEngine(
+      ExecutionServices services,
+      SchemaRegistry schemas,
+      Planner planner,
+      DdlExecutor ddlExecutor) {
+    this.services = services;
+    this.schemas = schemas;
+    this.ddlExecutor = ddlExecutor;
+    cache = new StatementCache(planner);
+  }
+
+  public static List<String> listSettingNames() {
+    return Stream.of(Setting.values()).map(Setting::getSqlName).toList();
+  }
+
+  @Override
+  public Session openSession(Map<String, String> startupParameters, SessionClient client) {
+    if (schemas.findLatestSchema() == null) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW, "the node has not received a catalog yet");
+    }
+    return new ClientSession(
+        this, new SessionState(startupParameters, client, services.database(), schemas));
+  }
+
+  ExecutionServices getServices() {
+    return services;
+  }
+
+  StatementCache getCache() {
+    return cache;
+  }
+
+  DdlExecutor getDdlExecutor() {
+    return ddlExecutor;
+  }
+
+  /**
+   * Describes the statement of a Parse message under this node's catalog, with no round trip; the
+   * description is checked again when the statement runs. A planning error is returned only after a
+   * partition has confirmed the catalog version (I13).
+   */
+  Promise<PreparedStatement> prepareStatement(
+      boolean named,
+      List<CachedStatement> statements,
+      int[] parameterTypeOids,
+      StatementSettings settings) {
+    if (statements.size() > 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+    }
+    CachedStatement source = statements.isEmpty() ? null : statements.getFirst();
+    if (source == null || !Planner.isPlanned(source.getStatement())) {
+      List<ResultColumn> columns =
+          source == null ? null : SessionCommands.describeResult(source.getStatement());
+      return Promise.of(
+          new PreparedStatement(
+              named, source, new ParameterTypes(parameterTypeOids).getResolvedTypes(), columns));
+    }
+    return Promise.start(
+            () -> Promise.of(source.getPlan(() -> requireNonNull(schemas.findLatestSchema()))))
+        .recover(
+            _ ->
+                services
+                    .database()
+                    .executeAutocommit(
+                        settings, rows -> Promise.of(source.getPlan(rows::getSchema))))
+        .map(
+            cached ->
+                new PreparedStatement(
+                    named,
+                    source,
+                    cached.plan().parameterTypes(),
+                    cached.plan().copyFormat() == null ? cached.columns() : null));
+  }
+}

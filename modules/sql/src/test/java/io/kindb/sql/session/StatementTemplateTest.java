@@ -1,0 +1,46 @@
+package io.kindb.sql.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StatementTemplateTest {
+  @Test
+  void replacesLiteralsAndRecordsTheirTypes() {
+    assertThat(
+            StatementTemplate.extractTemplate(
+                "INSERT INTO t1 VALUES (-2147483648,2147483648,'it''s', 1.5);"))
+        .isEqualTo(
+            new StatementTemplate(
+                "INSERT INTO t1 VALUES ( $1 , $2 , $3 , 1.5);",
+                "ils",
+                List.of(-2147483648L, 2147483648L, "it's")));
+  }
+
+  @Test
+  void keepsPositionsInOrderBy() {
+    assertThat(StatementTemplate.extractTemplate("select a, b from t order by 1, 2 limit 20").sql())
+        .isEqualTo("select a, b from t order by 1, 2 limit  $1 ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a + 1 FROM t GROUP BY a + 1",
+        "SELECT * FROM t WHERE a = E'\\'' AND b = 1",
+        "SELECT * FROM t WHERE a = $$ = 1 $$",
+        "SELECT * FROM t -- WHERE a = 1",
+        "SELECT * FROM t WHERE \"a = 1\" IS NULL",
+        "SELECT * FROM t WHERE a = date '2020-01-01'",
+        "SELECT * FROM t WHERE a = -1::text",
+        "SELECT * FROM t WHERE a = 'unterminated",
+        "DELETE FROM t WHERE a = 1; DELETE FROM t",
+        "CREATE TABLE t (a varchar(10))"
+      })
+  void leavesOutStatementsWithoutSafeReplacement(String sql) {
+    assertThat(StatementTemplate.extractTemplate(sql)).isNull();
+  }
+}
