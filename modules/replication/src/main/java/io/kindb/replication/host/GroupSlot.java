@@ -83,7 +83,7 @@ final class GroupSlot {
   void handleMessage(int sourceNodeId, RaftMessage message) {
     if (replica != null) {
       replica.handleMessage(sourceNodeId, message);
-    } else if (message instanceof RaftMessage.Append && isRemoved()) {
+    } else if (message.isLeaderRequest() && isRemoved()) {
       long term = Math.max(message.term(), requireNonNull(inactiveImage).term());
       services.links.send(sourceNodeId, groupId, new RaftMessage.ReplicaAbsent(term));
     }

@@ -98,7 +98,7 @@ public final class Leader {
    * committed. Otherwise two leaders could use configurations whose majorities do not intersect.
    */
   public boolean advanceReconfiguration(List<Integer> voters, int preferredLeaderNodeId) {
-    if (!isServing() || log.hasUncommittedConfiguration()) {
+    if (!isServing() || !members.local.isVoter || log.hasUncommittedConfiguration()) {
       return false;
     }
     Configuration next = new MembershipPlanner(state, members, voters).planNextConfiguration();

@@ -13,6 +13,7 @@ import io.kindb.replication.raft.RaftMessage.ConfirmResponse;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
 import io.kindb.replication.raft.RaftMessage.LogQuery;
 import io.kindb.replication.raft.RaftMessage.LogReport;
+import io.kindb.replication.raft.RaftMessage.MembershipQuery;
 import io.kindb.replication.raft.RaftMessage.RemovalNotice;
 import io.kindb.replication.raft.RaftMessage.ReplicaAbsent;
 import io.kindb.replication.raft.RaftMessage.StaleTerm;
@@ -60,14 +61,12 @@ public final class RaftGroup {
   /** Asks for the leader, and campaigns after an election timeout plus {@code extraTicks}. */
   public void startAsFollower(int extraTicks) {
     election.postpone(extraTicks);
-    queryMembership(log.listMembers());
+    state.sendToPeers(log.listMembers(), new LeaderQuery(state.getTerm()));
   }
 
   /** Asks {@code nodeIds} to send a removal notice if this replica is no longer a member. */
   public void queryMembership(Collection<Integer> nodeIds) {
-    if (leader == null) {
-      state.sendToPeers(nodeIds, new LeaderQuery(state.getTerm()));
-    }
+    state.sendToPeers(nodeIds, new MembershipQuery(state.getTerm()));
   }
 
   public void disableCampaigns() {
@@ -209,7 +208,7 @@ public final class RaftGroup {
         handleLeaderlessPeer(source);
         election.repeatPreVote(source);
       }
-      case RemovalNotice _, LogQuery _, LogReport _, StaleTerm _ ->
+      case MembershipQuery _, RemovalNotice _, LogQuery _, LogReport _, StaleTerm _ ->
           handleInAnyTerm(source, message);
     }
   }
@@ -231,11 +230,12 @@ public final class RaftGroup {
   /** Handles what is valid whatever its term, and tells the sender of a stale request so. */
   private void handleInAnyTerm(int source, RaftMessage message) {
     switch (message) {
+      case MembershipQuery _ -> informPeer(source);
       case RemovalNotice notice -> handleRemovalNotice(notice.committedId());
       case LogQuery _ ->
           state.context.send(source, new LogReport(state.getTerm(), log.getLastEntryId()));
       case LogReport report -> restoreGuard.handleReport(source, report.lastEntryId());
-      case Append _, ConfirmRequest _, VoteRequest _, LeaderQuery _ -> {
+      case Append _, ConfirmRequest _, TimeoutNow _, VoteRequest _, LeaderQuery _ -> {
         if (message.term() < state.getTerm()) {
           state.context.send(source, new StaleTerm(state.getTerm()));
           informPeer(source);
@@ -246,7 +246,6 @@ public final class RaftGroup {
           CommitNotice _,
           ConfirmResponse _,
           VoteGranted _,
-          TimeoutNow _,
           StaleTerm _,
           ReplicaAbsent _ -> {}
     }

@@ -7,6 +7,11 @@ public sealed interface RaftMessage {
   /** Returns the sender's current term. A pre-vote is about the term after it. */
   long term();
 
+  /** Returns whether a leader sent this and waits for an effect. */
+  default boolean isLeaderRequest() {
+    return this instanceof Append || this instanceof ConfirmRequest || this instanceof TimeoutNow;
+  }
+
   record VoteRequest(long term, boolean isPreVote, EntryId lastEntryId) implements RaftMessage {}
 
   /** A refusal is not sent: the candidate's timeout covers it. */
@@ -41,13 +46,16 @@ public sealed interface RaftMessage {
   /** Asks the leader for a probe, and any replica for a {@link RemovalNotice} if one is due. */
   record LeaderQuery(long term) implements RaftMessage {}
 
+  /** Asks any replica for a {@link RemovalNotice} if one is due. A leader may send it too. */
+  record MembershipQuery(long term) implements RaftMessage {}
+
   /** The recipient is not a member as of the committed entry {@code committedId}. */
   record RemovalNotice(long term, EntryId committedId) implements RaftMessage {}
 
   /** Answers a request from an earlier term. */
   record StaleTerm(long term) implements RaftMessage {}
 
-  /** Answers an {@link Append} on a node that has no replica of the group. */
+  /** Answers a leader's request on a node that has no replica of the group. */
   record ReplicaAbsent(long term) implements RaftMessage {}
 
   /** Sent by a replica whose store was restored from a copy. */

@@ -9,6 +9,7 @@ import io.kindb.replication.raft.RaftMessage.ConfirmResponse;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
 import io.kindb.replication.raft.RaftMessage.LogQuery;
 import io.kindb.replication.raft.RaftMessage.LogReport;
+import io.kindb.replication.raft.RaftMessage.MembershipQuery;
 import io.kindb.replication.raft.RaftMessage.RemovalNotice;
 import io.kindb.replication.raft.RaftMessage.ReplicaAbsent;
 import io.kindb.replication.raft.RaftMessage.StaleTerm;
@@ -38,6 +39,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
   private static final int REPLICA_ABSENT = 13;
   private static final int LOG_QUERY = 14;
   private static final int LOG_REPORT = 15;
+  private static final int MEMBERSHIP_QUERY = 16;
 
   @Override
   public void write(ByteWriter writer, RaftMessage message) {
@@ -67,6 +69,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
       case LeaderQuery(long term) -> writeHeader(writer, LEADER_QUERY, term);
       case RemovalNotice(long term, EntryId committedId) ->
           committedId.write(writeHeader(writer, REMOVAL_NOTICE, term));
+      case MembershipQuery(long term) -> writeHeader(writer, MEMBERSHIP_QUERY, term);
       case StaleTerm(long term) -> writeHeader(writer, STALE_TERM, term);
       case ReplicaAbsent(long term) -> writeHeader(writer, REPLICA_ABSENT, term);
       case LogQuery(long term) -> writeHeader(writer, LOG_QUERY, term);
@@ -91,6 +94,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
       case TIMEOUT_NOW -> new TimeoutNow(term);
       case LEADER_QUERY -> new LeaderQuery(term);
       case REMOVAL_NOTICE -> new RemovalNotice(term, EntryId.read(reader));
+      case MEMBERSHIP_QUERY -> new MembershipQuery(term);
       case STALE_TERM -> new StaleTerm(term);
       case REPLICA_ABSENT -> new ReplicaAbsent(term);
       case LOG_QUERY -> new LogQuery(term);

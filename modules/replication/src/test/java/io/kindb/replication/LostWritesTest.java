@@ -1,0 +1,124 @@
+package io.kindb.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.Disk;
+import io.kindb.simulator.runtime.SimulatedNetwork;
+import io.kindb.simulator.runtime.SimulatedNode.DiskImage;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Stores that come back empty, corrupt or older than their peers have seen them (I4). */
+final class LostWritesTest {
+  private final TestCluster cluster =
+      TestCluster.createWithGroups(3, 4, 2, ReplicationOptions.DEFAULT);
+  private final Simulation simulation = cluster.simulation;
+  private final SimulatedNetwork network = simulation.getNetwork();
+  private final TestNode nodeA = cluster.getNode(1);
+  private final TestNode nodeB = cluster.getNode(2);
+  private final TestNode nodeC = cluster.getNode(3);
+
+  @Test
+  void restoredCopyFormsNoMajorityWithANodeThatMissedTheWrites() {
+    assertNoServiceWithoutTheWrites(nodeB.machine::restoreDisk);
+  }
+
+  @Test
+  void wipedDiskFormsNoMajorityWithANodeThatMissedTheWrites() {
+    assertNoServiceWithoutTheWrites(_ -> nodeB.machine.wipeDisk());
+  }
+
+  @Test
+  void blockLevelRollbackIsProvenByAPeerThatHasRestartedSince() {
+    DiskImage image = nodeB.machine.copyDisk();
+    cluster.writeToAllGroups();
+    simulation.runFor(1_500);
+    cluster.nodes.forEach(node -> node.machine.crash());
+    nodeB.machine.rollBackDisk(image);
+    nodeA.start();
+    nodeB.start();
+    simulation.runFor(1_000);
+    assertThat(nodeB.invalidStore).hasMessageContaining("rolled back");
+    assertThat(nodeB.getStatus(0)).isNull();
+    assertThat(cluster.findLeader(0)).isNull();
+  }
+
+  /** The copy's WAL position is the last that the leader announced, so no peer can disprove it. */
+  @Test
+  void restoredLeaderSupportsNoCandidateThatLacksItsLastWrite() {
+    network.isolate(nodeC.machine);
+    simulation.runFor(2_000);
+    DiskImage image = nodeA.machine.copyDisk();
+    cluster.write(0, 0);
+    nodeA.machine.crash();
+    nodeA.machine.restoreDisk(image);
+    network.heal();
+    network.block(nodeB.machine, nodeC.machine);
+    nodeA.start();
+    simulation.runFor(5_000);
+    assertThat(nodeA.invalidStore).isNull();
+    network.heal();
+    cluster.writeToAllGroups();
+    cluster.awaitConvergence();
+    assertThat(nodeA.getStateMachine(0).getCommandCount()).isEqualTo(3);
+  }
+
+  @Test
+  void wholeClusterRestoredFromCopiesServesAndLaterNeedsOnlyAMajority() {
+    cluster.nodes.forEach(node -> node.machine.kill());
+    for (TestNode node : cluster.nodes) {
+      node.machine.restoreDisk(node.machine.copyDisk());
+      node.start();
+    }
+    cluster.writeToAllGroups();
+    simulation.runFor(2_000);
+
+    cluster.nodes.forEach(node -> node.machine.crash());
+    nodeB.start();
+    nodeC.start();
+    cluster.writeToAllGroups();
+    assertThat(cluster.getHistory(0).getCommandCount()).isEqualTo(3);
+  }
+
+  @Test
+  void corruptWalIsRefusedAtStartUp() {
+    nodeB.machine.kill();
+    Disk.DiskFile segment = nodeB.machine.getDisk().openFile("wal/000000.wal");
+    segment.write(30, new byte[] {(byte) ~segment.read(30, 1)[0]}, 0, 1);
+    nodeB.start();
+    assertThat(nodeB.invalidStore).hasMessageContaining("WAL is corrupt");
+  }
+
+  @Test
+  void missingWalIsRefusedAtStartUp() {
+    nodeB.machine.crash();
+    nodeB.start();
+    nodeB.machine.crash();
+    nodeB.machine.getDisk().deleteFile("wal/000000.wal");
+    nodeB.start();
+    assertThat(nodeB.invalidStore).hasMessageContaining("before the previous boot");
+  }
+
+  private void assertNoServiceWithoutTheWrites(Consumer<DiskImage> diskFault) {
+    network.isolate(nodeC.machine);
+    DiskImage image = nodeB.machine.copyDisk();
+    cluster.writeToAllGroups();
+    nodeB.machine.crash();
+    diskFault.accept(image);
+    network.heal();
+    network.isolate(nodeA.machine);
+    nodeB.start();
+    assertThat(simulation.tryRunUntil(() -> nodeB.isLeading(0) || nodeC.isLeading(0), 30_000))
+        .isFalse();
+
+    network.heal();
+    simulation.runUntil(() -> nodeB.invalidStore != null, 1_000);
+    for (int groupId : cluster.getGroupIds()) {
+      cluster.moveGroup(groupId, List.of(1, 3, 4), 4);
+    }
+    cluster.awaitConvergence();
+    assertThat(cluster.getNode(4).getStateMachine(0).getCommandCount()).isEqualTo(2);
+  }
+}

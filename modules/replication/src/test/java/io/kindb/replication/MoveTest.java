@@ -1,0 +1,110 @@
+package io.kindb.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Moving a group between nodes (I3). */
+final class MoveTest {
+  private static final int GROUP_ID = 0;
+
+  @Test
+  void replacesEveryReplicaAndReclaimsTheirStorageAndFiles() {
+    TestCluster cluster = createCluster(1);
+    cluster.moveGroup(GROUP_ID, List.of(4, 5, 6), 5);
+    cluster.awaitConvergence();
+    assertThat(cluster.findLeader(GROUP_ID).nodeId).isEqualTo(5);
+    assertThat(cluster.getNode(1).getStatus(GROUP_ID)).isNull();
+    cluster.simulation.runFor(3 * cluster.options.checkpointIntervalMillis());
+    assertThat(cluster.getNode(5).machine.getDisk().listFiles("snapshots")).isEmpty();
+  }
+
+  @Test
+  void revivesARemovedReplicaNeitherByReplayNorByBootstrap() {
+    TestCluster cluster = createCluster(2);
+    TestNode removed = cluster.getNode(3);
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 4), 1);
+    cluster.awaitConvergence();
+    cluster.simulation.getNetwork().isolate(removed.machine);
+    removed.machine.crash();
+    removed.start();
+    cluster.simulation.runUntil(removed::isActive);
+    removed.getHost(GROUP_ID).bootstrapGroup(GROUP_ID, List.of(1, 2, 3), 1);
+    assertThat(removed.getStatus(GROUP_ID)).isNull();
+    cluster.getHistory(GROUP_ID).checkStorage(removed.getStorage(GROUP_ID), 0);
+  }
+
+  @Test
+  void addsARemovedNodeAgain() {
+    TestCluster cluster = createCluster(3);
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 4), 1);
+    cluster.write(GROUP_ID, 0);
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 3), 3);
+    cluster.awaitConvergence();
+    assertThat(cluster.getNode(3).installedSnapshotCount).isEqualTo(1);
+  }
+
+  @Test
+  void removesAReplicaThatWasDownUntilAllItsPeersWereReplaced() {
+    TestCluster cluster = createCluster(4);
+    TestNode stale = cluster.getNode(3);
+    stale.machine.crash();
+    cluster.moveGroup(GROUP_ID, List.of(4, 5, 6), 4);
+    cluster.awaitConvergence();
+    stale.start();
+    cluster.simulation.runFor(5_000);
+    assertThat(stale.getStatus(GROUP_ID)).isNotNull();
+    stale.getHost(GROUP_ID).verifyMembership(GROUP_ID, List.of(4, 5, 6));
+    cluster.awaitConvergence();
+    assertThat(stale.getStatus(GROUP_ID)).isNull();
+  }
+
+  @Test
+  void keepsAMemberThatIsAskedToVerifyItsMembership() {
+    TestCluster cluster = createCluster(5);
+    cluster.nodes.forEach(
+        node -> node.getHost(GROUP_ID).verifyMembership(GROUP_ID, List.of(1, 2, 3, 4)));
+    cluster.simulation.runFor(2_000);
+    cluster.awaitConvergence();
+    assertThat(cluster.getNode(1).getStatus(GROUP_ID).term()).isEqualTo(2);
+  }
+
+  /** A move takes about 50 virtual milliseconds, so the delays cover each of its stages. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void survivesACrashAtEveryStage(int crashedNodeId) {
+    for (int delayMillis = 0; delayMillis < 120; delayMillis += 2) {
+      TestCluster cluster = createCluster(delayMillis);
+      TestNode crashed = cluster.getNode(crashedNodeId);
+      cluster.getNode(1).getHost(GROUP_ID).reconfigureGroup(GROUP_ID, List.of(1, 3, 4), 4);
+      cluster.simulation.runFor(delayMillis);
+      crashed.machine.crash();
+      crashed.start();
+      cluster.simulation.runFor(1_000);
+      cluster.moveGroup(GROUP_ID, List.of(1, 3, 4), 4);
+      cluster.awaitConvergence();
+      assertThat(cluster.getNode(4).getStateMachine(GROUP_ID).getCommandCount()).isEqualTo(101);
+    }
+  }
+
+  @Test
+  void rejectsAnInvalidTarget() {
+    ReplicaHost host = createCluster(6).getNode(1).getHost(GROUP_ID);
+    assertThatThrownBy(() -> host.reconfigureGroup(GROUP_ID, List.of(1, 2, 2), 1))
+        .hasMessageContaining("voters=[1, 2, 2]");
+    assertThatThrownBy(() -> host.reconfigureGroup(GROUP_ID, List.of(1, 2), 3))
+        .hasMessageContaining("preferredLeaderNodeId=3");
+  }
+
+  private static TestCluster createCluster(long seed) {
+    TestCluster cluster = TestCluster.createWithGroups(seed, 6, 1, TestCluster.SMALL);
+    for (int i = 0; i < 100; i++) {
+      cluster.write(GROUP_ID, 0);
+    }
+    return cluster;
+  }
+}
