@@ -28,6 +28,8 @@
 
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
+    <!-- bin/kindb builds elsewhere, so that the linters never skip classes that it has compiled. -->
+    <kindb.buildDirectory>target</kindb.buildDirectory>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Protocol records carry byte arrays and are never compared with equals. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF -Xep:AnnotateFormatMethod:OFF -Xep:JavaLangClash:OFF -Xep:StringSplitter:OFF</errorprone.options>
@@ -159,6 +161,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${kindb.buildDirectory}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>

@@ -3,6 +3,7 @@ package io.kindb.runtime.core;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Disk;
+import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.HybridClock;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -98,7 +99,7 @@ public final class BoundedHybridClock implements HybridClock {
     if (content.length != 1 + 2 * Long.BYTES
         || content[0] != FORMAT_VERSION
         || Bytes.getLong(content, 1) != ~Bytes.getLong(content, 1 + Long.BYTES)) {
-      throw new IllegalStateException(
+      throw new CorruptDataException(
           "file \"" + FILE_NAME + "\" is corrupt or has an unknown format version");
     }
     return Bytes.getLong(content, 1);

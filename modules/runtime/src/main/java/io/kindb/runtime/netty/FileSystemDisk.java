@@ -27,7 +27,8 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
   /** The name of the file that carries the lock. */
   public static final String LOCK_FILE_NAME = "lock";
 
-  private static final String TEMPORARY_DIRECTORY_NAME = "tmp";
+  /** The name of the directory in which replacement files are written. */
+  public static final String TEMPORARY_DIRECTORY_NAME = "tmp";
 
   private final Path root;
   private final FileChannel lockChannel;
@@ -117,6 +118,19 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
       syncDirectory(path.getParent());
     } catch (IOException exception) {
       throw createFailure("replace", path, exception);
+    }
+  }
+
+  /** Renames a file or a directory atomically and durably. */
+  public void rename(String sourceName, String targetName) {
+    Path source = root.resolve(sourceName);
+    Path target = root.resolve(targetName);
+    try {
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+      syncDirectory(target.getParent());
+      syncDirectory(source.getParent());
+    } catch (IOException exception) {
+      throw createFailure("rename", source, exception);
     }
   }
 

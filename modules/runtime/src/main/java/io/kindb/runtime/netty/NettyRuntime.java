@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /**
  * The environment of a real node. The loops do not run until {@link #start}, so the constructing
@@ -26,7 +28,7 @@ import java.util.function.Consumer;
 public final class NettyRuntime implements NodeContext, AutoCloseable {
   private static final int MAX_WORKER_COUNT = 32;
 
-  private final Disk disk;
+  private final @Nullable Disk disk;
   private final Consumer<Throwable> fatalErrorHandler;
   private final AddressBook addressBook;
   private final HybridClock clock;
@@ -42,12 +44,13 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
           null,
           /* asyncMode= */ true);
 
-  public NettyRuntime(RuntimeOptions options, Disk disk) {
+  /** {@code disk} is null in a client, which neither stores anything nor advances any clock. */
+  public NettyRuntime(RuntimeOptions options, @Nullable Disk disk) {
     this.disk = disk;
     this.fatalErrorHandler = options.fatalErrorHandler();
     this.addressBook = new AddressBook(options.advertisedAddress());
     this.clock =
-        new BoundedHybridClock(disk, NettyRuntime::readWallClockMicros, this::executeOnWorker);
+        disk == null ? new ClientClock() : new BoundedHybridClock(disk, NettyRuntime::readWallClockMicros, this::executeOnWorker);
     this.group = new LoopGroup(options.loopCount());
     this.transport = new TcpTransport(this, group, options);
     var random = new SplittableRandom(new SecureRandom().nextLong());
@@ -103,7 +106,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
 
   @Override
   public Disk getDisk() {
-    return disk;
+    return requireNonNull(disk, "a client has no disk");
   }
 
   @Override
@@ -133,5 +136,15 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   private static long readWallClockMicros() {
     Instant now = Instant.now();
     return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+  }
+
+  private static final class ClientClock implements HybridClock {
+    @Override
+    public long nextTimestamp() {
+      return 0;
+    }
+
+    @Override
+    public void observeTimestamp(long timestamp) {}
   }
 }

@@ -47,7 +47,7 @@ final class PrefixLimit {
       try (var options = new WriteOptions().setDisableWAL(true)) {
         database.put(options, MARKER_KEY, new byte[0]);
       } catch (RocksDBException exception) {
-        throw new IOError(exception);
+        throw RocksStorage.createError(exception);
       }
       paddingExceeded = true;
     }

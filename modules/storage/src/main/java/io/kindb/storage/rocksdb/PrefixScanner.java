@@ -60,7 +60,7 @@ final class PrefixScanner implements AutoCloseable {
       iterator.refresh();
       return iterator;
     } catch (RocksDBException exception) {
-      throw new IOError(exception);
+      throw RocksStorage.createError(exception);
     }
   }
 

@@ -40,7 +40,7 @@ final class RocksSession implements StorageSession {
     try {
       return database.get(key);
     } catch (RocksDBException exception) {
-      throw new IOError(exception);
+      throw RocksStorage.createError(exception);
     }
   }
 
@@ -96,7 +96,7 @@ final class RocksSession implements StorageSession {
     try (var nativeBatch = new WriteBatch(batch.drain())) {
       database.write(writeOptions, nativeBatch);
     } catch (RocksDBException exception) {
-      throw new IOError(exception);
+      throw RocksStorage.createError(exception);
     }
   }
 

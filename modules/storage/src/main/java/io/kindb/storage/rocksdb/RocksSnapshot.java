@@ -33,7 +33,7 @@ final class RocksSnapshot implements StorageSnapshot {
     try {
       return database.get(getOptions, key);
     } catch (RocksDBException exception) {
-      throw new IOError(exception);
+      throw RocksStorage.createError(exception);
     }
   }
 

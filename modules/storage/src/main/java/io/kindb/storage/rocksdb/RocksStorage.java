@@ -13,6 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.Status;
+import io.kindb.runtime.CorruptDataException;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -35,6 +37,7 @@ public final class RocksStorage implements Storage {
    * Opens the store in {@code directory}, creating it if it is absent.
    *
    * @param memoryBudgetBytes the total size of the memtables and the block cache
+   * @throws CorruptDataException if the files are damaged
    */
   public static RocksStorage open(
       Path directory, long memoryBudgetBytes, int backgroundThreadCount) {
@@ -46,7 +49,7 @@ public final class RocksStorage implements Storage {
     } catch (RocksDBException exception) {
       configuration.close();
       String message = "cannot open the store in " + directory + ": " + exception.getMessage();
-      throw new UncheckedIOException(message, new IOException(exception));
+      throw isCorruption(exception) ? new CorruptDataException(message) : new UncheckedIOException(message, new IOException(exception));
     }
   }
 
@@ -61,7 +64,7 @@ public final class RocksStorage implements Storage {
     try (var options = new FlushOptions().setWaitForFlush(true)) {
       database.flush(options);
     } catch (RocksDBException exception) {
-      throw new IOError(exception);
+      throw createError(exception);
     }
   }
 
@@ -71,6 +74,14 @@ public final class RocksStorage implements Storage {
     sessionsByLoopIndex.values().forEach(RocksSession::close);
     database.close();
     configuration.close();
+  }
+
+  static IOError createError(RocksDBException cause) {
+    return new IOError(isCorruption(cause) ? new CorruptDataException(cause.toString()) : cause);
+  }
+
+  private static boolean isCorruption(RocksDBException exception) {
+    return exception.getStatus() != null && exception.getStatus().getCode() == Status.Code.Corruption;
   }
 
   /**

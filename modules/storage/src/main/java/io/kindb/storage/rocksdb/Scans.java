@@ -58,7 +58,7 @@ final class Scans {
     try {
       iterator.status();
     } catch (RocksDBException exception) {
-      throw new IOError(exception);
+      throw RocksStorage.createError(exception);
     }
   }
 }

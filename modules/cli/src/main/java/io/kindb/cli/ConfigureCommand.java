@@ -1,0 +1,33 @@
+package io.kindb.cli;
+
+import io.kindb.control.AdminRequest;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code kindb configure}. */
+@Command(name = "configure", description = "Change a cluster's settings.")
+final class ConfigureCommand extends HostCommand {
+  @Option(names = "--replicas", paramLabel = "N", description = "Replicas of each partition.")
+  @Nullable Integer replicaCount;
+
+  @Option(names = "--moves-per-minute", paramLabel = "N", description = "Limit on replica moves; 0 suspends them.")
+  @Nullable Integer movesPerMinute;
+
+  @Option(names = "--dead-node-timeout", paramLabel = "SECONDS", description = "Silence after which a node's replicas are re-created elsewhere.")
+  @Nullable Integer deadNodeTimeoutSeconds;
+
+  @Override
+  void execute() throws InterruptedException {
+    checkRange("--replicas", replicaCount, 1, Arguments.MAX_REPLICA_COUNT);
+    checkRange("--moves-per-minute", movesPerMinute, 0, Integer.MAX_VALUE);
+    checkRange("--dead-node-timeout", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);
+    if (replicaCount == null && movesPerMinute == null && deadNodeTimeoutSeconds == null) {
+      throw new CommandException("no setting was given; see 'kindb configure --help'");
+    }
+    try (AdminClient client = openAdminClient()) {
+      client.send(new AdminRequest.Configure(replicaCount, movesPerMinute, deadNodeTimeoutSeconds));
+    }
+    printLine("Changed the settings.");
+  }
+}

@@ -1,0 +1,58 @@
+package io.kindb.cli;
+
+
+import io.kindb.bench.BenchCommand;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. The exit status is 0 on success, 1 on a failure and 2 on invalid arguments. */
+@Command(
+    name = "kindb",
+    description = "A partitioned SQL database that enforces foreign keys across machines.",
+    version = "KinDB 0.1.0",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      ClusterCommand.class, NodeCommand.class, InitCommand.class, StatusCommand.class, ConfigureCommand.class,
+      DecommissionCommand.class, CheckCommand.class, BenchCommand.class
+    })
+public final class Main {
+  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Show this help.")
+  boolean helpRequested;
+
+  @Option(names = {"-V", "--version"}, versionHelp = true, description = "Show the version.")
+  boolean versionRequested;
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
+        .setExecutionExceptionHandler((exception, command, _) -> reportFailure(exception, command));
+  }
+
+  private static int reportUsageError(CommandLine.ParameterException exception) {
+    CommandLine command = exception.getCommandLine();
+    command.getErr().println("error: " + exception.getMessage());
+    if (command.getSubcommands().isEmpty()) {
+      command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    } else {
+      command.usage(command.getErr());
+    }
+    return CommandLine.ExitCode.USAGE;
+  }
+
+  /** Prints a stack trace only for an exception that indicates a defect. */
+  private static int reportFailure(Exception exception, CommandLine command) throws Exception {
+    if (!(exception instanceof CommandException || exception instanceof UncheckedIOException || exception instanceof IllegalArgumentException)) {
+      throw exception;
+    }
+    command.getErr().println("error: " + exception.getMessage());
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,91 @@
+package io.kindb.cli;
+
+import io.kindb.pgwire.PgServerOptions;
+import io.kindb.control.ControlOptions;
+import java.util.List;
+import io.kindb.runtime.NodeAddress;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.kindb.server.process.ResourceBudget;
+import io.kindb.server.process.ServerOptions;
+import io.kindb.server.process.NodeProcess;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code kindb node}. */
+@Command(name = "node", description = "Run one node in the foreground.", sortOptions = false)
+@SuppressWarnings("NullAway.Init")
+final class NodeCommand extends Subcommand {
+  @Option(names = "--data-dir", paramLabel = "D", required = true, description = "Directory for everything that the node stores.")
+  Path dataDirectory;
+
+  @Option(names = "--advertise", paramLabel = "HOST", description = "Name or address at which other nodes reach this one. Default: ${DEFAULT-VALUE}.")
+  String advertisedHost = "127.0.0.1";
+
+  @Option(names = "--listen", paramLabel = "ADDR", description = "Address to listen on. Any but loopback needs a password and a cluster secret. Default: the advertised one.")
+  @Nullable String listenHost;
+
+  @Option(names = "--port", paramLabel = "P", description = "SQL port. Peers connect to P + 1000. Default: ${DEFAULT-VALUE}.")
+  int port = Arguments.DEFAULT_PORT;
+
+  @Option(names = "--join", paramLabel = "HOST:PORT", split = ",", converter = Arguments.AddressConverter.class, description = "SQL addresses of other nodes.")
+  List<NodeAddress> joinAddresses = List.of();
+
+  @Option(names = "--zone", paramLabel = "Z", description = "Failure domain. Replicas are spread over zones.")
+  String zone = "";
+
+  @Option(names = "--memory", paramLabel = "SIZE", converter = Arguments.MemoryConverter.class, description = "Memory of the whole process, such as 512M or 8G. Default: the machine's.")
+  long memoryBytes = ResourceBudget.getMachineMemoryBytes();
+
+  @Option(names = "--loops", paramLabel = "N", description = "Event loops; best equal on all nodes. Default on this machine: ${DEFAULT-VALUE}.")
+  int loopCount = ResourceBudget.computeDefaultLoopCount(Runtime.getRuntime().availableProcessors());
+
+  @Option(names = "--tls-cert-file", paramLabel = "FILE", description = "PEM certificate chain that enables TLS for clients.")
+  @Nullable Path certificateFile;
+
+  @Option(names = "--tls-key-file", paramLabel = "FILE", description = "PEM private key of that certificate.")
+  @Nullable Path keyFile;
+
+  @Mixin CredentialOptions credentialOptions = new CredentialOptions();
+
+  @Override
+  void execute() {
+    checkRange("--port", port, 1, Arguments.MAX_PORT);
+    checkRange("--loops", loopCount, 1, ResourceBudget.MAX_LOOP_COUNT);
+    InetAddress advertisedAddress = resolveHost("--advertise", advertisedHost);
+    if (advertisedAddress.isAnyLocalAddress()) {
+      throw new CommandException("--advertise needs an address that other nodes can reach, but is %s", advertisedHost);
+    }
+    NodeProcess.run(
+        new ServerOptions(
+            dataDirectory,
+            new NodeAddress(advertisedHost, port),
+            listenHost == null ? advertisedAddress : resolveHost("--listen", listenHost),
+            new ControlOptions(joinAddresses, zone),
+            new ResourceBudget(memoryBytes, loopCount),
+            credentialOptions.readCredentials(),
+            getTlsFiles()));
+  }
+
+  private PgServerOptions.@Nullable TlsFiles getTlsFiles() {
+    if (certificateFile == null && keyFile == null) {
+      return null;
+    }
+    if (certificateFile == null || keyFile == null) {
+      throw new CommandException("--tls-cert-file and --tls-key-file must be given together");
+    }
+    return new PgServerOptions.TlsFiles(certificateFile, keyFile);
+  }
+
+  @SuppressWarnings("AddressSelection")
+  private static InetAddress resolveHost(String optionName, String host) {
+    try {
+      return InetAddress.getByName(host);
+    } catch (UnknownHostException _) {
+      throw new CommandException("%s needs a host name or an address without a port, but '%s' does not resolve", optionName, host);
+    }
+  }
+}

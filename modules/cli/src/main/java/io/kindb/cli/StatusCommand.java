@@ -1,0 +1,27 @@
+package io.kindb.cli;
+
+import io.kindb.control.AdminRequest;
+import io.kindb.control.AdminResponse;
+import io.kindb.control.ClusterSettings;
+import io.kindb.control.NodeStatus;
+import picocli.CommandLine.Command;
+
+/** {@code kindb status}. */
+@Command(name = "status", description = "Show a cluster's settings, nodes and pending moves.")
+final class StatusCommand extends HostCommand {
+  private static final String ROW_FORMAT = "%-6s %-24s %-10s %-16s %8s %8s %8s";
+
+  @Override
+  void execute() throws InterruptedException {
+    try (AdminClient client = openAdminClient()) {
+      var status = (AdminResponse.Status) client.send(new AdminRequest.GetStatus());
+      ClusterSettings settings = status.settings();
+      printLine("%d partitions, %d replicas each, %d pending moves", status.partitionCount(), settings.replicaCount(), status.pendingMoveCount());
+      printLine("At most %d moves a minute; a node is replaced after %d s of silence", settings.movesPerMinute(), settings.deadNodeTimeoutSeconds());
+      printLine(ROW_FORMAT, "NODE", "ADDRESS", "ZONE", "STATE", "CATALOG", "REPLICAS", "LEADERS");
+      for (NodeStatus node : status.nodes()) {
+        printLine(ROW_FORMAT, node.nodeId(), node.address(), node.zone(), node.state(), node.catalogVersion(), node.replicaCount(), node.leaderCount());
+      }
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.kindb.cli;
+
+import static java.util.Objects.requireNonNull;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The help option, output and argument checks that the commands share. */
+abstract class Subcommand implements Callable<Integer> {
+  @Spec @Nullable CommandSpec spec;
+
+  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Show this help.")
+  boolean helpRequested;
+
+  abstract void execute() throws InterruptedException;
+
+  @Override
+  public final Integer call() throws InterruptedException {
+    execute();
+    return CommandLine.ExitCode.OK;
+  }
+
+  final void printLine(String format, Object... arguments) {
+    PrintWriter output = getCommandLine().getOut();
+    output.println(String.format(Locale.ROOT, format, arguments));
+    output.flush();
+  }
+
+  /** Reports a usage error unless {@code value} is absent or within the inclusive range. */
+  final void checkRange(String optionName, @Nullable Integer value, int minimum, int maximum) {
+    if (value != null && (value < minimum || value > maximum)) {
+      throw new CommandLine.ParameterException(
+          getCommandLine(), "%s must be between %d and %d, but is %d".formatted(optionName, minimum, maximum, value));
+    }
+  }
+
+  private CommandLine getCommandLine() {
+    return requireNonNull(spec).commandLine();
+  }
+}

@@ -1,0 +1,39 @@
+package io.kindb.cli.cluster;
+
+import io.kindb.server.process.ResourceBudget;
+/**
+ * What a local cluster remembers between commands.
+ *
+ * @param nodeCount the nodes created so far, including decommissioned ones
+ * @param budget the resources of each node
+ * @param initialized false until the nodes have formed a cluster
+ */
+public record ClusterDefinition(int formatVersion, int nodeCount, int partitionCount, int basePort, ResourceBudget budget, boolean initialized) {
+  /** A node's SQL port must stay below the peer port of node 0. */
+  public static final int MAX_NODE_COUNT = 1_000;
+
+  static final int FORMAT_VERSION = 1;
+
+  private static final long MAX_DEFAULT_MEMORY_BYTES = 8L << 30;
+  private static final int MAX_DEFAULT_LOOP_COUNT = 4;
+
+  /** Shares the processors and half the memory among the nodes, leaving room for more nodes. */
+  public static ClusterDefinition create(int nodeCount, int partitionCount, int basePort) {
+    long memoryBytes = Math.clamp(ResourceBudget.getMachineMemoryBytes() / 2 / (nodeCount + 1), ResourceBudget.MIN_MEMORY_BYTES, MAX_DEFAULT_MEMORY_BYTES);
+    int loopCount = ResourceBudget.computeDefaultLoopCount(Runtime.getRuntime().availableProcessors() / nodeCount);
+    var budget = new ResourceBudget(memoryBytes, Math.min(loopCount, MAX_DEFAULT_LOOP_COUNT));
+    return new ClusterDefinition(FORMAT_VERSION, nodeCount, partitionCount, basePort, budget, false);
+  }
+
+  public ClusterDefinition withBudget(ResourceBudget newBudget) {
+    return new ClusterDefinition(formatVersion, nodeCount, partitionCount, basePort, newBudget, initialized);
+  }
+
+  ClusterDefinition withNodeCount(int newNodeCount) {
+    return new ClusterDefinition(formatVersion, newNodeCount, partitionCount, basePort, budget, initialized);
+  }
+
+  ClusterDefinition markInitialized() {
+    return new ClusterDefinition(formatVersion, nodeCount, partitionCount, basePort, budget, true);
+  }
+}

@@ -1,0 +1,153 @@
+package io.kindb.cli.cluster;
+
+import io.kindb.cli.AdminClient;
+import io.kindb.control.AdminRequest;
+import io.kindb.control.ClusterSettings;
+import io.kindb.cli.CommandException;
+import java.util.Comparator;
+import java.nio.file.Files;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.kindb.runtime.NodeAddress;
+import java.nio.file.Path;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
+import java.nio.file.StandardCopyOption;
+
+/**
+ * The nodes under one directory. Node {@code i} has the data directory {@code node<i>} and the log
+ * {@code node<i>.log}. The nodes outlive the process that starts them. They listen on loopback only,
+ * and have no password.
+ */
+public final class LocalCluster {
+  private static final String DEFINITION_FILE_NAME = "cluster.json";
+  private static final int MAX_JOIN_ADDRESS_COUNT = 8;
+  private static final ObjectMapper MAPPER = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+  private final Path directory;
+  private ClusterDefinition definition;
+
+  private LocalCluster(Path directory, ClusterDefinition definition) {
+    this.directory = directory;
+    this.definition = definition;
+  }
+
+  public static boolean exists(Path directory) {
+    return Files.exists(directory.resolve(DEFINITION_FILE_NAME));
+  }
+
+  public static LocalCluster open(Path directory) {
+    if (!exists(directory)) {
+      throw new CommandException("there is no cluster in %s; create one with 'kindb cluster start'", directory);
+    }
+    Path file = directory.resolve(DEFINITION_FILE_NAME);
+    try {
+      ClusterDefinition definition = MAPPER.readValue(file.toFile(), ClusterDefinition.class);
+      if (definition.formatVersion() != ClusterDefinition.FORMAT_VERSION) {
+        throw new CommandException("%s has the unknown format_version %d", file, definition.formatVersion());
+      }
+      return new LocalCluster(directory.toRealPath(), definition);
+    } catch (IOException exception) {
+      throw new CommandException("cannot read %s: %s", file, exception.getMessage());
+    }
+  }
+
+  /** Starts every node that is not running, and returns when all accept SQL. */
+  public static LocalCluster start(Path directory, ClusterDefinition definition) throws InterruptedException {
+    LocalCluster cluster;
+    try {
+      cluster = new LocalCluster(Files.createDirectories(directory).toRealPath(), definition);
+    } catch (IOException exception) {
+      throw new CommandException("cannot create the directory %s: %s", directory, exception);
+    }
+    cluster.startNodes(cluster.getNodes().stream().filter(node -> !node.isRemoved()).toList());
+    return cluster;
+  }
+
+  public ClusterDefinition getDefinition() {
+    return definition;
+  }
+
+  public List<LocalNode> getNodes() {
+    return IntStream.range(0, definition.nodeCount()).mapToObj(index -> new LocalNode(directory, index, definition.basePort() + index)).toList();
+  }
+
+  /** Returns the new nodes, once they accept SQL. */
+  public List<LocalNode> addNodes(int count) throws InterruptedException {
+    if (getNodes().stream().noneMatch(LocalNode::isRunning)) {
+      throw new CommandException("the cluster in %s is not running; start it with 'kindb cluster start'", directory);
+    }
+    int firstIndex = definition.nodeCount();
+    definition = definition.withNodeCount(firstIndex + count);
+    List<LocalNode> addedNodes = getNodes().subList(firstIndex, firstIndex + count);
+    startNodes(addedNodes);
+    return addedNodes;
+  }
+
+  /** Starts a node unless it is running, and returns when it accepts SQL. */
+  public void startNode(int index) throws InterruptedException {
+    startNodes(List.of(getNodes().get(index)));
+  }
+
+  public void stop() throws InterruptedException {
+    stopNodes(getNodes());
+  }
+
+  /** On a failure, stops the nodes that this call has launched. */
+  private void startNodes(List<LocalNode> nodes) throws InterruptedException {
+    List<LocalNode> stoppedNodes = nodes.stream().filter(node -> !node.isRunning()).toList();
+    stoppedNodes.forEach(LocalNode::checkPortsAreFree);
+    saveDefinition();
+    List<NodeAddress> joinAddresses = selectJoinAddresses();
+    try {
+      stoppedNodes.forEach(node -> node.launch(definition.budget(), joinAddresses));
+      if (!definition.initialized()) {
+        initialize();
+      }
+      for (LocalNode node : nodes) {
+        node.waitUntilServing();
+      }
+    } catch (CommandException exception) {
+      stopNodes(stoppedNodes);
+      throw exception;
+    }
+  }
+
+  private void initialize() throws InterruptedException {
+    for (LocalNode node : getNodes()) {
+      node.waitUntilListening();
+    }
+    try (var client = new AdminClient(getNodes().getFirst().getAddress(), "")) {
+      client.send(new AdminRequest.Initialize(definition.partitionCount(), ClusterSettings.DEFAULT.replicaCount(), definition.nodeCount()));
+    }
+    definition = definition.markInitialized();
+    saveDefinition();
+  }
+
+  private List<NodeAddress> selectJoinAddresses() {
+    return getNodes().stream()
+        .filter(node -> !node.isRemoved())
+        .sorted(Comparator.comparing(node -> !node.isRunning()))
+        .limit(MAX_JOIN_ADDRESS_COUNT)
+        .map(LocalNode::getAddress)
+        .toList();
+  }
+
+  private static void stopNodes(List<LocalNode> nodes) throws InterruptedException {
+    nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
+    for (LocalNode node : nodes) {
+      node.waitUntilStopped();
+    }
+  }
+
+  private void saveDefinition() {
+    Path temporary = directory.resolve(DEFINITION_FILE_NAME + ".tmp");
+    try {
+      MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporary.toFile(), definition);
+      Files.move(temporary, directory.resolve(DEFINITION_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException exception) {
+      throw new CommandException("cannot write %s: %s", temporary, exception);
+    }
+  }
+}

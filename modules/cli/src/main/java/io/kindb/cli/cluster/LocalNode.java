@@ -1,0 +1,178 @@
+package io.kindb.cli.cluster;
+
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import io.kindb.cli.CommandException;
+import java.nio.file.Files;
+import java.util.List;
+import io.kindb.runtime.NodeAddress;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.kindb.server.process.ResourceBudget;
+import io.kindb.cli.SqlConnections;
+import java.io.IOException;
+import io.kindb.server.process.NodeProcess;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.sql.SQLException;
+import java.time.Duration;
+
+/** One node of a {@link LocalCluster}, which is found again through its pid file. */
+public final class LocalNode {
+  private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+  private static final long POLL_INTERVAL_MILLIS = 50;
+  private static final int REPORTED_LOG_LINE_COUNT = 10;
+
+  private final int index;
+  private final NodeAddress address;
+  private final Path dataDirectory;
+  private final Path logFile;
+  private final Path pidFile;
+  private @Nullable Process launchedProcess;
+
+  LocalNode(Path clusterDirectory, int index, int port) {
+    this.index = index;
+    this.address = new NodeAddress(LOOPBACK.getHostAddress(), port);
+    this.dataDirectory = clusterDirectory.resolve("node" + index);
+    this.logFile = clusterDirectory.resolve("node" + index + ".log");
+    this.pidFile = clusterDirectory.resolve("node" + index + ".pid");
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public NodeAddress getAddress() {
+    return address;
+  }
+
+  public Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  /** Returns the node's process. A process that has merely reused its pid does not count. */
+  public Optional<ProcessHandle> findProcess() {
+    if (launchedProcess != null) {
+      return Optional.of(launchedProcess.toHandle()).filter(ProcessHandle::isAlive);
+    }
+    try {
+      return ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
+          .filter(process -> process.info().arguments().map(List::of).orElse(List.of()).contains(dataDirectory.toString()));
+    } catch (IOException | NumberFormatException _) {
+      return Optional.empty();
+    }
+  }
+
+  public boolean isRunning() {
+    return findProcess().isPresent();
+  }
+
+  /** Sends SIGKILL, and waits until the process has ended. */
+  public void kill() throws InterruptedException {
+    findProcess().ifPresent(ProcessHandle::destroyForcibly);
+    waitUntil(() -> !isRunning() && isPortFree(address.getPeerPort()), STOP_TIMEOUT);
+  }
+
+  boolean isRemoved() {
+    return NodeProcess.isRemoved(dataDirectory);
+  }
+
+  /** Otherwise another program's answers could be taken for this node's. */
+  void checkPortsAreFree() {
+    for (int port : List.of(address.port(), address.getPeerPort())) {
+      if (!isPortFree(port)) {
+        throw new CommandException("port %d, which node %d needs, is in use; choose other ports with --port", port, index);
+      }
+    }
+  }
+
+  void launch(ResourceBudget budget, List<NodeAddress> joinAddresses) {
+    List<String> arguments =
+        List.of(
+            "node",
+            "--data-dir", dataDirectory.toString(),
+            "--port", Integer.toString(address.port()),
+            "--memory", (budget.memoryBytes() >> 20) + "M",
+            "--loops", Integer.toString(budget.loopCount()),
+            "--join", joinAddresses.stream().map(NodeAddress::toString).collect(Collectors.joining(",")));
+    try {
+      launchedProcess = NodeLauncher.launch(budget, arguments, logFile);
+      Files.writeString(pidFile, launchedProcess.pid() + "\n");
+    } catch (IOException exception) {
+      throw new CommandException("cannot start node %d: %s", index, exception);
+    }
+  }
+
+  void waitUntilListening() throws InterruptedException {
+    waitWhileRunning(this::isListening, "listen for peers");
+  }
+
+  void waitUntilServing() throws InterruptedException {
+    waitWhileRunning(this::isServing, "accept SQL");
+  }
+
+  /** Waits for a shutdown in progress, and kills the node if that takes too long. */
+  void waitUntilStopped() throws InterruptedException {
+    if (!waitUntil(() -> !isRunning(), STOP_TIMEOUT)) {
+      kill();
+    }
+  }
+
+  private void waitWhileRunning(BooleanSupplier condition, String description) throws InterruptedException {
+    if (!waitUntil(() -> !isRunning() || condition.getAsBoolean(), START_TIMEOUT)) {
+      throw new CommandException("node %d did not %s within %d s. %s", index, description, START_TIMEOUT.toSeconds(), formatLogTail());
+    }
+    if (!isRunning()) {
+      throw new CommandException("node %d stopped while starting. %s", index, formatLogTail());
+    }
+  }
+
+  private boolean isListening() {
+    try (var _ = new Socket(LOOPBACK, address.getPeerPort())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private boolean isServing() {
+    try (var _ = SqlConnections.connect(address, "")) {
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
+  private String formatLogTail() {
+    try {
+      List<String> lines = Files.readAllLines(logFile);
+      return logFile + " ends with:\n" + String.join("\n", lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINE_COUNT), lines.size()));
+    } catch (IOException exception) {
+      return "Its log cannot be read: " + exception;
+    }
+  }
+
+  private static boolean isPortFree(int port) {
+    try (var _ = new ServerSocket(port, 1, LOOPBACK)) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Returns false on a timeout. */
+  private static boolean waitUntil(BooleanSupplier condition, Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+    return true;
+  }
+}

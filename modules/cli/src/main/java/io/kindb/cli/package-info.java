@@ -1,0 +1,2 @@
+/** The {@code kindb} command line. */
+package io.kindb.cli;

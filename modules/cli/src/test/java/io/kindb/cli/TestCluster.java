@@ -1,0 +1,135 @@
+package io.kindb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.kindb.cli.cluster.LocalCluster;
+import io.kindb.cli.cluster.LocalNode;
+import io.kindb.runtime.NodeAddress;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** A local cluster of real processes, which a test drives through the command line and JDBC. */
+final class TestCluster {
+  /** The exit status of a command, and what it wrote to both output streams. */
+  record Result(int exitStatus, String output) {}
+
+  private static final int RESERVED_NODE_COUNT = 8;
+
+  private final Path directory;
+  private final int basePort = findFreePorts();
+
+  TestCluster(Path directory) {
+    this.directory = directory;
+  }
+
+  static Result runCommand(Object... arguments) {
+    var output = new StringWriter();
+    var writer = new PrintWriter(output, true);
+    int exitStatus = Main.createCommandLine().setOut(writer).setErr(writer).execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
+    return new Result(exitStatus, output.toString());
+  }
+
+  /** Polls {@code condition}. The test's own timeout limits the wait. */
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(100);
+    }
+  }
+
+  void start() {
+    runClusterCommand("start", "--port", basePort, "--partitions", 16, "--memory", "512M", "--loops", 2);
+  }
+
+  void stop() {
+    runCommand("cluster", "stop", "--dir", directory);
+  }
+
+  /** Runs a subcommand of {@code kindb cluster}, which must succeed, and returns its output. */
+  String runClusterCommand(String name, Object... options) {
+    Result result = runCommand(Stream.concat(Stream.of("cluster", name, "--dir", directory), Stream.of(options)).toArray());
+    assertThat(result.exitStatus()).as(result.output()).isZero();
+    return result.output();
+  }
+
+  JsonNode getNodeStatus(int index) throws IOException {
+    return new ObjectMapper().readTree(runClusterCommand("status", "--json")).get("nodes").get(index);
+  }
+
+  LocalNode getNode(int index) {
+    return LocalCluster.open(directory).getNodes().get(index);
+  }
+
+  NodeAddress getAddress(int index) {
+    return new NodeAddress("127.0.0.1", basePort + index);
+  }
+
+  Connection connect(int index) throws SQLException {
+    return SqlConnections.connect(getAddress(index), "");
+  }
+
+  void execute(String sql) throws SQLException {
+    try (Connection connection = connect(0);
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Returns the first column of a query's result, retrying the query while it is refused. */
+  List<Long> queryNumbers(int index, String sql) throws SQLException {
+    while (true) {
+      try (Connection connection = connect(index);
+          Statement statement = connection.createStatement();
+          ResultSet rows = statement.executeQuery(sql)) {
+        var numbers = new ArrayList<Long>();
+        while (rows.next()) {
+          numbers.add(rows.getLong(1));
+        }
+        return numbers;
+      } catch (SQLException exception) {
+        if (!"40001".equals(exception.getSQLState())) {
+          throw exception;
+        }
+      }
+    }
+  }
+
+  void assertClean() {
+    Result result = runCommand("check", "--host", getAddress(0));
+    assertThat(result.exitStatus()).as(result.output()).isZero();
+  }
+
+  /** Stays below the ephemeral range, whose ports an outgoing connection may take at any time. */
+  private static int findFreePorts() {
+    while (true) {
+      int port = ThreadLocalRandom.current().nextInt(20_500, 21_000 - RESERVED_NODE_COUNT);
+      if (IntStream.range(port, port + RESERVED_NODE_COUNT).allMatch(TestCluster::areNodePortsFree)) {
+        return port;
+      }
+    }
+  }
+
+  private static boolean areNodePortsFree(int port) {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (var _ = new ServerSocket(port, 1, loopback);
+        var _ = new ServerSocket(new NodeAddress("", port).getPeerPort(), 1, loopback)) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

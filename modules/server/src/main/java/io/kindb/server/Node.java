@@ -1,0 +1,153 @@
+package io.kindb.server;
+
+import java.util.ArrayList;
+import io.kindb.integrity.cascade.CascadeDriver;
+import io.kindb.control.node.ControlNode;
+import io.kindb.runtime.EventLoop;
+import io.kindb.txn.Gateway;
+import io.kindb.replication.InvalidStoreException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.kindb.runtime.NodeRuntime;
+import org.jspecify.annotations.Nullable;
+import io.kindb.txn.recovery.ParticipantRecovery;
+import io.kindb.partition.PartitionHost;
+import io.kindb.runtime.Promise;
+import io.kindb.replication.Replica;
+import io.kindb.replication.ReplicationNode;
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.sql.session.SessionFactory;
+import io.kindb.replication.StateMachine;
+import io.kindb.storage.Storage;
+import io.kindb.runtime.Unit;
+/**
+ * One database node: replication, partitions, transactions, the control plane and SQL, on any
+ * runtime and store. The constructor registers handlers on every loop, so it is called before the
+ * loops run. The returned promises belong to loop 0.
+ */
+public final class Node implements AutoCloseable {
+  /** A reason why the process must stop this node. */
+  public sealed interface Exit {
+    /** The node was decommissioned or replaced. */
+    record Removed() implements Exit {}
+
+    /** The store is corrupt or was rolled back. The node may join again with an empty one. */
+    record InvalidStore(String reason) implements Exit {}
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final int METADATA_GROUP_ID = 0;
+  private static final long HAND_OVER_TIMEOUT_MILLIS = 2_000;
+
+  private final NodeRuntime runtime;
+  private final Storage storage;
+  private final NodeOptions options;
+  private final EventLoop controlLoop;
+  private final ControlNode control;
+  private final SqlLayer sql;
+  private final List<Gateway> gateways = new ArrayList<>();
+  private final List<PartitionHost> partitionHosts = new ArrayList<>();
+  private final List<SessionFactory> sessionFactories = new ArrayList<>();
+  private final Promise<Exit> exit = new Promise<>();
+  private @Nullable ReplicationNode replication;
+
+  /** Blocks on the disk. Throws {@link InvalidStoreException} if the node's identity is corrupt. */
+  public Node(NodeRuntime runtime, Storage storage, NodeOptions options) {
+    this.runtime = runtime;
+    this.storage = storage;
+    this.options = options;
+    var schemas = new SchemaRegistry();
+    controlLoop = runtime.getEventLoop(0);
+    control = new ControlNode(runtime, options.control(), schemas);
+    control.getRemoval().onValue(_ -> exit.complete(new Exit.Removed()));
+    sql = new SqlLayer(runtime, options, schemas, control);
+    for (EventLoop loop : runtime.getEventLoops()) {
+      Gateway gateway = Gateway.create(loop, runtime, control.getClusterView());
+      var services = new PartitionHost.Services(control::requestCatalog, new ParticipantRecovery(gateway), new CascadeDriver(gateway));
+      gateways.add(gateway);
+      partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.getHistoryBytes() / runtime.getEventLoops().size()));
+      sessionFactories.add(sql.createSessionFactory(gateway));
+    }
+  }
+
+  /**
+   * Joins the cluster and recovers the replicas. Called on loop 0. The result completes when the
+   * node can serve SQL, and never if {@link #getExit} completes first.
+   */
+  public Promise<Unit> start() {
+    var ready = new Promise<Unit>();
+    control
+        .joinCluster()
+        .map(this::openReplication)
+        .then(this::startControl)
+        .onComplete(
+            (_, failure) -> {
+              switch (failure) {
+                case null -> ready.complete(Unit.VALUE);
+                case InvalidStoreException invalidStore -> reportInvalidStore(invalidStore);
+                default -> throw failure;
+              }
+            });
+    return ready;
+  }
+
+  public Promise<Exit> getExit() {
+    return exit;
+  }
+
+  public SessionFactory getSessionFactory(EventLoop loop) {
+    return sessionFactories.get(loop.getIndex());
+  }
+
+  public PartitionHost getPartitionHost(EventLoop loop) {
+    return partitionHosts.get(loop.getIndex());
+  }
+
+  /** Passes every leadership to another node, so that a shutdown causes no election. On loop 0. */
+  public Promise<Unit> handOverLeaderships() {
+    ReplicationNode opened = replication;
+    if (opened == null) {
+      return Promise.done();
+    }
+    control.prepareShutdown();
+    var results = new ArrayList<Promise<Unit>>();
+    for (EventLoop loop : runtime.getEventLoops()) {
+      var result = new Promise<Unit>();
+      results.add(result);
+      loop.execute(
+          () -> opened.getHost(loop).handOverLeaderships(HAND_OVER_TIMEOUT_MILLIS).onValue(done -> controlLoop.execute(() -> result.complete(done))));
+    }
+    return Promise.all(results).map(_ -> Unit.VALUE);
+  }
+
+  /** Closes the log's files. Called after the loops have stopped. */
+  @Override
+  public void close() {
+    if (replication != null) {
+      replication.close();
+    }
+  }
+
+  /** Blocks loop 0, whose storage session the recovery uses. The node serves nothing yet. */
+  private ReplicationNode openReplication(int nodeId) {
+    LOGGER.info("recovering the replicas of nodeId={}", nodeId);
+    return ReplicationNode.open(runtime, storage, options.replication(), this::createStateMachine, this::reportInvalidStore);
+  }
+
+  private Promise<Unit> startControl(ReplicationNode opened) {
+    replication = opened;
+    return control.start(opened, gateways, sql.getRowEvaluator());
+  }
+
+  private StateMachine createStateMachine(Replica replica, byte @Nullable [] state) {
+    int groupId = replica.getGroupId();
+    return groupId == METADATA_GROUP_ID
+        ? control.createStateMachine(replica, state)
+        : getPartitionHost(runtime.getEventLoop(groupId)).createStateMachine(replica, state);
+  }
+
+  private void reportInvalidStore(InvalidStoreException exception) {
+    controlLoop.execute(() -> exit.complete(new Exit.InvalidStore(String.valueOf(exception.getMessage()))));
+  }
+}

@@ -1,0 +1,116 @@
+package io.kindb.server.process;
+
+import java.util.Arrays;
+import io.kindb.runtime.Disk;
+import io.kindb.runtime.netty.FileSystemDisk;
+import java.nio.file.Files;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.nio.file.Path;
+import java.util.Set;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+
+/**
+ * The locked directory of a node.
+ *
+ * <p>An invalid store is moved aside, never deleted, since it may hold the last copy of some data.
+ * The move begins with one durable marker and is repeated until it has finished, so a node never
+ * starts on part of a store.
+ */
+final class DataDirectory implements AutoCloseable {
+  static final String REMOVED_FILE_NAME = "removed";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final String FORMAT_FILE_NAME = "format";
+  private static final byte[] FORMAT = "KinDB data directory, version 1\n".getBytes(StandardCharsets.UTF_8);
+  private static final String STORAGE_DIRECTORY_NAME = "storage";
+  private static final String DISCARDED_PREFIX = "discarded";
+  private static final String MARKER_FILE_NAME = DISCARDED_PREFIX + "/reason";
+
+  /** The addresses of the former peers, through which the node joins again. */
+  private static final String PEERS_FILE_NAME = "control/peers";
+
+  private static final Set<String> PERMANENT_NAMES =
+      Set.of(FORMAT_FILE_NAME, FileSystemDisk.LOCK_FILE_NAME, FileSystemDisk.TEMPORARY_DIRECTORY_NAME, "lost+found");
+
+  private final Path root;
+  private final FileSystemDisk disk;
+
+  private DataDirectory(Path root, FileSystemDisk disk) {
+    this.root = root;
+    this.disk = disk;
+  }
+
+  static DataDirectory open(Path root) {
+    Path formatFile = root.resolve(FORMAT_FILE_NAME);
+    if (Files.isDirectory(root) && !Files.exists(formatFile) && !listStoreEntries(root).isEmpty()) {
+      throw new IllegalArgumentException(root + " is neither empty nor a KinDB data directory");
+    }
+    FileSystemDisk disk = FileSystemDisk.open(root);
+    byte[] format = disk.readFile(FORMAT_FILE_NAME);
+    if (format == null) {
+      disk.replaceFile(FORMAT_FILE_NAME, FORMAT);
+    } else if (!Arrays.equals(format, FORMAT)) {
+      disk.close();
+      throw new IllegalArgumentException(formatFile + " names a format that this version cannot read");
+    }
+    return new DataDirectory(root, disk);
+  }
+
+  Disk getDisk() {
+    return disk;
+  }
+
+  Path getStoragePath() {
+    return root.resolve(STORAGE_DIRECTORY_NAME);
+  }
+
+  void markRemoved() {
+    disk.replaceFile(REMOVED_FILE_NAME, new byte[0]);
+  }
+
+  /** Makes the next {@link #discardStoreIfInvalid} take effect, also after a restart. */
+  void markStoreInvalid(String reason) {
+    disk.replaceFile(MARKER_FILE_NAME, (reason + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Must be called while no file of the store is open. */
+  void discardStoreIfInvalid() {
+    if (disk.readFile(MARKER_FILE_NAME) == null) {
+      return;
+    }
+    for (String name : listStoreEntries(root)) {
+      if (!Files.exists(root.resolve(DISCARDED_PREFIX, name))) {
+        disk.rename(name, DISCARDED_PREFIX + "/" + name);
+      }
+    }
+    byte[] peers = disk.readFile(DISCARDED_PREFIX + "/" + PEERS_FILE_NAME);
+    if (peers != null) {
+      disk.replaceFile(PEERS_FILE_NAME, peers);
+    }
+    String finalName = DISCARDED_PREFIX + "-" + Instant.now().toEpochMilli();
+    disk.rename(DISCARDED_PREFIX, finalName);
+    LOGGER.warn("moved the invalid store to {}; delete it once the cluster is healthy", root.resolve(finalName));
+  }
+
+  @Override
+  public void close() {
+    disk.close();
+  }
+
+  private static List<String> listStoreEntries(Path root) {
+    try (Stream<Path> entries = Files.list(root)) {
+      return entries
+          .map(entry -> entry.getFileName().toString())
+          .filter(name -> !PERMANENT_NAMES.contains(name) && !name.startsWith(DISCARDED_PREFIX))
+          .toList();
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot list " + root + ": " + exception, exception);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.kindb.server.process;
+
+import io.kindb.runtime.CorruptDataException;
+import java.nio.file.Files;
+import io.kindb.replication.InvalidStoreException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.nio.file.Path;
+import io.kindb.sql.parser.SqlParser;
+import java.util.concurrent.TimeUnit;
+import io.kindb.runtime.Unit;
+import io.kindb.server.Node;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs a node in this process until it is removed from its cluster or receives SIGTERM. If its
+ * store proves invalid, the store is set aside and the node joins again, empty and with a new id.
+ */
+public final class NodeProcess {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+  private static final int FATAL_ERROR_EXIT_STATUS = 70;
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 25;
+
+  private final ServerOptions options;
+  private final DataDirectory directory;
+  private final CompletableFuture<Unit> shutdownRequest = new CompletableFuture<>();
+  private final CompletableFuture<Unit> termination = new CompletableFuture<>();
+
+  private NodeProcess(ServerOptions options, DataDirectory directory) {
+    this.options = options;
+    this.directory = directory;
+  }
+
+  /** Blocks until the node has stopped. */
+  public static void run(ServerOptions options) {
+    if (isRemoved(options.dataDirectory())) {
+      throw new IllegalArgumentException(
+          "the node in " + options.dataDirectory() + " was removed from its cluster; use an empty directory to join again");
+    }
+    try (DataDirectory directory = DataDirectory.open(options.dataDirectory())) {
+      new NodeProcess(options, directory).runUntilStopped();
+    }
+  }
+
+  /** Returns whether the node of {@code dataDirectory} has learned that it is no longer a member. */
+  public static boolean isRemoved(Path dataDirectory) {
+    return Files.exists(dataDirectory.resolve(DataDirectory.REMOVED_FILE_NAME));
+  }
+
+  private void runUntilStopped() {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::requestShutdown, "shutdown"));
+    Thread.ofPlatform().daemon().name("parser-warm-up").start(SqlParser::warmUp);
+    try {
+      boolean storeValid;
+      do {
+        directory.discardStoreIfInvalid();
+        storeValid = runServer();
+      } while (!storeValid && !shutdownRequest.isDone());
+      LOGGER.info("stopped");
+    } finally {
+      termination.complete(Unit.VALUE);
+    }
+  }
+
+  /** Returns false if the server ended because its store is invalid. */
+  private boolean runServer() {
+    try (var server = new Server(options, directory, this::haltOnFatalError)) {
+      server.start();
+      CompletableFuture<Node.Exit> exit = server.getExit();
+      CompletableFuture.anyOf(exit, shutdownRequest).join();
+      if (!exit.isDone()) {
+        server.drain();
+        return true;
+      }
+      return switch (exit.join()) {
+        case Node.Exit.Removed _ -> {
+          LOGGER.info("this node was removed from the cluster");
+          directory.markRemoved();
+          yield true;
+        }
+        case Node.Exit.InvalidStore(String reason) -> markStoreInvalid(reason);
+      };
+    } catch (InvalidStoreException | CorruptDataException exception) {
+      return markStoreInvalid(String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private boolean markStoreInvalid(String reason) {
+    LOGGER.error("the store is invalid: {}", reason);
+    directory.markStoreInvalid(reason);
+    return false;
+  }
+
+  private void requestShutdown() {
+    shutdownRequest.complete(Unit.VALUE);
+    termination.completeOnTimeout(Unit.VALUE, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+  }
+
+  /** Halts without cleanup, because the state in memory can no longer be trusted. */
+  private void haltOnFatalError(Throwable error) {
+    try {
+      LOGGER.error("halting after a fatal error", error);
+      if (error.getCause() instanceof CorruptDataException corruption) {
+        markStoreInvalid(String.valueOf(corruption.getMessage()));
+      }
+    } finally {
+      Runtime.getRuntime().halt(FATAL_ERROR_EXIT_STATUS);
+    }
+  }
+}

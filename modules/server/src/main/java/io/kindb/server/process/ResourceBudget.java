@@ -1,0 +1,46 @@
+package io.kindb.server.process;
+
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Divides a node's memory and processors among its components.
+ *
+ * @param memoryBytes the limit on the whole process, of which the launcher gives 40% to the heap
+ */
+public record ResourceBudget(long memoryBytes, int loopCount) {
+  public static final long MIN_MEMORY_BYTES = 512L << 20;
+  public static final int MAX_LOOP_COUNT = 256;
+
+  /** Class metadata, compiled code, thread stacks, collector tables and network buffers. */
+  private static final long FIXED_OVERHEAD_BYTES = 224L << 20;
+
+  private static final int MAX_DEFAULT_LOOP_COUNT = 16;
+
+  public static long getMachineMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /** Leaves a third of the processors to compaction, the log's syncs and garbage collection. */
+  public static int computeDefaultLoopCount(int processorCount) {
+    return Math.clamp(processorCount * 2L / 3, 1, MAX_DEFAULT_LOOP_COUNT);
+  }
+
+  /** Returns the size of RocksDB's memtables and cache. The rest is left to the page cache. */
+  long getStorageBytes() {
+    return (memoryBytes - getHeapBytes() - FIXED_OVERHEAD_BYTES) * 2 / 3;
+  }
+
+  int getCompactionThreadCount() {
+    return Math.max(2, loopCount);
+  }
+
+  int getSendBufferLimitBytes() {
+    return Math.clamp(getHeapBytes() / 16 / loopCount, 8 << 20, 64 << 20);
+  }
+
+  private long getHeapBytes() {
+    return memoryBytes * 2 / 5;
+  }
+}
