@@ -3,8 +3,8 @@ package io.kindb.cli;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.runtime.NodeAddress;
-import io.kindb.runtime.netty.PeerClient;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.netty.PeerClient;
 import java.time.Duration;
 
 /** Sends administrative requests to one node, repeating each until it has a final answer. */

@@ -1,9 +1,9 @@
 package io.kindb.cli;
 
-import java.util.Locale;
 import io.kindb.runtime.NodeAddress;
-import java.util.Objects;
 import io.kindb.server.process.ResourceBudget;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
@@ -23,7 +23,8 @@ final class Arguments {
 
   /** Parses {@code HOST}, {@code HOST:PORT} or {@code [IPV6]:PORT}. */
   static final class AddressConverter implements ITypeConverter<NodeAddress> {
-    private static final Pattern ADDRESS = Pattern.compile("(?:\\[([^\\]]+)]|([^\\s:\\[\\]]+))(?::(\\d{1,5}))?");
+    private static final Pattern ADDRESS =
+        Pattern.compile("(?:\\[([^\\]]+)]|([^\\s:\\[\\]]+))(?::(\\d{1,5}))?");
 
     @Override
     public NodeAddress convert(String text) {
@@ -31,10 +32,12 @@ final class Arguments {
       if (matcher.matches()) {
         int port = matcher.group(3) == null ? DEFAULT_PORT : Integer.parseInt(matcher.group(3));
         if (port >= 1 && port <= MAX_PORT) {
-          return new NodeAddress(Objects.requireNonNullElse(matcher.group(1), matcher.group(2)), port);
+          return new NodeAddress(
+              Objects.requireNonNullElse(matcher.group(1), matcher.group(2)), port);
         }
       }
-      throw new TypeConversionException("expected HOST:PORT with a port up to %d, but found '%s'".formatted(MAX_PORT, text));
+      throw new TypeConversionException(
+          "expected HOST:PORT with a port up to %d, but found '%s'".formatted(MAX_PORT, text));
     }
   }
 
@@ -46,11 +49,15 @@ final class Arguments {
     public Long convert(String text) {
       Matcher matcher = SIZE.matcher(text.toUpperCase(Locale.ROOT));
       if (!matcher.matches()) {
-        throw new TypeConversionException("expected a size such as 512M or 4G, but found '" + text + "'");
+        throw new TypeConversionException(
+            "expected a size such as 512M or 4G, but found '" + text + "'");
       }
-      long sizeBytes = Long.parseLong(matcher.group(1)) << (20 + 10 * "MGT".indexOf(matcher.group(2)));
+      long sizeBytes =
+          Long.parseLong(matcher.group(1)) << (20 + 10 * "MGT".indexOf(matcher.group(2)));
       if (sizeBytes < ResourceBudget.MIN_MEMORY_BYTES) {
-        throw new TypeConversionException("a node needs at least %dM, but found '%s'".formatted(ResourceBudget.MIN_MEMORY_BYTES >> 20, text));
+        throw new TypeConversionException(
+            "a node needs at least %dM, but found '%s'"
+                .formatted(ResourceBudget.MIN_MEMORY_BYTES >> 20, text));
       }
       return sizeBytes;
     }

@@ -1,21 +1,23 @@
 package io.kindb.cli;
 
-import java.util.ArrayList;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import picocli.CommandLine.Command;
 
 /** {@code kindb check}, which prints the view {@code kindb.check}. */
 @Command(
     name = "check",
-    description = "Audit a cluster for orphans, missing index entries and diverged replicas. Exit with 0 only if there are none.")
+    description =
+        "Audit a cluster for orphans, missing index entries and diverged replicas. Exit with 0 only if there are none.")
 final class CheckCommand extends HostCommand {
   @Override
   void execute() {
     int violationCount = 0;
-    try (Connection connection = SqlConnections.connect(host, credentialOptions.readCredentials().password());
+    try (Connection connection =
+            SqlConnections.connect(host, credentialOptions.readCredentials().password());
         Statement statement = connection.createStatement();
         ResultSet violations = statement.executeQuery("SELECT * FROM kindb.check")) {
       while (violations.next()) {
@@ -23,7 +25,8 @@ final class CheckCommand extends HostCommand {
         violationCount++;
       }
     } catch (SQLException exception) {
-      throw new CommandException("the audit through %s did not finish: %s", host, exception.getMessage());
+      throw new CommandException(
+          "the audit through %s did not finish: %s", host, exception.getMessage());
     }
     if (violationCount > 0) {
       throw new CommandException("the audit found %d violations", violationCount);

@@ -1,19 +1,19 @@
 package io.kindb.cli;
 
-import io.kindb.control.AdminRequest;
-import java.util.List;
-import io.kindb.runtime.NodeAddress;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.kindb.server.process.ResourceBudget;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kindb.cli.cluster.ClusterDefinition;
 import io.kindb.cli.cluster.LocalCluster;
 import io.kindb.cli.cluster.LocalNode;
+import io.kindb.control.AdminRequest;
+import io.kindb.runtime.NodeAddress;
+import io.kindb.server.process.ResourceBudget;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,16 +23,26 @@ import picocli.CommandLine.Option;
     description = "Run a cluster on this machine, one process per node.",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
-      ClusterCommand.Start.class, ClusterCommand.AddNode.class, ClusterCommand.StartNode.class,
-      ClusterCommand.Status.class, ClusterCommand.Stop.class
+      ClusterCommand.Start.class,
+      ClusterCommand.AddNode.class,
+      ClusterCommand.StartNode.class,
+      ClusterCommand.Status.class,
+      ClusterCommand.Stop.class
     })
 final class ClusterCommand {
-  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Show this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
   boolean helpRequested;
 
   @SuppressWarnings("NullAway.Init")
   abstract static class DirectoryCommand extends Subcommand {
-    @Option(names = "--dir", paramLabel = "D", required = true, description = "Directory for the cluster's data and logs.")
+    @Option(
+        names = "--dir",
+        paramLabel = "D",
+        required = true,
+        description = "Directory for the cluster's data and logs.")
     Path directory;
 
     final void printStarted(LocalNode node) {
@@ -40,23 +50,45 @@ final class ClusterCommand {
     }
   }
 
-  @Command(name = "start", description = "Start a new cluster, or restart one with its data.", sortOptions = false)
+  @Command(
+      name = "start",
+      description = "Start a new cluster, or restart one with its data.",
+      sortOptions = false)
   static final class Start extends DirectoryCommand {
     private static final int DEFAULT_NODE_COUNT = 3;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "Node count. Default: " + DEFAULT_NODE_COUNT + ".")
+    @Option(
+        names = "--nodes",
+        paramLabel = "N",
+        description = "Node count. Default: " + DEFAULT_NODE_COUNT + ".")
     @Nullable Integer nodeCount;
 
-    @Option(names = "--partitions", paramLabel = "N", description = "Partition count. Default: " + AdminRequest.DEFAULT_PARTITION_COUNT + ".")
+    @Option(
+        names = "--partitions",
+        paramLabel = "N",
+        description = "Partition count. Default: " + AdminRequest.DEFAULT_PARTITION_COUNT + ".")
     @Nullable Integer partitionCount;
 
-    @Option(names = "--port", paramLabel = "P", description = "SQL port of node 0. The cluster uses ports below P + 3000. Default: " + Arguments.DEFAULT_PORT + ".")
+    @Option(
+        names = "--port",
+        paramLabel = "P",
+        description =
+            "SQL port of node 0. The cluster uses ports below P + 3000. Default: "
+                + Arguments.DEFAULT_PORT
+                + ".")
     @Nullable Integer basePort;
 
-    @Option(names = "--memory", paramLabel = "SIZE", converter = Arguments.MemoryConverter.class, description = "Memory of each node. Default: a share of the machine's.")
+    @Option(
+        names = "--memory",
+        paramLabel = "SIZE",
+        converter = Arguments.MemoryConverter.class,
+        description = "Memory of each node. Default: a share of the machine's.")
     @Nullable Long memoryBytes;
 
-    @Option(names = "--loops", paramLabel = "N", description = "Event loops of each node. Default: a share of the processors.")
+    @Option(
+        names = "--loops",
+        paramLabel = "N",
+        description = "Event loops of each node. Default: a share of the processors.")
     @Nullable Integer loopCount;
 
     @Override
@@ -65,14 +97,22 @@ final class ClusterCommand {
       checkRange("--partitions", partitionCount, 1, Arguments.MAX_PARTITION_COUNT);
       checkRange("--port", basePort, 1, Arguments.MAX_PORT - ClusterDefinition.MAX_NODE_COUNT);
       checkRange("--loops", loopCount, 1, ResourceBudget.MAX_LOOP_COUNT);
-      ClusterDefinition base = LocalCluster.exists(directory) ? readExistingDefinition() : createDefinition();
+      ClusterDefinition base =
+          LocalCluster.exists(directory) ? readExistingDefinition() : createDefinition();
       ResourceBudget budget =
           new ResourceBudget(
               Objects.requireNonNullElse(memoryBytes, base.budget().memoryBytes()),
               Objects.requireNonNullElse(loopCount, base.budget().loopCount()));
       LocalCluster cluster = LocalCluster.start(directory, base.withBudget(budget));
-      printLine("A cluster of %d nodes is running. Connect with:", cluster.getNodes().stream().filter(LocalNode::isRunning).count());
-      NodeAddress address = cluster.getNodes().stream().filter(LocalNode::isRunning).findFirst().orElseThrow().getAddress();
+      printLine(
+          "A cluster of %d nodes is running. Connect with:",
+          cluster.getNodes().stream().filter(LocalNode::isRunning).count());
+      NodeAddress address =
+          cluster.getNodes().stream()
+              .filter(LocalNode::isRunning)
+              .findFirst()
+              .orElseThrow()
+              .getAddress();
       printLine("  psql -h %s -p %d -U kindb kindb", address.host(), address.port());
     }
 
@@ -89,21 +129,28 @@ final class ClusterCommand {
       checkUnchanged("--partitions", partitionCount, existing.partitionCount());
       checkUnchanged("--port", basePort, existing.basePort());
       if (nodeCount != null && nodeCount > existing.nodeCount()) {
-        throw new CommandException("the cluster in %s has %d nodes; add more with 'kindb cluster add-node'", directory, existing.nodeCount());
+        throw new CommandException(
+            "the cluster in %s has %d nodes; add more with 'kindb cluster add-node'",
+            directory, existing.nodeCount());
       }
       return existing;
     }
 
     private void checkUnchanged(String optionName, @Nullable Integer requested, int existing) {
       if (requested != null && requested != existing) {
-        throw new CommandException("the cluster in %s was created with %s %d, which cannot be changed", directory, optionName, existing);
+        throw new CommandException(
+            "the cluster in %s was created with %s %d, which cannot be changed",
+            directory, optionName, existing);
       }
     }
   }
 
   @Command(name = "add-node", description = "Add nodes. Rebalancing follows by itself.")
   static final class AddNode extends DirectoryCommand {
-    @Option(names = "--count", paramLabel = "N", description = "Number of nodes to add. Default: ${DEFAULT-VALUE}.")
+    @Option(
+        names = "--count",
+        paramLabel = "N",
+        description = "Number of nodes to add. Default: ${DEFAULT-VALUE}.")
     int count = 1;
 
     @Override
@@ -116,7 +163,11 @@ final class ClusterCommand {
 
   @Command(name = "start-node", description = "Start a stopped or killed node again.")
   static final class StartNode extends DirectoryCommand {
-    @Option(names = "--node", paramLabel = "I", required = true, description = "Index of the node, from 0.")
+    @Option(
+        names = "--node",
+        paramLabel = "I",
+        required = true,
+        description = "Index of the node, from 0.")
     int index;
 
     @Override
@@ -145,7 +196,13 @@ final class ClusterCommand {
       printLine(ROW_FORMAT, "INDEX", "PID", "SQL PORT", "STATE", "DATA DIRECTORY");
       for (LocalNode node : nodes) {
         Optional<String> pid = node.findProcess().map(process -> Long.toString(process.pid()));
-        printLine(ROW_FORMAT, node.getIndex(), pid.orElse("-"), node.getAddress().port(), pid.isPresent() ? "running" : "stopped", node.getDataDirectory());
+        printLine(
+            ROW_FORMAT,
+            node.getIndex(),
+            pid.orElse("-"),
+            node.getAddress().port(),
+            pid.isPresent() ? "running" : "stopped",
+            node.getDataDirectory());
       }
     }
 
@@ -154,7 +211,8 @@ final class ClusterCommand {
       ArrayNode entries = status.putArray("nodes");
       for (LocalNode node : nodes) {
         Optional<Long> pid = node.findProcess().map(ProcessHandle::pid);
-        entries.addObject()
+        entries
+            .addObject()
             .put("index", node.getIndex())
             .put("pid", pid.orElse(null))
             .put("sql_port", node.getAddress().port())

@@ -1,6 +1,7 @@
 package io.kindb.cli;
 
 import org.jspecify.annotations.Nullable;
+
 /** A failure whose message tells the operator what is wrong. */
 public final class CommandException extends RuntimeException {
   private static final long serialVersionUID = 1;

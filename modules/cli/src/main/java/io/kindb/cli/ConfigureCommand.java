@@ -11,10 +11,16 @@ final class ConfigureCommand extends HostCommand {
   @Option(names = "--replicas", paramLabel = "N", description = "Replicas of each partition.")
   @Nullable Integer replicaCount;
 
-  @Option(names = "--moves-per-minute", paramLabel = "N", description = "Limit on replica moves; 0 suspends them.")
+  @Option(
+      names = "--moves-per-minute",
+      paramLabel = "N",
+      description = "Limit on replica moves; 0 suspends them.")
   @Nullable Integer movesPerMinute;
 
-  @Option(names = "--dead-node-timeout", paramLabel = "SECONDS", description = "Silence after which a node's replicas are re-created elsewhere.")
+  @Option(
+      names = "--dead-node-timeout",
+      paramLabel = "SECONDS",
+      description = "Silence after which a node's replicas are re-created elsewhere.")
   @Nullable Integer deadNodeTimeoutSeconds;
 
   @Override

@@ -2,9 +2,9 @@ package io.kindb.cli;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
-import java.util.Comparator;
-import io.kindb.runtime.NodeAddress;
 import io.kindb.control.NodeStatus;
+import io.kindb.runtime.NodeAddress;
+import java.util.Comparator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -13,15 +13,21 @@ import picocli.CommandLine.Option;
 final class DecommissionCommand extends HostCommand {
   private static final long POLL_INTERVAL_MILLIS = 500;
 
-  @Option(names = "--node", paramLabel = "ID", required = true, description = "The node_id from kindb.nodes.")
+  @Option(
+      names = "--node",
+      paramLabel = "ID",
+      required = true,
+      description = "The node_id from kindb.nodes.")
   int nodeId;
 
   @Override
   void execute() throws InterruptedException {
     checkRange("--node", nodeId, 1, Integer.MAX_VALUE);
-    try (var client = new AdminClient(findRemainingNode(), credentialOptions.readCredentials().clusterSecret())) {
+    try (var client =
+        new AdminClient(findRemainingNode(), credentialOptions.readCredentials().clusterSecret())) {
       int reportedCount = -1;
-      while (client.send(new AdminRequest.Decommission(nodeId)) instanceof AdminResponse.Decommissioning(int remainingCount)) {
+      while (client.send(new AdminRequest.Decommission(nodeId))
+          instanceof AdminResponse.Decommissioning(int remainingCount)) {
         if (remainingCount != reportedCount) {
           printLine("Node %d has %d replicas left.", nodeId, remainingCount);
           reportedCount = remainingCount;

@@ -3,21 +3,30 @@ package io.kindb.cli;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.ClusterSettings;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code kindb init}. */
 @Command(name = "init", description = "Form a new cluster from started nodes, once.")
 final class InitCommand extends HostCommand {
-  @Option(names = "--partitions", paramLabel = "N", description = "Partition count, which is fixed for good. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "Partition count, which is fixed for good. Default: ${DEFAULT-VALUE}.")
   int partitionCount = AdminRequest.DEFAULT_PARTITION_COUNT;
 
-  @Option(names = "--replicas", paramLabel = "N", description = "Replicas of each partition. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "Replicas of each partition. Default: ${DEFAULT-VALUE}.")
   int replicaCount = ClusterSettings.DEFAULT.replicaCount();
 
-  @Option(names = "--min-nodes", paramLabel = "N", description = "Wait until this many nodes are found. Default: the replica count.")
+  @Option(
+      names = "--min-nodes",
+      paramLabel = "N",
+      description = "Wait until this many nodes are found. Default: the replica count.")
   @Nullable Integer minimumNodeCount;
 
   @Override
@@ -25,7 +34,11 @@ final class InitCommand extends HostCommand {
     checkRange("--partitions", partitionCount, 1, Arguments.MAX_PARTITION_COUNT);
     checkRange("--replicas", replicaCount, 1, Arguments.MAX_REPLICA_COUNT);
     checkRange("--min-nodes", minimumNodeCount, 1, Short.MAX_VALUE);
-    var request = new AdminRequest.Initialize(partitionCount, replicaCount, Objects.requireNonNullElse(minimumNodeCount, replicaCount));
+    var request =
+        new AdminRequest.Initialize(
+            partitionCount,
+            replicaCount,
+            Objects.requireNonNullElse(minimumNodeCount, replicaCount));
     try (AdminClient client = openAdminClient()) {
       if (!(client.send(request) instanceof AdminResponse.Initialized(int nodeCount))) {
         throw new CommandException("the node at %s already belongs to a cluster", host);

@@ -1,12 +1,10 @@
 package io.kindb.cli;
 
-
 import io.kindb.bench.BenchCommand;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ScopeType;
 
 /** The entry point. The exit status is 0 on success, 1 on a failure and 2 on invalid arguments. */
 @Command(
@@ -15,14 +13,26 @@ import picocli.CommandLine.ScopeType;
     version = "KinDB 0.1.0",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
-      ClusterCommand.class, NodeCommand.class, InitCommand.class, StatusCommand.class, ConfigureCommand.class,
-      DecommissionCommand.class, CheckCommand.class, BenchCommand.class
+      ClusterCommand.class,
+      NodeCommand.class,
+      InitCommand.class,
+      StatusCommand.class,
+      ConfigureCommand.class,
+      DecommissionCommand.class,
+      CheckCommand.class,
+      BenchCommand.class
     })
 public final class Main {
-  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Show this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
   boolean helpRequested;
 
-  @Option(names = {"-V", "--version"}, versionHelp = true, description = "Show the version.")
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Show the version.")
   boolean versionRequested;
 
   public static void main(String[] arguments) {
@@ -49,7 +59,9 @@ public final class Main {
 
   /** Prints a stack trace only for an exception that indicates a defect. */
   private static int reportFailure(Exception exception, CommandLine command) throws Exception {
-    if (!(exception instanceof CommandException || exception instanceof UncheckedIOException || exception instanceof IllegalArgumentException)) {
+    if (!(exception instanceof CommandException
+        || exception instanceof UncheckedIOException
+        || exception instanceof IllegalArgumentException)) {
       throw exception;
     }
     command.getErr().println("error: " + exception.getMessage());

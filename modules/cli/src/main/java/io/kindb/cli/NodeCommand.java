@@ -1,16 +1,16 @@
 package io.kindb.cli;
 
-import io.kindb.pgwire.PgServerOptions;
 import io.kindb.control.ControlOptions;
-import java.util.List;
+import io.kindb.pgwire.PgServerOptions;
 import io.kindb.runtime.NodeAddress;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import io.kindb.server.process.NodeProcess;
 import io.kindb.server.process.ResourceBudget;
 import io.kindb.server.process.ServerOptions;
-import io.kindb.server.process.NodeProcess;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,34 +19,72 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run one node in the foreground.", sortOptions = false)
 @SuppressWarnings("NullAway.Init")
 final class NodeCommand extends Subcommand {
-  @Option(names = "--data-dir", paramLabel = "D", required = true, description = "Directory for everything that the node stores.")
+  @Option(
+      names = "--data-dir",
+      paramLabel = "D",
+      required = true,
+      description = "Directory for everything that the node stores.")
   Path dataDirectory;
 
-  @Option(names = "--advertise", paramLabel = "HOST", description = "Name or address at which other nodes reach this one. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description =
+          "Name or address at which other nodes reach this one. Default: ${DEFAULT-VALUE}.")
   String advertisedHost = "127.0.0.1";
 
-  @Option(names = "--listen", paramLabel = "ADDR", description = "Address to listen on. Any but loopback needs a password and a cluster secret. Default: the advertised one.")
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDR",
+      description =
+          "Address to listen on. Any but loopback needs a password and a cluster secret. Default: the advertised one.")
   @Nullable String listenHost;
 
-  @Option(names = "--port", paramLabel = "P", description = "SQL port. Peers connect to P + 1000. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "SQL port. Peers connect to P + 1000. Default: ${DEFAULT-VALUE}.")
   int port = Arguments.DEFAULT_PORT;
 
-  @Option(names = "--join", paramLabel = "HOST:PORT", split = ",", converter = Arguments.AddressConverter.class, description = "SQL addresses of other nodes.")
+  @Option(
+      names = "--join",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      converter = Arguments.AddressConverter.class,
+      description = "SQL addresses of other nodes.")
   List<NodeAddress> joinAddresses = List.of();
 
-  @Option(names = "--zone", paramLabel = "Z", description = "Failure domain. Replicas are spread over zones.")
+  @Option(
+      names = "--zone",
+      paramLabel = "Z",
+      description = "Failure domain. Replicas are spread over zones.")
   String zone = "";
 
-  @Option(names = "--memory", paramLabel = "SIZE", converter = Arguments.MemoryConverter.class, description = "Memory of the whole process, such as 512M or 8G. Default: the machine's.")
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Arguments.MemoryConverter.class,
+      description = "Memory of the whole process, such as 512M or 8G. Default: the machine's.")
   long memoryBytes = ResourceBudget.getMachineMemoryBytes();
 
-  @Option(names = "--loops", paramLabel = "N", description = "Event loops; best equal on all nodes. Default on this machine: ${DEFAULT-VALUE}.")
-  int loopCount = ResourceBudget.computeDefaultLoopCount(Runtime.getRuntime().availableProcessors());
+  @Option(
+      names = "--loops",
+      paramLabel = "N",
+      description =
+          "Event loops; best equal on all nodes. Default on this machine: ${DEFAULT-VALUE}.")
+  int loopCount =
+      ResourceBudget.computeDefaultLoopCount(Runtime.getRuntime().availableProcessors());
 
-  @Option(names = "--tls-cert-file", paramLabel = "FILE", description = "PEM certificate chain that enables TLS for clients.")
+  @Option(
+      names = "--tls-cert-file",
+      paramLabel = "FILE",
+      description = "PEM certificate chain that enables TLS for clients.")
   @Nullable Path certificateFile;
 
-  @Option(names = "--tls-key-file", paramLabel = "FILE", description = "PEM private key of that certificate.")
+  @Option(
+      names = "--tls-key-file",
+      paramLabel = "FILE",
+      description = "PEM private key of that certificate.")
   @Nullable Path keyFile;
 
   @Mixin CredentialOptions credentialOptions = new CredentialOptions();
@@ -57,7 +95,8 @@ final class NodeCommand extends Subcommand {
     checkRange("--loops", loopCount, 1, ResourceBudget.MAX_LOOP_COUNT);
     InetAddress advertisedAddress = resolveHost("--advertise", advertisedHost);
     if (advertisedAddress.isAnyLocalAddress()) {
-      throw new CommandException("--advertise needs an address that other nodes can reach, but is %s", advertisedHost);
+      throw new CommandException(
+          "--advertise needs an address that other nodes can reach, but is %s", advertisedHost);
     }
     NodeProcess.run(
         new ServerOptions(
@@ -85,7 +124,9 @@ final class NodeCommand extends Subcommand {
     try {
       return InetAddress.getByName(host);
     } catch (UnknownHostException _) {
-      throw new CommandException("%s needs a host name or an address without a port, but '%s' does not resolve", optionName, host);
+      throw new CommandException(
+          "%s needs a host name or an address without a port, but '%s' does not resolve",
+          optionName, host);
     }
   }
 }

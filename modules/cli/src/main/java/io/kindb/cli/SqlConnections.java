@@ -16,6 +16,7 @@ public final class SqlConnections {
     properties.setProperty("password", password);
     properties.setProperty("loginTimeout", "10");
     String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
-    return DriverManager.getConnection("jdbc:postgresql://%s:%d/kindb".formatted(host, address.port()), properties);
+    return DriverManager.getConnection(
+        "jdbc:postgresql://%s:%d/kindb".formatted(host, address.port()), properties);
   }
 }

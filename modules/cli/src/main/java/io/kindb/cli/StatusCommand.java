@@ -16,11 +16,23 @@ final class StatusCommand extends HostCommand {
     try (AdminClient client = openAdminClient()) {
       var status = (AdminResponse.Status) client.send(new AdminRequest.GetStatus());
       ClusterSettings settings = status.settings();
-      printLine("%d partitions, %d replicas each, %d pending moves", status.partitionCount(), settings.replicaCount(), status.pendingMoveCount());
-      printLine("At most %d moves a minute; a node is replaced after %d s of silence", settings.movesPerMinute(), settings.deadNodeTimeoutSeconds());
+      printLine(
+          "%d partitions, %d replicas each, %d pending moves",
+          status.partitionCount(), settings.replicaCount(), status.pendingMoveCount());
+      printLine(
+          "At most %d moves a minute; a node is replaced after %d s of silence",
+          settings.movesPerMinute(), settings.deadNodeTimeoutSeconds());
       printLine(ROW_FORMAT, "NODE", "ADDRESS", "ZONE", "STATE", "CATALOG", "REPLICAS", "LEADERS");
       for (NodeStatus node : status.nodes()) {
-        printLine(ROW_FORMAT, node.nodeId(), node.address(), node.zone(), node.state(), node.catalogVersion(), node.replicaCount(), node.leaderCount());
+        printLine(
+            ROW_FORMAT,
+            node.nodeId(),
+            node.address(),
+            node.zone(),
+            node.state(),
+            node.catalogVersion(),
+            node.replicaCount(),
+            node.leaderCount());
       }
     }
   }

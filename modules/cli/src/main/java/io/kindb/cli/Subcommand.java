@@ -1,10 +1,11 @@
 package io.kindb.cli;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
+
 import java.io.PrintWriter;
+import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -14,7 +15,10 @@ import picocli.CommandLine.Spec;
 abstract class Subcommand implements Callable<Integer> {
   @Spec @Nullable CommandSpec spec;
 
-  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Show this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
   boolean helpRequested;
 
   abstract void execute() throws InterruptedException;
@@ -35,7 +39,8 @@ abstract class Subcommand implements Callable<Integer> {
   final void checkRange(String optionName, @Nullable Integer value, int minimum, int maximum) {
     if (value != null && (value < minimum || value > maximum)) {
       throw new CommandLine.ParameterException(
-          getCommandLine(), "%s must be between %d and %d, but is %d".formatted(optionName, minimum, maximum, value));
+          getCommandLine(),
+          "%s must be between %d and %d, but is %d".formatted(optionName, minimum, maximum, value));
     }
   }
 

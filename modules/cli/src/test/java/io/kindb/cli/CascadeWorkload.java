@@ -1,23 +1,24 @@
 package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
+
 import io.kindb.runtime.Unit;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Clients that create projects with tasks and delete every second project, recording what was
@@ -52,7 +53,9 @@ final class CascadeWorkload {
   /** Waits until {@code count} further deletes have been acknowledged, or a client has failed. */
   void waitForDeletes(int count) throws Exception {
     int expectedCount = deletedProjectIds.size() + count;
-    TestCluster.waitUntil(() -> deletedProjectIds.size() >= expectedCount || clients.stream().anyMatch(Future::isDone));
+    TestCluster.waitUntil(
+        () ->
+            deletedProjectIds.size() >= expectedCount || clients.stream().anyMatch(Future::isDone));
   }
 
   void stop() throws ExecutionException, InterruptedException {
@@ -65,11 +68,15 @@ final class CascadeWorkload {
 
   /** Checks the tables against the acknowledgements, once all cascades have completed. */
   void verify() throws Exception {
-    TestCluster.waitUntil(() -> cluster.queryNumbers(0, "SELECT count(*) FROM kindb.cascades").getFirst() == 0);
+    TestCluster.waitUntil(
+        () -> cluster.queryNumbers(0, "SELECT count(*) FROM kindb.cascades").getFirst() == 0);
     var projectIds = new HashSet<>(cluster.queryNumbers(0, "SELECT id FROM projects"));
     Map<Long, Long> taskCountsByProjectId =
-        cluster.queryNumbers(1, "SELECT project_id FROM tasks").stream().collect(Collectors.groupingBy(id -> id, Collectors.counting()));
-    assertThat(retainedProjectIds).isNotEmpty().allMatch(taskCountsByProjectId::containsKey, "has its tasks");
+        cluster.queryNumbers(1, "SELECT project_id FROM tasks").stream()
+            .collect(Collectors.groupingBy(id -> id, Collectors.counting()));
+    assertThat(retainedProjectIds)
+        .isNotEmpty()
+        .allMatch(taskCountsByProjectId::containsKey, "has its tasks");
     assertThat(deletedProjectIds).isNotEmpty().noneMatch(projectIds::contains);
     assertThat(taskCountsByProjectId.keySet()).allMatch(projectIds::contains, "has its project");
     assertThat(taskCountsByProjectId.values()).containsOnly((long) TASKS_PER_PROJECT);
@@ -104,7 +111,8 @@ final class CascadeWorkload {
     if (projectId % 2 == 0) {
       retainedProjectIds.add(projectId);
     } else {
-      assertThat(statement.executeUpdate("DELETE FROM projects WHERE id = " + projectId)).isEqualTo(1);
+      assertThat(statement.executeUpdate("DELETE FROM projects WHERE id = " + projectId))
+          .isEqualTo(1);
       deletedProjectIds.add(projectId);
     }
   }

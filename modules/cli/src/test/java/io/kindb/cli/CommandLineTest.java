@@ -1,12 +1,13 @@
 package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Files;
+
 import io.kindb.runtime.NodeAddress;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import java.io.IOException;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,7 +31,10 @@ class CommandLineTest {
           """)
   void explainsInvalidArguments(String commandLine, int exitStatus, String message) {
     TestCluster.Result result =
-        TestCluster.runCommand(Stream.of(commandLine.split(" ")).map(word -> word.replace("DIR", directory.toString())).toArray());
+        TestCluster.runCommand(
+            Stream.of(commandLine.split(" "))
+                .map(word -> word.replace("DIR", directory.toString()))
+                .toArray());
     assertThat(result.output()).contains(message).doesNotContain("\tat ");
     assertThat(result.exitStatus()).isEqualTo(exitStatus);
   }
@@ -38,12 +42,14 @@ class CommandLineTest {
   @Test
   void refusesADataDirectoryWithOtherFiles() throws IOException {
     Files.writeString(directory.resolve("notes.txt"), "");
-    assertThat(TestCluster.runCommand("node", "--data-dir", directory).output()).contains("neither empty nor a KinDB data directory");
+    assertThat(TestCluster.runCommand("node", "--data-dir", directory).output())
+        .contains("neither empty nor a KinDB data directory");
   }
 
   @ParameterizedTest
   @CsvSource({"db1:6000, db1, 6000", "db1, db1, 5433", "'[::1]:6000', ::1, 6000"})
   void parsesAddresses(String text, String host, int port) {
-    assertThat(new Arguments.AddressConverter().convert(text)).isEqualTo(new NodeAddress(host, port));
+    assertThat(new Arguments.AddressConverter().convert(text))
+        .isEqualTo(new NodeAddress(host, port));
   }
 }

@@ -2,16 +2,17 @@ package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Files;
-import java.util.List;
+
 import io.kindb.cli.cluster.LocalCluster;
 import io.kindb.cli.cluster.LocalNode;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,12 +44,16 @@ class LocalClusterTest {
     cluster.stop();
     assertThat(cluster.getNodeStatus(2).get("running").asBoolean()).isFalse();
     cluster.start();
-    assertThat(cluster.getNodeStatus(2).get("sql_port").asInt()).isEqualTo(cluster.getAddress(2).port());
+    assertThat(cluster.getNodeStatus(2).get("sql_port").asInt())
+        .isEqualTo(cluster.getAddress(2).port());
     cluster.execute("SET cascade_wait = '60s'; DELETE FROM projects WHERE id = 1");
     assertThatThrownBy(() -> cluster.execute("INSERT INTO tasks VALUES (12, 1)"))
-        .isInstanceOfSatisfying(SQLException.class, exception -> assertThat(exception.getSQLState()).isEqualTo("23503"));
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            exception -> assertThat(exception.getSQLState()).isEqualTo("23503"));
     assertThat(cluster.queryNumbers(2, "SELECT id FROM tasks")).containsExactly(20L);
-    assertThat(TestCluster.runCommand("init", "--host", cluster.getAddress(1)).output()).contains("already belongs to a cluster");
+    assertThat(TestCluster.runCommand("init", "--host", cluster.getAddress(1)).output())
+        .contains("already belongs to a cluster");
   }
 
   @Test
@@ -74,15 +79,21 @@ class LocalClusterTest {
     var workload = new CascadeWorkload(cluster);
     try {
       cluster.runClusterCommand("add-node");
-      TestCluster.waitUntil(() -> cluster.queryNumbers(3, "SELECT replica_count FROM kindb.nodes").stream().allMatch(count -> count >= 10));
-      TestCluster.Result result = TestCluster.runCommand("decommission", "--host", cluster.getAddress(2), "--node", queryNodeId(2));
+      TestCluster.waitUntil(
+          () ->
+              cluster.queryNumbers(3, "SELECT replica_count FROM kindb.nodes").stream()
+                  .allMatch(count -> count >= 10));
+      TestCluster.Result result =
+          TestCluster.runCommand(
+              "decommission", "--host", cluster.getAddress(2), "--node", queryNodeId(2));
       assertThat(result.exitStatus()).as(result.output()).isZero();
       TestCluster.waitUntil(() -> !cluster.getNode(2).isRunning());
       workload.waitForDeletes(50);
     } finally {
       workload.stop();
     }
-    assertThat(cluster.queryNumbers(0, "SELECT replica_count FROM kindb.nodes")).containsExactly(16L, 16L, 16L);
+    assertThat(cluster.queryNumbers(0, "SELECT replica_count FROM kindb.nodes"))
+        .containsExactly(16L, 16L, 16L);
     workload.verify();
   }
 
@@ -93,14 +104,22 @@ class LocalClusterTest {
     cluster.getNode(2).kill();
     corruptStore(cluster.getNode(2).getDataDirectory());
     cluster.runClusterCommand("start-node", "--node", 2);
-    TestCluster.waitUntil(() -> cluster.queryNumbers(0, "SELECT replica_count FROM kindb.nodes").equals(List.of(16L, 16L, 16L)));
+    TestCluster.waitUntil(
+        () ->
+            cluster
+                .queryNumbers(0, "SELECT replica_count FROM kindb.nodes")
+                .equals(List.of(16L, 16L, 16L)));
     assertThat(queryNodeId(2)).isNotEqualTo(formerNodeId);
     assertThat(cluster.queryNumbers(2, "SELECT count(*) FROM projects")).containsExactly(100L);
     cluster.assertClean();
   }
 
   private long queryNodeId(int index) throws SQLException {
-    return cluster.queryNumbers(0, "SELECT node_id FROM kindb.nodes WHERE address = '" + cluster.getAddress(index) + "'").getLast();
+    return cluster
+        .queryNumbers(
+            0,
+            "SELECT node_id FROM kindb.nodes WHERE address = '" + cluster.getAddress(index) + "'")
+        .getLast();
   }
 
   private static void corruptStore(Path dataDirectory) throws IOException {

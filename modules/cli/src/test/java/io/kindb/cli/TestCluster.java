@@ -1,27 +1,28 @@
 package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kindb.cli.cluster.LocalCluster;
 import io.kindb.cli.cluster.LocalNode;
 import io.kindb.runtime.NodeAddress;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A local cluster of real processes, which a test drives through the command line and JDBC. */
 final class TestCluster {
@@ -40,7 +41,11 @@ final class TestCluster {
   static Result runCommand(Object... arguments) {
     var output = new StringWriter();
     var writer = new PrintWriter(output, true);
-    int exitStatus = Main.createCommandLine().setOut(writer).setErr(writer).execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
+    int exitStatus =
+        Main.createCommandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
     return new Result(exitStatus, output.toString());
   }
 
@@ -52,7 +57,8 @@ final class TestCluster {
   }
 
   void start() {
-    runClusterCommand("start", "--port", basePort, "--partitions", 16, "--memory", "512M", "--loops", 2);
+    runClusterCommand(
+        "start", "--port", basePort, "--partitions", 16, "--memory", "512M", "--loops", 2);
   }
 
   void stop() {
@@ -61,13 +67,19 @@ final class TestCluster {
 
   /** Runs a subcommand of {@code kindb cluster}, which must succeed, and returns its output. */
   String runClusterCommand(String name, Object... options) {
-    Result result = runCommand(Stream.concat(Stream.of("cluster", name, "--dir", directory), Stream.of(options)).toArray());
+    Result result =
+        runCommand(
+            Stream.concat(Stream.of("cluster", name, "--dir", directory), Stream.of(options))
+                .toArray());
     assertThat(result.exitStatus()).as(result.output()).isZero();
     return result.output();
   }
 
   JsonNode getNodeStatus(int index) throws IOException {
-    return new ObjectMapper().readTree(runClusterCommand("status", "--json")).get("nodes").get(index);
+    return new ObjectMapper()
+        .readTree(runClusterCommand("status", "--json"))
+        .get("nodes")
+        .get(index);
   }
 
   LocalNode getNode(int index) {
@@ -117,7 +129,8 @@ final class TestCluster {
   private static int findFreePorts() {
     while (true) {
       int port = ThreadLocalRandom.current().nextInt(20_500, 21_000 - RESERVED_NODE_COUNT);
-      if (IntStream.range(port, port + RESERVED_NODE_COUNT).allMatch(TestCluster::areNodePortsFree)) {
+      if (IntStream.range(port, port + RESERVED_NODE_COUNT)
+          .allMatch(TestCluster::areNodePortsFree)) {
         return port;
       }
     }

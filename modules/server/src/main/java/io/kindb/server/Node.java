@@ -1,26 +1,27 @@
 package io.kindb.server;
 
-import java.util.ArrayList;
-import io.kindb.integrity.cascade.CascadeDriver;
+import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
-import io.kindb.runtime.EventLoop;
-import io.kindb.txn.Gateway;
-import io.kindb.replication.InvalidStoreException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.kindb.runtime.NodeRuntime;
-import org.jspecify.annotations.Nullable;
-import io.kindb.txn.recovery.ParticipantRecovery;
+import io.kindb.integrity.cascade.CascadeDriver;
 import io.kindb.partition.PartitionHost;
-import io.kindb.runtime.Promise;
+import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicationNode;
-import io.kindb.catalog.SchemaRegistry;
-import io.kindb.sql.session.SessionFactory;
 import io.kindb.replication.StateMachine;
-import io.kindb.storage.Storage;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.session.SessionFactory;
+import io.kindb.storage.Storage;
+import io.kindb.txn.Gateway;
+import io.kindb.txn.recovery.ParticipantRecovery;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * One database node: replication, partitions, transactions, the control plane and SQL, on any
  * runtime and store. The constructor registers handlers on every loop, so it is called before the
@@ -64,9 +65,19 @@ public final class Node implements AutoCloseable {
     sql = new SqlLayer(runtime, options, schemas, control);
     for (EventLoop loop : runtime.getEventLoops()) {
       Gateway gateway = Gateway.create(loop, runtime, control.getClusterView());
-      var services = new PartitionHost.Services(control::requestCatalog, new ParticipantRecovery(gateway), new CascadeDriver(gateway));
+      var services =
+          new PartitionHost.Services(
+              control::requestCatalog,
+              new ParticipantRecovery(gateway),
+              new CascadeDriver(gateway));
       gateways.add(gateway);
-      partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.getHistoryBytes() / runtime.getEventLoops().size()));
+      partitionHosts.add(
+          new PartitionHost(
+              runtime,
+              loop,
+              schemas,
+              services,
+              options.getHistoryBytes() / runtime.getEventLoops().size()));
       sessionFactories.add(sql.createSessionFactory(gateway));
     }
   }
@@ -116,7 +127,11 @@ public final class Node implements AutoCloseable {
       var result = new Promise<Unit>();
       results.add(result);
       loop.execute(
-          () -> opened.getHost(loop).handOverLeaderships(HAND_OVER_TIMEOUT_MILLIS).onValue(done -> controlLoop.execute(() -> result.complete(done))));
+          () ->
+              opened
+                  .getHost(loop)
+                  .handOverLeaderships(HAND_OVER_TIMEOUT_MILLIS)
+                  .onValue(done -> controlLoop.execute(() -> result.complete(done))));
     }
     return Promise.all(results).map(_ -> Unit.VALUE);
   }
@@ -132,7 +147,12 @@ public final class Node implements AutoCloseable {
   /** Blocks loop 0, whose storage session the recovery uses. The node serves nothing yet. */
   private ReplicationNode openReplication(int nodeId) {
     LOGGER.info("recovering the replicas of nodeId={}", nodeId);
-    return ReplicationNode.open(runtime, storage, options.replication(), this::createStateMachine, this::reportInvalidStore);
+    return ReplicationNode.open(
+        runtime,
+        storage,
+        options.replication(),
+        this::createStateMachine,
+        this::reportInvalidStore);
   }
 
   private Promise<Unit> startControl(ReplicationNode opened) {
@@ -148,6 +168,7 @@ public final class Node implements AutoCloseable {
   }
 
   private void reportInvalidStore(InvalidStoreException exception) {
-    controlLoop.execute(() -> exit.complete(new Exit.InvalidStore(String.valueOf(exception.getMessage()))));
+    controlLoop.execute(
+        () -> exit.complete(new Exit.InvalidStore(String.valueOf(exception.getMessage()))));
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.server;
 
 import io.kindb.control.ControlOptions;
 import io.kindb.replication.ReplicationOptions;
+
 /**
  * The configuration of a {@link Node}.
  *

@@ -1,28 +1,28 @@
 package io.kindb.server;
 
-import io.kindb.integrity.audit.Auditor;
-import io.kindb.integrity.Cancellation;
-import io.kindb.integrity.cascade.CascadeLister;
-import io.kindb.control.node.ControlNode;
-import io.kindb.runtime.EventLoop;
-import io.kindb.sql.expression.FunctionRegistry;
-import io.kindb.txn.Gateway;
-import io.kindb.runtime.NodeRuntime;
-import io.kindb.integrity.RowEvaluator;
 import io.kindb.catalog.SchemaRegistry;
-import io.kindb.sql.session.SessionFactory;
+import io.kindb.control.node.ControlNode;
+import io.kindb.integrity.Cancellation;
+import io.kindb.integrity.RowEvaluator;
+import io.kindb.integrity.audit.Auditor;
+import io.kindb.integrity.cascade.CascadeLister;
 import io.kindb.integrity.transaction.ClusterDatabase;
 import io.kindb.integrity.transaction.NodeResources;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.ddl.SqlRowEvaluator;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.execution.MemoryPool;
 import io.kindb.sql.expression.BuiltinFunctions;
+import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.plan.Planner;
+import io.kindb.sql.session.SessionFactory;
 import io.kindb.sql.session.SqlEngine;
 import io.kindb.sql.system.CatalogFunctions;
 import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.system.SystemSources;
+import io.kindb.txn.Gateway;
 
 /** Builds each loop's SQL engine, on the resources that all loops of a node share. */
 final class SqlLayer {
@@ -51,9 +51,23 @@ final class SqlLayer {
 
   SessionFactory createSessionFactory(Gateway gateway) {
     EventLoop loop = gateway.loop();
-    var services = new ExecutionServices(loop, runtime::getWallClockMicros, new ClusterDatabase(gateway, resources), new MemoryPool(statementLimitBytes));
-    var sources = new SystemSources(control.getInspector(loop), () -> CascadeLister.listCascades(gateway), () -> new Auditor(gateway, rowEvaluator).audit(new Cancellation()), SqlEngine.listSettingNames());
-    return new SqlEngine(services, schemas, new Planner(FUNCTIONS, new SystemRelations(sources)), new DdlExecutor(control.getSchemaChanger(gateway), FUNCTIONS));
+    var services =
+        new ExecutionServices(
+            loop,
+            runtime::getWallClockMicros,
+            new ClusterDatabase(gateway, resources),
+            new MemoryPool(statementLimitBytes));
+    var sources =
+        new SystemSources(
+            control.getInspector(loop),
+            () -> CascadeLister.listCascades(gateway),
+            () -> new Auditor(gateway, rowEvaluator).audit(new Cancellation()),
+            SqlEngine.listSettingNames());
+    return new SqlEngine(
+        services,
+        schemas,
+        new Planner(FUNCTIONS, new SystemRelations(sources)),
+        new DdlExecutor(control.getSchemaChanger(gateway), FUNCTIONS));
   }
 
   private static FunctionRegistry createFunctions() {

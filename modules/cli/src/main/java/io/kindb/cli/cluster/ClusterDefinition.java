@@ -1,6 +1,7 @@
 package io.kindb.cli.cluster;
 
 import io.kindb.server.process.ResourceBudget;
+
 /**
  * What a local cluster remembers between commands.
  *
@@ -8,7 +9,13 @@ import io.kindb.server.process.ResourceBudget;
  * @param budget the resources of each node
  * @param initialized false until the nodes have formed a cluster
  */
-public record ClusterDefinition(int formatVersion, int nodeCount, int partitionCount, int basePort, ResourceBudget budget, boolean initialized) {
+public record ClusterDefinition(
+    int formatVersion,
+    int nodeCount,
+    int partitionCount,
+    int basePort,
+    ResourceBudget budget,
+    boolean initialized) {
   /** A node's SQL port must stay below the peer port of node 0. */
   public static final int MAX_NODE_COUNT = 1_000;
 
@@ -19,18 +26,27 @@ public record ClusterDefinition(int formatVersion, int nodeCount, int partitionC
 
   /** Shares the processors and half the memory among the nodes, leaving room for more nodes. */
   public static ClusterDefinition create(int nodeCount, int partitionCount, int basePort) {
-    long memoryBytes = Math.clamp(ResourceBudget.getMachineMemoryBytes() / 2 / (nodeCount + 1), ResourceBudget.MIN_MEMORY_BYTES, MAX_DEFAULT_MEMORY_BYTES);
-    int loopCount = ResourceBudget.computeDefaultLoopCount(Runtime.getRuntime().availableProcessors() / nodeCount);
+    long memoryBytes =
+        Math.clamp(
+            ResourceBudget.getMachineMemoryBytes() / 2 / (nodeCount + 1),
+            ResourceBudget.MIN_MEMORY_BYTES,
+            MAX_DEFAULT_MEMORY_BYTES);
+    int loopCount =
+        ResourceBudget.computeDefaultLoopCount(
+            Runtime.getRuntime().availableProcessors() / nodeCount);
     var budget = new ResourceBudget(memoryBytes, Math.min(loopCount, MAX_DEFAULT_LOOP_COUNT));
-    return new ClusterDefinition(FORMAT_VERSION, nodeCount, partitionCount, basePort, budget, false);
+    return new ClusterDefinition(
+        FORMAT_VERSION, nodeCount, partitionCount, basePort, budget, false);
   }
 
   public ClusterDefinition withBudget(ResourceBudget newBudget) {
-    return new ClusterDefinition(formatVersion, nodeCount, partitionCount, basePort, newBudget, initialized);
+    return new ClusterDefinition(
+        formatVersion, nodeCount, partitionCount, basePort, newBudget, initialized);
   }
 
   ClusterDefinition withNodeCount(int newNodeCount) {
-    return new ClusterDefinition(formatVersion, newNodeCount, partitionCount, basePort, budget, initialized);
+    return new ClusterDefinition(
+        formatVersion, newNodeCount, partitionCount, basePort, budget, initialized);
   }
 
   ClusterDefinition markInitialized() {

@@ -1,29 +1,30 @@
 package io.kindb.cli.cluster;
 
-import io.kindb.cli.AdminClient;
-import io.kindb.control.AdminRequest;
-import io.kindb.control.ClusterSettings;
-import io.kindb.cli.CommandException;
-import java.util.Comparator;
-import java.nio.file.Files;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.kindb.runtime.NodeAddress;
-import java.nio.file.Path;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.kindb.cli.AdminClient;
+import io.kindb.cli.CommandException;
+import io.kindb.control.AdminRequest;
+import io.kindb.control.ClusterSettings;
+import io.kindb.runtime.NodeAddress;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The nodes under one directory. Node {@code i} has the data directory {@code node<i>} and the log
- * {@code node<i>.log}. The nodes outlive the process that starts them. They listen on loopback only,
- * and have no password.
+ * {@code node<i>.log}. The nodes outlive the process that starts them. They listen on loopback
+ * only, and have no password.
  */
 public final class LocalCluster {
   private static final String DEFINITION_FILE_NAME = "cluster.json";
   private static final int MAX_JOIN_ADDRESS_COUNT = 8;
-  private static final ObjectMapper MAPPER = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   private final Path directory;
   private ClusterDefinition definition;
@@ -39,13 +40,15 @@ public final class LocalCluster {
 
   public static LocalCluster open(Path directory) {
     if (!exists(directory)) {
-      throw new CommandException("there is no cluster in %s; create one with 'kindb cluster start'", directory);
+      throw new CommandException(
+          "there is no cluster in %s; create one with 'kindb cluster start'", directory);
     }
     Path file = directory.resolve(DEFINITION_FILE_NAME);
     try {
       ClusterDefinition definition = MAPPER.readValue(file.toFile(), ClusterDefinition.class);
       if (definition.formatVersion() != ClusterDefinition.FORMAT_VERSION) {
-        throw new CommandException("%s has the unknown format_version %d", file, definition.formatVersion());
+        throw new CommandException(
+            "%s has the unknown format_version %d", file, definition.formatVersion());
       }
       return new LocalCluster(directory.toRealPath(), definition);
     } catch (IOException exception) {
@@ -54,7 +57,8 @@ public final class LocalCluster {
   }
 
   /** Starts every node that is not running, and returns when all accept SQL. */
-  public static LocalCluster start(Path directory, ClusterDefinition definition) throws InterruptedException {
+  public static LocalCluster start(Path directory, ClusterDefinition definition)
+      throws InterruptedException {
     LocalCluster cluster;
     try {
       cluster = new LocalCluster(Files.createDirectories(directory).toRealPath(), definition);
@@ -70,13 +74,16 @@ public final class LocalCluster {
   }
 
   public List<LocalNode> getNodes() {
-    return IntStream.range(0, definition.nodeCount()).mapToObj(index -> new LocalNode(directory, index, definition.basePort() + index)).toList();
+    return IntStream.range(0, definition.nodeCount())
+        .mapToObj(index -> new LocalNode(directory, index, definition.basePort() + index))
+        .toList();
   }
 
   /** Returns the new nodes, once they accept SQL. */
   public List<LocalNode> addNodes(int count) throws InterruptedException {
     if (getNodes().stream().noneMatch(LocalNode::isRunning)) {
-      throw new CommandException("the cluster in %s is not running; start it with 'kindb cluster start'", directory);
+      throw new CommandException(
+          "the cluster in %s is not running; start it with 'kindb cluster start'", directory);
     }
     int firstIndex = definition.nodeCount();
     definition = definition.withNodeCount(firstIndex + count);
@@ -119,7 +126,11 @@ public final class LocalCluster {
       node.waitUntilListening();
     }
     try (var client = new AdminClient(getNodes().getFirst().getAddress(), "")) {
-      client.send(new AdminRequest.Initialize(definition.partitionCount(), ClusterSettings.DEFAULT.replicaCount(), definition.nodeCount()));
+      client.send(
+          new AdminRequest.Initialize(
+              definition.partitionCount(),
+              ClusterSettings.DEFAULT.replicaCount(),
+              definition.nodeCount()));
     }
     definition = definition.markInitialized();
     saveDefinition();
@@ -145,7 +156,8 @@ public final class LocalCluster {
     Path temporary = directory.resolve(DEFINITION_FILE_NAME + ".tmp");
     try {
       MAPPER.writerWithDefaultPrettyPrinter().writeValue(temporary.toFile(), definition);
-      Files.move(temporary, directory.resolve(DEFINITION_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(
+          temporary, directory.resolve(DEFINITION_FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException exception) {
       throw new CommandException("cannot write %s: %s", temporary, exception);
     }

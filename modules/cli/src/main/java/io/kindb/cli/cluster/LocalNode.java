@@ -1,23 +1,23 @@
 package io.kindb.cli.cluster;
 
-import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import io.kindb.cli.CommandException;
-import java.nio.file.Files;
-import java.util.List;
-import io.kindb.runtime.NodeAddress;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.kindb.server.process.ResourceBudget;
 import io.kindb.cli.SqlConnections;
-import java.io.IOException;
+import io.kindb.runtime.NodeAddress;
 import io.kindb.server.process.NodeProcess;
+import io.kindb.server.process.ResourceBudget;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link LocalCluster}, which is found again through its pid file. */
 public final class LocalNode {
@@ -61,7 +61,14 @@ public final class LocalNode {
     }
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
-          .filter(process -> process.info().arguments().map(List::of).orElse(List.of()).contains(dataDirectory.toString()));
+          .filter(
+              process ->
+                  process
+                      .info()
+                      .arguments()
+                      .map(List::of)
+                      .orElse(List.of())
+                      .contains(dataDirectory.toString()));
     } catch (IOException | NumberFormatException _) {
       return Optional.empty();
     }
@@ -85,7 +92,8 @@ public final class LocalNode {
   void checkPortsAreFree() {
     for (int port : List.of(address.port(), address.getPeerPort())) {
       if (!isPortFree(port)) {
-        throw new CommandException("port %d, which node %d needs, is in use; choose other ports with --port", port, index);
+        throw new CommandException(
+            "port %d, which node %d needs, is in use; choose other ports with --port", port, index);
       }
     }
   }
@@ -94,11 +102,16 @@ public final class LocalNode {
     List<String> arguments =
         List.of(
             "node",
-            "--data-dir", dataDirectory.toString(),
-            "--port", Integer.toString(address.port()),
-            "--memory", (budget.memoryBytes() >> 20) + "M",
-            "--loops", Integer.toString(budget.loopCount()),
-            "--join", joinAddresses.stream().map(NodeAddress::toString).collect(Collectors.joining(",")));
+            "--data-dir",
+            dataDirectory.toString(),
+            "--port",
+            Integer.toString(address.port()),
+            "--memory",
+            (budget.memoryBytes() >> 20) + "M",
+            "--loops",
+            Integer.toString(budget.loopCount()),
+            "--join",
+            joinAddresses.stream().map(NodeAddress::toString).collect(Collectors.joining(",")));
     try {
       launchedProcess = NodeLauncher.launch(budget, arguments, logFile);
       Files.writeString(pidFile, launchedProcess.pid() + "\n");
@@ -122,9 +135,12 @@ public final class LocalNode {
     }
   }
 
-  private void waitWhileRunning(BooleanSupplier condition, String description) throws InterruptedException {
+  private void waitWhileRunning(BooleanSupplier condition, String description)
+      throws InterruptedException {
     if (!waitUntil(() -> !isRunning() || condition.getAsBoolean(), START_TIMEOUT)) {
-      throw new CommandException("node %d did not %s within %d s. %s", index, description, START_TIMEOUT.toSeconds(), formatLogTail());
+      throw new CommandException(
+          "node %d did not %s within %d s. %s",
+          index, description, START_TIMEOUT.toSeconds(), formatLogTail());
     }
     if (!isRunning()) {
       throw new CommandException("node %d stopped while starting. %s", index, formatLogTail());
@@ -150,7 +166,11 @@ public final class LocalNode {
   private String formatLogTail() {
     try {
       List<String> lines = Files.readAllLines(logFile);
-      return logFile + " ends with:\n" + String.join("\n", lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINE_COUNT), lines.size()));
+      return logFile
+          + " ends with:\n"
+          + String.join(
+              "\n",
+              lines.subList(Math.max(0, lines.size() - REPORTED_LOG_LINE_COUNT), lines.size()));
     } catch (IOException exception) {
       return "Its log cannot be read: " + exception;
     }
@@ -165,7 +185,8 @@ public final class LocalNode {
   }
 
   /** Returns false on a timeout. */
-  private static boolean waitUntil(BooleanSupplier condition, Duration timeout) throws InterruptedException {
+  private static boolean waitUntil(BooleanSupplier condition, Duration timeout)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadlineNanos > 0) {

@@ -1,17 +1,18 @@
 package io.kindb.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.util.List;
+
 import io.kindb.cli.Main;
-import java.util.Map;
-import java.nio.file.Path;
 import io.kindb.server.process.ResourceBudget;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** Starts a node in a new JVM, with this JVM's class path and the options that bin/kindb uses. */
 final class NodeLauncher {
@@ -19,7 +20,8 @@ final class NodeLauncher {
 
   private NodeLauncher() {}
 
-  static Process launch(ResourceBudget budget, List<String> arguments, Path logFile) throws IOException {
+  static Process launch(ResourceBudget budget, List<String> arguments, Path logFile)
+      throws IOException {
     var command = new ArrayList<String>();
     if (Files.isExecutable(SETSID)) {
       // In its own session, the node receives no signals from the terminal.
@@ -29,7 +31,10 @@ final class NodeLauncher {
     command.addAll(createJvmOptions(budget));
     command.add(Main.class.getName());
     command.addAll(arguments);
-    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     Map<String, String> environment = builder.environment();
     environment.keySet().removeAll(List.of("KINDB_PASSWORD", "KINDB_CLUSTER_SECRET"));
     environment.putIfAbsent("MALLOC_ARENA_MAX", "4");
@@ -42,14 +47,22 @@ final class NodeLauncher {
 
   private static List<String> createJvmOptions(ResourceBudget budget) throws IOException {
     var options = new ArrayList<String>();
-    try (InputStream resource = requireNonNull(NodeLauncher.class.getResourceAsStream("/node-jvm.options"))) {
-      new String(resource.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith("-")).forEach(options::add);
+    try (InputStream resource =
+        requireNonNull(NodeLauncher.class.getResourceAsStream("/node-jvm.options"))) {
+      new String(resource.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .forEach(options::add);
     }
     options.add("-XX:MaxRAM=" + budget.memoryBytes());
     // Sizes the compiler's and the collector's thread pools for the node's share of the machine.
-    options.add("-XX:ActiveProcessorCount=" + Math.min(2 * budget.loopCount(), Runtime.getRuntime().availableProcessors()));
+    options.add(
+        "-XX:ActiveProcessorCount="
+            + Math.min(2 * budget.loopCount(), Runtime.getRuntime().availableProcessors()));
     options.add("-Djava.library.path=" + System.getProperty("java.library.path"));
-    Stream.of(System.getenv().getOrDefault("KINDB_JAVA_OPTIONS", "").split("\\s+")).filter(option -> !option.isEmpty()).forEach(options::add);
+    Stream.of(System.getenv().getOrDefault("KINDB_JAVA_OPTIONS", "").split("\\s+"))
+        .filter(option -> !option.isEmpty())
+        .forEach(options::add);
     return options;
   }
 }

@@ -2,8 +2,8 @@ package io.kindb.runtime.core;
 
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.Disk;
 import io.kindb.runtime.CorruptDataException;
+import io.kindb.runtime.Disk;
 import io.kindb.runtime.HybridClock;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;

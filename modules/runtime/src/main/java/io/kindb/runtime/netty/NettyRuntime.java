@@ -1,5 +1,7 @@
 package io.kindb.runtime.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
@@ -19,7 +21,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The environment of a real node. The loops do not run until {@link #start}, so the constructing
@@ -50,7 +51,10 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
     this.fatalErrorHandler = options.fatalErrorHandler();
     this.addressBook = new AddressBook(options.advertisedAddress());
     this.clock =
-        disk == null ? new ClientClock() : new BoundedHybridClock(disk, NettyRuntime::readWallClockMicros, this::executeOnWorker);
+        disk == null
+            ? new ClientClock()
+            : new BoundedHybridClock(
+                disk, NettyRuntime::readWallClockMicros, this::executeOnWorker);
     this.group = new LoopGroup(options.loopCount());
     this.transport = new TcpTransport(this, group, options);
     var random = new SplittableRandom(new SecureRandom().nextLong());

@@ -15,18 +15,27 @@ public final class PeerClient implements AutoCloseable {
   private final NettyRuntime runtime;
 
   public PeerClient(String clusterSecret) {
-    var options = new RuntimeOptions(new NodeAddress("", 0), 1, clusterSecret, SEND_BUFFER_LIMIT_BYTES, fatalError::completeExceptionally);
+    var options =
+        new RuntimeOptions(
+            new NodeAddress("", 0),
+            1,
+            clusterSecret,
+            SEND_BUFFER_LIMIT_BYTES,
+            fatalError::completeExceptionally);
     runtime = new NettyRuntime(options, null);
     runtime.start();
   }
 
-  /** Throws an {@link UnreachableException} if the node refuses, fails or does not answer in time. */
+  /**
+   * Throws an {@link UnreachableException} if the node refuses, fails or does not answer in time.
+   */
   public <Q, R> R call(Service<Q, R> service, NodeAddress address, Q request, long timeoutMillis) {
     var finished = new CompletableFuture<Promise<R>>();
     EventLoop loop = runtime.getEventLoop(0);
     loop.execute(
         () -> {
-          Promise<R> response = loop.getMessenger().callAddress(service, address, request, timeoutMillis);
+          Promise<R> response =
+              loop.getMessenger().callAddress(service, address, request, timeoutMillis);
           response.onComplete((_, _) -> finished.complete(response));
         });
     CompletableFuture.anyOf(finished, fatalError).join();

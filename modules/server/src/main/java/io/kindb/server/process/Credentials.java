@@ -1,6 +1,5 @@
 package io.kindb.server.process;
 
-
 /**
  * The secrets of a cluster. Each is empty if it is not set.
  *

@@ -1,19 +1,19 @@
 package io.kindb.server.process;
 
-import java.util.Arrays;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.netty.FileSystemDisk;
-import java.nio.file.Files;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.nio.file.Path;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The locked directory of a node.
@@ -27,7 +27,8 @@ final class DataDirectory implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String FORMAT_FILE_NAME = "format";
-  private static final byte[] FORMAT = "KinDB data directory, version 1\n".getBytes(StandardCharsets.UTF_8);
+  private static final byte[] FORMAT =
+      "KinDB data directory, version 1\n".getBytes(StandardCharsets.UTF_8);
   private static final String STORAGE_DIRECTORY_NAME = "storage";
   private static final String DISCARDED_PREFIX = "discarded";
   private static final String MARKER_FILE_NAME = DISCARDED_PREFIX + "/reason";
@@ -36,7 +37,11 @@ final class DataDirectory implements AutoCloseable {
   private static final String PEERS_FILE_NAME = "control/peers";
 
   private static final Set<String> PERMANENT_NAMES =
-      Set.of(FORMAT_FILE_NAME, FileSystemDisk.LOCK_FILE_NAME, FileSystemDisk.TEMPORARY_DIRECTORY_NAME, "lost+found");
+      Set.of(
+          FORMAT_FILE_NAME,
+          FileSystemDisk.LOCK_FILE_NAME,
+          FileSystemDisk.TEMPORARY_DIRECTORY_NAME,
+          "lost+found");
 
   private final Path root;
   private final FileSystemDisk disk;
@@ -57,7 +62,8 @@ final class DataDirectory implements AutoCloseable {
       disk.replaceFile(FORMAT_FILE_NAME, FORMAT);
     } else if (!Arrays.equals(format, FORMAT)) {
       disk.close();
-      throw new IllegalArgumentException(formatFile + " names a format that this version cannot read");
+      throw new IllegalArgumentException(
+          formatFile + " names a format that this version cannot read");
     }
     return new DataDirectory(root, disk);
   }
@@ -95,7 +101,9 @@ final class DataDirectory implements AutoCloseable {
     }
     String finalName = DISCARDED_PREFIX + "-" + Instant.now().toEpochMilli();
     disk.rename(DISCARDED_PREFIX, finalName);
-    LOGGER.warn("moved the invalid store to {}; delete it once the cluster is healthy", root.resolve(finalName));
+    LOGGER.warn(
+        "moved the invalid store to {}; delete it once the cluster is healthy",
+        root.resolve(finalName));
   }
 
   @Override

@@ -1,16 +1,16 @@
 package io.kindb.server.process;
 
-import io.kindb.runtime.CorruptDataException;
-import java.nio.file.Files;
 import io.kindb.replication.InvalidStoreException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.nio.file.Path;
-import io.kindb.sql.parser.SqlParser;
-import java.util.concurrent.TimeUnit;
+import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.Unit;
 import io.kindb.server.Node;
+import io.kindb.sql.parser.SqlParser;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a node in this process until it is removed from its cluster or receives SIGTERM. If its
@@ -33,16 +33,21 @@ public final class NodeProcess {
 
   /** Blocks until the node has stopped. */
   public static void run(ServerOptions options) {
+    options.checkExposure();
     if (isRemoved(options.dataDirectory())) {
       throw new IllegalArgumentException(
-          "the node in " + options.dataDirectory() + " was removed from its cluster; use an empty directory to join again");
+          "the node in "
+              + options.dataDirectory()
+              + " was removed from its cluster; use an empty directory to join again");
     }
     try (DataDirectory directory = DataDirectory.open(options.dataDirectory())) {
       new NodeProcess(options, directory).runUntilStopped();
     }
   }
 
-  /** Returns whether the node of {@code dataDirectory} has learned that it is no longer a member. */
+  /**
+   * Returns whether the node of {@code dataDirectory} has learned that it is no longer a member.
+   */
   public static boolean isRemoved(Path dataDirectory) {
     return Files.exists(dataDirectory.resolve(DataDirectory.REMOVED_FILE_NAME));
   }

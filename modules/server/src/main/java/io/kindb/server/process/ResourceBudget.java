@@ -1,6 +1,5 @@
 package io.kindb.server.process;
 
-
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 

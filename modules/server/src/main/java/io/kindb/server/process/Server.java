@@ -1,26 +1,26 @@
 package io.kindb.server.process;
 
-import io.kindb.pgwire.PgServer;
-import io.kindb.pgwire.PgServerOptions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.pgwire.PgServer;
+import io.kindb.pgwire.PgServerOptions;
+import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.EventLoop;
-import io.kindb.sql.session.SessionFactory;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.kindb.runtime.Unit;
 import io.kindb.runtime.netty.NettyRuntime;
+import io.kindb.runtime.netty.RuntimeOptions;
 import io.kindb.server.Node;
 import io.kindb.server.NodeOptions;
-import io.kindb.replication.ReplicationOptions;
-import io.kindb.storage.rocksdb.RocksStorage;
-import io.kindb.runtime.netty.RuntimeOptions;
+import io.kindb.sql.session.SessionFactory;
 import io.kindb.storage.Storage;
-import io.kindb.runtime.Unit;
+import io.kindb.storage.rocksdb.RocksStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a {@link Node} on real threads, sockets and files. Used outside the event loops. */
 final class Server implements AutoCloseable {
@@ -41,16 +41,30 @@ final class Server implements AutoCloseable {
     this.options = options;
     ResourceBudget budget = options.budget();
     var runtimeOptions =
-        new RuntimeOptions(options.advertisedAddress(), budget.loopCount(), options.credentials().clusterSecret(), budget.getSendBufferLimitBytes(), fatalErrorHandler);
+        new RuntimeOptions(
+            options.advertisedAddress(),
+            budget.loopCount(),
+            options.credentials().clusterSecret(),
+            budget.getSendBufferLimitBytes(),
+            fatalErrorHandler);
     runtime = new NettyRuntime(runtimeOptions, directory.getDisk());
     try {
-      storage = RocksStorage.open(directory.getStoragePath(), budget.getStorageBytes(), budget.getCompactionThreadCount());
+      storage =
+          RocksStorage.open(
+              directory.getStoragePath(),
+              budget.getStorageBytes(),
+              budget.getCompactionThreadCount());
     } catch (RuntimeException exception) {
       runtime.close();
       throw exception;
     }
     try {
-      node = new Node(runtime, storage, new NodeOptions(options.control(), ReplicationOptions.DEFAULT, Runtime.getRuntime().maxMemory()));
+      node =
+          new Node(
+              runtime,
+              storage,
+              new NodeOptions(
+                  options.control(), ReplicationOptions.DEFAULT, Runtime.getRuntime().maxMemory()));
     } catch (RuntimeException exception) {
       runtime.close();
       storage.close();
@@ -64,7 +78,11 @@ final class Server implements AutoCloseable {
     runtime.start();
     listenForClients();
     runtime.listen(options.listenAddress());
-    LOGGER.info("listening on {} as {} with {}", options.listenAddress().getHostAddress(), options.advertisedAddress(), options.budget());
+    LOGGER.info(
+        "listening on {} as {} with {}",
+        options.listenAddress().getHostAddress(),
+        options.advertisedAddress(),
+        options.budget());
     runtime.getEventLoop(0).execute(() -> node.start().onValue(_ -> acceptSessions()));
   }
 
@@ -94,22 +112,33 @@ final class Server implements AutoCloseable {
 
   private void listenForClients() {
     String password = options.credentials().password();
-    var sqlOptions = new PgServerOptions(password.isEmpty() ? null : password, MAX_CLIENT_COUNT, options.tlsFiles());
-    sqlServer = new PgServer(runtime.getEventLoopGroup(), runtime.getServerChannelClass(), runtime::getEventLoop, this::getSessionFactory, sqlOptions);
+    var sqlOptions =
+        new PgServerOptions(
+            password.isEmpty() ? null : password, MAX_CLIENT_COUNT, options.tlsFiles());
+    sqlServer =
+        new PgServer(
+            runtime.getEventLoopGroup(),
+            runtime.getServerChannelClass(),
+            runtime::getEventLoop,
+            this::getSessionFactory,
+            sqlOptions);
     int port = options.advertisedAddress().port();
     try {
       sqlServer.bind(options.listenAddress(), port);
     } catch (Exception exception) {
       // Netty throws the IOException of a failed bind without declaring it.
       throw new UncheckedIOException(
-          "cannot listen for clients on %s:%d: %s".formatted(options.listenAddress().getHostAddress(), port, exception.getMessage()),
+          "cannot listen for clients on %s:%d: %s"
+              .formatted(options.listenAddress().getHostAddress(), port, exception.getMessage()),
           new IOException(exception));
     }
   }
 
   private SessionFactory getSessionFactory(EventLoop loop) {
     if (!acceptingSessions) {
-      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the node is starting, or is waiting to join a cluster (see 'kindb init')");
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the node is starting, or is waiting to join a cluster (see 'kindb init')");
     }
     return node.getSessionFactory(loop);
   }

@@ -1,11 +1,11 @@
 package io.kindb.server.process;
 
-import io.kindb.pgwire.PgServerOptions;
-import org.jspecify.annotations.Nullable;
 import io.kindb.control.ControlOptions;
+import io.kindb.pgwire.PgServerOptions;
 import io.kindb.runtime.NodeAddress;
-import java.nio.file.Path;
 import java.net.InetAddress;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** The configuration of a node process. */
 public record ServerOptions(
@@ -15,10 +15,11 @@ public record ServerOptions(
     ControlOptions control,
     ResourceBudget budget,
     Credentials credentials,
- PgServerOptions.@Nullable TlsFiles tlsFiles) {
+    PgServerOptions.@Nullable TlsFiles tlsFiles) {
   /** Throws an {@link IllegalArgumentException} if the node would be exposed without secrets. */
-  public ServerOptions {
-    if (!listenAddress.isLoopbackAddress() && (credentials.password().isEmpty() || credentials.clusterSecret().isEmpty())) {
+  void checkExposure() {
+    if (!listenAddress.isLoopbackAddress()
+        && (credentials.password().isEmpty() || credentials.clusterSecret().isEmpty())) {
       throw new IllegalArgumentException(
           "listening on %s needs a client password (KINDB_PASSWORD or --password-file) and a cluster secret (KINDB_CLUSTER_SECRET or --cluster-secret-file)"
               .formatted(listenAddress.getHostAddress()));

@@ -1,12 +1,13 @@
 package io.kindb.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
 import java.nio.file.Files;
-import java.util.List;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import java.io.IOException;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {

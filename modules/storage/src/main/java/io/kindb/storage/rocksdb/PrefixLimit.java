@@ -2,7 +2,6 @@ package io.kindb.storage.rocksdb;
 
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.Storage;
-import java.io.IOError;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;

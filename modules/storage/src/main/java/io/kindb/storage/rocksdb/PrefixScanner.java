@@ -2,7 +2,6 @@ package io.kindb.storage.rocksdb;
 
 import io.kindb.runtime.EventLoop;
 import io.kindb.storage.StorageReader;
-import java.io.IOError;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.DirectSlice;

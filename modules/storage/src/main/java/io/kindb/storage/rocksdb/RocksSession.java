@@ -3,7 +3,6 @@ package io.kindb.storage.rocksdb;
 import io.kindb.runtime.EventLoop;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
-import java.io.IOError;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;

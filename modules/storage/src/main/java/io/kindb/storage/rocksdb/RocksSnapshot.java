@@ -1,7 +1,6 @@
 package io.kindb.storage.rocksdb;
 
 import io.kindb.storage.StorageSnapshot;
-import java.io.IOError;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;

@@ -1,5 +1,6 @@
 package io.kindb.storage.rocksdb;
 
+import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.EventLoop;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
@@ -13,9 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
-import org.rocksdb.Status;
-import io.kindb.runtime.CorruptDataException;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /**
  * A {@link Storage} on RocksDB. A failed read or write is thrown as an {@link IOError}, which no
@@ -49,7 +49,9 @@ public final class RocksStorage implements Storage {
     } catch (RocksDBException exception) {
       configuration.close();
       String message = "cannot open the store in " + directory + ": " + exception.getMessage();
-      throw isCorruption(exception) ? new CorruptDataException(message) : new UncheckedIOException(message, new IOException(exception));
+      throw isCorruption(exception)
+          ? new CorruptDataException(message)
+          : new UncheckedIOException(message, new IOException(exception));
     }
   }
 
@@ -81,7 +83,8 @@ public final class RocksStorage implements Storage {
   }
 
   private static boolean isCorruption(RocksDBException exception) {
-    return exception.getStatus() != null && exception.getStatus().getCode() == Status.Code.Corruption;
+    return exception.getStatus() != null
+        && exception.getStatus().getCode() == Status.Code.Corruption;
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.kindb.storage.rocksdb;
 
 import io.kindb.storage.StorageReader;
-import java.io.IOError;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
