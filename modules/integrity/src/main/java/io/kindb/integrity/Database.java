@@ -3,6 +3,9 @@ package io.kindb.integrity;
 import io.kindb.catalog.Sequence;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.txn.advisory.AdvisoryKey;
+import io.kindb.txn.advisory.AdvisoryLocks;
+import java.util.Optional;
 
 /** One event loop's entry point for statements. Not thread-safe. */
 public interface Database {
@@ -17,4 +20,7 @@ public interface Database {
 
   /** Implements {@code setval}. Other nodes first use up the blocks that they have reserved. */
   Promise<Unit> setValue(Sequence sequence, long value, boolean isCalled);
+
+  /** Yields the cluster-wide lock on {@code key}, or nothing if any session holds it. */
+  Promise<Optional<AdvisoryLocks.Lock>> tryAdvisoryLock(AdvisoryKey key);
 }

@@ -18,4 +18,9 @@ public interface ClusterView {
    * this node may be behind. It is called often, so concurrent calls must share one fetch.
    */
   void requestRefresh();
+
+  /** Returns whether {@code nodeId} is known to have left the cluster, which is final. */
+  default boolean isNodeRemoved(int nodeId) {
+    return false;
+  }
 }

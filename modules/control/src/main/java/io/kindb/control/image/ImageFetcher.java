@@ -51,6 +51,12 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
+  public boolean isNodeRemoved(int nodeId) {
+    Topology topology = store.getTopology();
+    return nodeId < topology.nextNodeId() && !topology.members().containsKey(nodeId);
+  }
+
+  @Override
   public void requestRefresh() {
     if (store.findImage() != null && fetchSuppressed.compareAndSet(false, true)) {
       loop.execute(this::fetchUpdate);

@@ -9,18 +9,23 @@ import io.kindb.integrity.Transaction;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.advisory.AdvisoryKey;
+import io.kindb.txn.advisory.AdvisoryLocks;
 import io.kindb.txn.sequence.SequenceGenerator;
+import java.util.Optional;
 
 /** Runs transactions on the cluster's partitions. One event loop owns each instance. */
 public final class ClusterDatabase implements Database {
   private final Gateway gateway;
   private final NodeResources resources;
   private final SequenceGenerator sequences;
+  private final AdvisoryLocks advisoryLocks;
 
   public ClusterDatabase(Gateway gateway, NodeResources resources) {
     this.gateway = gateway;
     this.resources = resources;
     sequences = new SequenceGenerator(gateway, resources.getSequenceCache());
+    advisoryLocks = new AdvisoryLocks(gateway);
   }
 
   @Override
@@ -44,5 +49,10 @@ public final class ClusterDatabase implements Database {
   @Override
   public Promise<Unit> setValue(Sequence sequence, long value, boolean isCalled) {
     return sequences.setValue(sequence, value, isCalled);
+  }
+
+  @Override
+  public Promise<Optional<AdvisoryLocks.Lock>> tryAdvisoryLock(AdvisoryKey key) {
+    return advisoryLocks.tryAcquire(key);
   }
 }

@@ -27,4 +27,6 @@ public interface SessionContext {
 
   /** Returns the last value of each sequence id in this session, the most recent last. */
   SequencedMap<Integer, Long> getSequenceValues();
+
+  SessionLocks getAdvisoryLocks();
 }

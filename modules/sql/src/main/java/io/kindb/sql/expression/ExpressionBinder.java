@@ -139,7 +139,8 @@ public final class ExpressionBinder {
           Expression.ArraySubquery _,
           Expression.SubqueryComparison _ ->
           throw SqlException.createUnsupported("a subquery in this context");
-      case Expression.Star _, Expression.RowConstructor _, Expression.FieldSelection _ ->
+      case Expression.FieldSelection selection -> bindField(selection);
+      case Expression.Star _, Expression.RowConstructor _ ->
           throw SqlException.createUnsupported("a value of a composite type");
       case Expression.Between _ ->
           throw new IllegalStateException("BETWEEN is rewritten before it is bound");
@@ -207,6 +208,17 @@ public final class ExpressionBinder {
             ? arrays.bindTypedConstructor(bindAll(elements), target.type())
             : bind(cast.operand());
     return coercer.coerce(operand, target, CastContext.EXPLICIT);
+  }
+
+  private BoundExpression bindField(Expression.FieldSelection selection) {
+    BoundExpression row = bind(selection.row());
+    if (row.type() != SqlType.RECORD) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "column notation .%s applied to type %s, which is not a composite type"
+              .formatted(selection.field(), row.type().getSqlName()));
+    }
+    return calls.resolveCall("." + selection.field(), List.of(row));
   }
 
   private BoundExpression bindCollate(Expression.Collate collate) {

@@ -6,6 +6,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_to
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_tokens_reserved_except_function_type;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.antlr.v4.runtime.misc.IntervalSet;
@@ -39,6 +40,10 @@ final class Keywords {
   /** Returns the token type of a case-folded word: a keyword's own type, or that of identifiers. */
   static int getTokenType(String word) {
     return TYPES_BY_KEYWORD.getOrDefault(word, SQLParser.Identifier);
+  }
+
+  static List<String> listKeywords() {
+    return TYPES_BY_KEYWORD.keySet().stream().sorted().toList();
   }
 
   static boolean isKeyword(int tokenType) {

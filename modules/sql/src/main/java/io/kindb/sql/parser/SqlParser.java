@@ -51,6 +51,11 @@ public final class SqlParser {
         GrammarParser.parseExpression(tokens), ExpressionConverter::convertExpression);
   }
 
+  /** Returns the grammar's keywords in lower case and alphabetical order. */
+  public static List<String> listKeywords() {
+    return Keywords.listKeywords();
+  }
+
   /** Loads the grammar, which takes about a second. Call it before an event loop parses SQL. */
   public static void warmUp() {
     parseStatements(WARM_UP_STATEMENTS);

@@ -57,7 +57,8 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
               .getCalls()
               .resolveSetCall(name, bindArguments(call, createArgumentBinder(Kind.SET_RETURNING))));
     }
-    return SequenceBinder.bindCall(call, context, binder);
+    BoundExpression lockCall = AdvisoryLockBinder.bindCall(call, context, binder);
+    return lockCall != null ? lockCall : SequenceBinder.bindCall(call, context, binder);
   }
 
   /**

@@ -140,6 +140,12 @@ final class FromBinder {
   private Items bindFunction(FromItem.TableFunction function, Environment nested) {
     String name =
         function.alias() != null ? function.alias().name() : function.call().name().name();
+    FromItem.Alias alias =
+        function.alias() != null ? function.alias() : new FromItem.Alias(name, List.of());
+    VirtualTable virtualTable = context.findSystemFunction(function.call());
+    if (virtualTable != null && !function.withOrdinality()) {
+      return addDerived(planVirtualTable(virtualTable), List.of(), alias);
+    }
     var calls = new CallCollector(0);
     BoundExpression value =
         new ClauseBinder(
@@ -155,10 +161,7 @@ final class FromBinder {
     QueryPlan plan =
         QueryPlan.project(calls.planSetCalls(Values.ONE_EMPTY_ROW), outputs)
             .resolveUnknownTypes(context);
-    return addDerived(
-        plan,
-        nested.getArguments(),
-        function.alias() != null ? function.alias() : new FromItem.Alias(name, List.of()));
+    return addDerived(plan, nested.getArguments(), alias);
   }
 
   private Items addDerived(QueryPlan plan, List<BoundExpression> arguments, FromItem.Alias alias) {

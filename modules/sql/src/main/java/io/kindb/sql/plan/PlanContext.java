@@ -4,6 +4,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
+import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.execution.SequenceCall;
 import io.kindb.sql.execution.Slot;
@@ -92,6 +93,10 @@ final class PlanContext {
 
   long getCatalogVersion() {
     return schema == null ? 0 : schema.getVersion();
+  }
+
+  @Nullable VirtualTable findSystemFunction(Expression.FunctionCall call) {
+    return systemRelations.findTableFunction(call);
   }
 
   @Nullable VirtualTable findSystemTable(QualifiedName name) {

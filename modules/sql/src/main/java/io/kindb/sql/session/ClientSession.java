@@ -300,6 +300,7 @@ final class ClientSession implements Session {
     } else {
       objects.closePortals();
       block.rollback();
+      state.getAdvisoryLocks().unlockAll();
     }
   }
 }

@@ -192,6 +192,7 @@ final class SessionCommands {
     objects.removeNamedStatements();
     state.getSettings().resetAll();
     state.getSequenceValues().clear();
+    state.getAdvisoryLocks().unlockAll();
   }
 
   private void deallocate(@Nullable String name) {

@@ -7,6 +7,7 @@ import io.kindb.integrity.Cancellation;
 import io.kindb.integrity.Database;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.sql.execution.SessionContext;
+import io.kindb.sql.execution.SessionLocks;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class SessionState implements SessionContext {
   private final String databaseName;
   private final SessionSettings settings;
   private final TransactionBlock block;
+  private final SessionLocks advisoryLocks;
   private final SequencedMap<Integer, Long> sequenceValues = new LinkedHashMap<>();
 
   private long transactionStartMicros;
@@ -39,7 +41,8 @@ final class SessionState implements SessionContext {
     settings =
         new SessionSettings(
             SessionSettings.parseStartupParameters(startupParameters), this::reportParameter);
-    block = new TransactionBlock(database, settings);
+    advisoryLocks = new SessionLocks(database);
+    block = new TransactionBlock(database, settings, advisoryLocks);
   }
 
   /** Returns the client, or throws if the session is closed. */
@@ -156,5 +159,10 @@ final class SessionState implements SessionContext {
   @Override
   public SequencedMap<Integer, Long> getSequenceValues() {
     return sequenceValues;
+  }
+
+  @Override
+  public SessionLocks getAdvisoryLocks() {
+    return advisoryLocks;
   }
 }

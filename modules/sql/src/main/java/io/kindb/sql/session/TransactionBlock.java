@@ -9,6 +9,7 @@ import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.Transaction;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.execution.SessionLocks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -44,6 +45,7 @@ final class TransactionBlock {
 
   private final Database database;
   private final SessionSettings settings;
+  private final SessionLocks advisoryLocks;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private Mode mode = Mode.NONE;
   private @Nullable Transaction transaction;
@@ -51,9 +53,10 @@ final class TransactionBlock {
   private @Nullable String readOnly;
   private int permanentChangeCount;
 
-  TransactionBlock(Database database, SessionSettings settings) {
+  TransactionBlock(Database database, SessionSettings settings, SessionLocks advisoryLocks) {
     this.database = database;
     this.settings = settings;
+    this.advisoryLocks = advisoryLocks;
   }
 
   TransactionStatus getStatus() {
@@ -211,6 +214,7 @@ final class TransactionBlock {
     permanentChangeCount = 0;
     savepoints.clear();
     settings.endTransaction(committed);
+    advisoryLocks.endTransaction();
   }
 
   void createSavepoint(String name) {

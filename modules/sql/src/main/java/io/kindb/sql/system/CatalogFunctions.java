@@ -30,6 +30,7 @@ public final class CatalogFunctions {
 
   public static void register(FunctionRegistry registry) {
     ReferenceFunctions.register(registry);
+    ExpandedArrays.register(registry);
     registerDefinitions(registry);
     registerProperties(registry);
     registerAbsentFeatures(registry);
@@ -85,6 +86,7 @@ public final class CatalogFunctions {
             Signature.of("obj_description", TEXT, OID, NAME),
             Signature.of("shobj_description", TEXT, OID, NAME),
             Signature.of("col_description", TEXT, OID, INTEGER),
+            Signature.of("pg_get_function_result", TEXT, OID),
             Signature.of("pg_get_triggerdef", TEXT, OID, BOOLEAN),
             Signature.of("pg_get_statisticsobjdef_columns", TEXT, OID))) {
       registry.addImmutable(signature, _ -> null);

@@ -1,6 +1,9 @@
 package io.kindb.sql.system;
 
+import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -24,6 +27,11 @@ public final class SystemRelations {
       DEFINITIONS.stream()
           .collect(Collectors.toMap(RelationDefinition::getName, definition -> definition));
 
+  private static final RelationDefinition<String> KEYWORDS =
+      RelationDefinition.<String>defineCatalog(
+              "pg_get_keywords", _ -> SqlParser.listKeywords().stream())
+          .addColumn("word", SqlType.TEXT, word -> word);
+
   private final SystemSources sources;
 
   public SystemRelations(SystemSources sources) {
@@ -36,6 +44,13 @@ public final class SystemRelations {
         DEFINITIONS_BY_NAME.get(
             name.schema() == null ? Namespace.PG_CATALOG.qualifyName(name.name()) : name);
     return definition == null ? null : new VirtualTable(definition, sources);
+  }
+
+  /** Returns the rows of {@code call}, if it is that of a function with named result columns. */
+  public @Nullable VirtualTable findTableFunction(Expression.FunctionCall call) {
+    return call.equals(Expression.FunctionCall.of(KEYWORDS.getName().name(), List.of()))
+        ? new VirtualTable(KEYWORDS, sources)
+        : null;
   }
 
   static List<RelationDefinition<?>> getDefinitions() {

@@ -54,7 +54,6 @@ public record ModifiedType(SqlType type, int modifier) {
           "tid",
           "xid",
           "xid8",
-          "record",
           "regprocedure",
           "regoper",
           "regconfig");

@@ -53,6 +53,8 @@ public enum SqlType {
   UNKNOWN(705, "unknown", TypeCategory.UNKNOWN, -2),
   /** The empty {@link String}. */
   VOID(2278, "void", TypeCategory.PSEUDO, 4),
+  /** {@link String}: the text form of a function's result that has several fields. */
+  RECORD(2249, "record", TypeCategory.PSEUDO, -1),
   /** In a function signature: any type. */
   ANY(2276, "any", TypeCategory.PSEUDO, 4),
   /** In a function signature: any type but an array. */

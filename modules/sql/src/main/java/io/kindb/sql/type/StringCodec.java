@@ -1,5 +1,6 @@
 package io.kindb.sql.type;
 
+import io.kindb.catalog.SqlException;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import java.nio.charset.StandardCharsets;
@@ -49,6 +50,7 @@ record StringCodec(SqlType type) implements TypeCodec {
       case NAME -> truncateToBytes(text, MAX_NAME_BYTES);
       case INTERNAL_CHAR -> truncateToBytes(text, 1);
       case VOID -> "";
+      case RECORD -> throw SqlException.createUnsupported("input of the type record");
       default -> text;
     };
   }

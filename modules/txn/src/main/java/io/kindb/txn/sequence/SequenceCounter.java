@@ -1,21 +1,20 @@
 package io.kindb.txn.sequence;
 
-import static io.kindb.runtime.Invariants.checkInvariant;
-
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Sequence;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
+import io.kindb.txn.InternalRows;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored state of a sequence. The payload is {@code keyStamp(8) format(1) value(8) called(1)}.
+ * The stored state of a sequence. The content is {@code value(8) called(1)}.
  *
  * @param isCalled whether {@code value} has been handed out already
  */
 record SequenceCounter(long value, boolean isCalled) {
-  private static final long KEY_STAMP = 1;
+
   private static final int FORMAT = 1;
 
   static byte[] createKey(Sequence sequence, int partitionCount) {
@@ -26,17 +25,12 @@ record SequenceCounter(long value, boolean isCalled) {
     if (storedValue == null) {
       return new SequenceCounter(sequence.start(), false);
     }
-    var reader = new ByteReader(storedValue);
-    reader.skip(2 * Long.BYTES);
-    int format = reader.readByte();
-    checkInvariant(format == FORMAT, "unknown sequence format=%d", format);
+    ByteReader reader = InternalRows.openContent(storedValue, FORMAT);
     return new SequenceCounter(reader.readLong(), reader.readBoolean());
   }
 
   byte[] encodePayload() {
-    var writer = new ByteWriter();
-    writer.writeLong(KEY_STAMP);
-    writer.writeByte(FORMAT);
+    ByteWriter writer = InternalRows.startPayload(FORMAT);
     writer.writeLong(value);
     writer.writeBoolean(isCalled);
     return writer.toByteArray();

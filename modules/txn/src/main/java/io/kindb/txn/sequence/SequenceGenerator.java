@@ -1,28 +1,16 @@
 package io.kindb.txn.sequence;
 
-import io.kindb.catalog.RowCodec;
-import io.kindb.catalog.Schema;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.partition.protocol.Condition;
-import io.kindb.partition.protocol.FenceTag;
-import io.kindb.partition.protocol.LockMode;
-import io.kindb.partition.protocol.TransactionId;
-import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.txn.CommitOutcome;
-import io.kindb.txn.CommitRequest;
 import io.kindb.txn.Gateway;
-import io.kindb.txn.RetryException;
-import io.kindb.txn.RetrySchedule;
-import io.kindb.txn.read.KeyReader;
+import io.kindb.txn.InternalRows;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** One event loop's access to sequences. It reserves at most one block per sequence at a time. */
 public final class SequenceGenerator {
@@ -83,68 +71,37 @@ public final class SequenceGenerator {
 
   private Promise<Unit> updateCounter(
       Sequence sequence, Function<SequenceCounter, Reservation> update) {
-    var retries = new RetrySchedule(gateway);
-    TransactionId age = gateway.committer().createTransactionId();
-    return Promise.repeatWhile(
-        () -> {
-          Schema schema = gateway.getLatestSchema();
-          return attemptUpdate(schema, sequence, update, age)
-              .handle(
-                  _ -> Promise.of(false),
-                  failure ->
-                      failure instanceof RetryException retry
-                          ? retries.awaitRetry(retry, schema.getVersion()).map(_ -> true)
-                          : Promise.failed(failure));
-        });
+    return InternalRows.executeWithRetries(gateway, rows -> attemptUpdate(rows, sequence, update));
   }
 
   private Promise<Unit> attemptUpdate(
-      Schema schema,
-      Sequence sequence,
-      Function<SequenceCounter, Reservation> update,
-      TransactionId age) {
-    byte[] key = SequenceCounter.createKey(sequence, schema.getPartitionCount());
-    return new KeyReader(gateway, schema, null, () -> {})
-        .getRows(List.of(key))
+      InternalRows rows, Sequence sequence, Function<SequenceCounter, Reservation> update) {
+    byte[] key = SequenceCounter.createKey(sequence, rows.getPartitionCount());
+    return rows.readRow(key)
         .then(
-            rows -> {
-              byte[] stored = rows.getFirst().value();
-              Reservation reservation = update.apply(SequenceCounter.decode(sequence, stored));
-              var request = new CommitRequest(FenceTag.forTransaction(schema.getVersion()));
-              request.addCondition(createCondition(key, stored));
-              request.addWrite(new Write.PutRow(key, reservation.counter.encodePayload()));
-              return gateway
-                  .committer()
-                  .commit(request, age)
-                  .map(outcome -> install(sequence, reservation, outcome));
+            stored -> {
+              Reservation reservation =
+                  update.apply(SequenceCounter.decode(sequence, stored.orElse(null)));
+              return rows.replaceRow(key, stored.orElse(null), reservation.counter.encodePayload())
+                  .map(timestamp -> install(sequence, reservation, timestamp));
             });
   }
 
-  private static Condition createCondition(byte[] key, byte @Nullable [] stored) {
-    return stored == null
-        ? new Condition.RowAbsent(key, LockMode.EXCLUSIVE)
-        : new Condition.RowLive(
-            key, LockMode.UPDATE, RowCodec.getVersion(stored), Condition.ANY, Condition.ANY);
-  }
-
   /** A block whose outcome is unknown is never used, which at worst leaves a gap. */
-  private Unit install(Sequence sequence, Reservation reservation, CommitOutcome outcome) {
-    switch (outcome) {
-      case CommitOutcome.Committed committed ->
-          cache.installBlock(
-              sequence,
-              reservation.firstValue,
-              reservation.size,
-              committed.timestamp(),
-              gateway.loop().getMonotonicMillis());
-      case CommitOutcome.Aborted aborted -> throw RetryException.forAbort(aborted.reason(), null);
-      case CommitOutcome.Unknown _ ->
-          throw new SqlException(
-              reservation.size == 0
-                  ? SqlState.STATEMENT_COMPLETION_UNKNOWN
-                  : SqlState.SERIALIZATION_FAILURE,
-              "the partition of sequence \"%s\" is unavailable".formatted(sequence.name()));
+  private Unit install(Sequence sequence, Reservation reservation, Optional<Long> commitTimestamp) {
+    if (commitTimestamp.isEmpty()) {
+      throw new SqlException(
+          reservation.size == 0
+              ? SqlState.STATEMENT_COMPLETION_UNKNOWN
+              : SqlState.SERIALIZATION_FAILURE,
+          "the partition of sequence \"%s\" is unavailable".formatted(sequence.name()));
     }
+    cache.installBlock(
+        sequence,
+        reservation.firstValue,
+        reservation.size,
+        commitTimestamp.get(),
+        gateway.loop().getMonotonicMillis());
     return Unit.VALUE;
   }
 }

@@ -1,0 +1,88 @@
+package io.kindb.sql.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.type.SqlType;
+import io.kindb.txn.advisory.AdvisoryKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A call of an advisory lock function. The key is one bigint or two integers. */
+public record AdvisoryLockCall(Kind kind, List<BoundExpression> operands) implements Slot.Deferred {
+  private static final long POLL_INTERVAL_MILLIS = 50;
+
+  /** The functions, named as in SQL. */
+  public enum Kind {
+    PG_ADVISORY_LOCK,
+    PG_ADVISORY_XACT_LOCK,
+    PG_TRY_ADVISORY_LOCK,
+    PG_TRY_ADVISORY_XACT_LOCK,
+    PG_ADVISORY_UNLOCK,
+    PG_ADVISORY_UNLOCK_ALL;
+
+    public SqlType getResultType() {
+      return this == PG_ADVISORY_LOCK
+              || this == PG_ADVISORY_XACT_LOCK
+              || this == PG_ADVISORY_UNLOCK_ALL
+          ? SqlType.VOID
+          : SqlType.BOOLEAN;
+    }
+  }
+
+  @Override
+  public Promise<Optional<Object>> computeValue(Frame frame, @Nullable Object[] operandValues) {
+    if (Arrays.asList(operandValues).contains(null)) {
+      return Promise.of(Optional.empty());
+    }
+    // Acquisitions are counted, so the statement must not run twice.
+    frame.getRowAccess().disableRetry();
+    SessionLocks locks = frame.getSession().getAdvisoryLocks();
+    Promise<Boolean> result =
+        switch (kind) {
+          case PG_ADVISORY_LOCK, PG_ADVISORY_XACT_LOCK -> awaitLock(frame, operandValues);
+          case PG_TRY_ADVISORY_LOCK, PG_TRY_ADVISORY_XACT_LOCK -> tryLock(frame, operandValues);
+          case PG_ADVISORY_UNLOCK -> Promise.of(locks.unlock(createKey(operandValues)));
+          case PG_ADVISORY_UNLOCK_ALL -> {
+            locks.unlockAll();
+            yield Promise.of(true);
+          }
+        };
+    return result.map(value -> Optional.of(kind.getResultType() == SqlType.VOID ? "" : value));
+  }
+
+  private Promise<Boolean> awaitLock(Frame frame, @Nullable Object[] operandValues) {
+    EventLoop loop = frame.getExecution().getServices().loop();
+    return Promise.repeatWhile(
+            () ->
+                tryLock(frame, operandValues)
+                    .then(
+                        acquired ->
+                            acquired
+                                ? Promise.of(false)
+                                : loop.sleep(POLL_INTERVAL_MILLIS).map(_ -> true)))
+        .map(_ -> true);
+  }
+
+  private Promise<Boolean> tryLock(Frame frame, @Nullable Object[] operandValues) {
+    boolean forTransaction =
+        kind == Kind.PG_ADVISORY_XACT_LOCK || kind == Kind.PG_TRY_ADVISORY_XACT_LOCK;
+    return frame
+        .getSession()
+        .getAdvisoryLocks()
+        .tryLock(createKey(operandValues), forTransaction, frame.getExecution()::checkRunning);
+  }
+
+  private static AdvisoryKey createKey(@Nullable Object[] operandValues) {
+    long first = (Long) requireNonNull(operandValues[0]);
+    if (operandValues.length == 1) {
+      return new AdvisoryKey(first, false);
+    }
+    long second = (Long) requireNonNull(operandValues[1]);
+    return new AdvisoryKey(first << Integer.SIZE | Integer.toUnsignedLong((int) second), true);
+  }
+}

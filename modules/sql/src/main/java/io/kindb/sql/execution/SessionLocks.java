@@ -1,0 +1,129 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.integrity.Database;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.advisory.AdvisoryKey;
+import io.kindb.txn.advisory.AdvisoryLocks;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * The advisory locks of one session. A session may take a key many times, for its transaction or
+ * for itself; the cluster-wide lock is held while any of those acquisitions lasts.
+ */
+public final class SessionLocks {
+  private static final int MAX_KEY_COUNT = 1_000;
+
+  private static final class HeldLock {
+    final AdvisoryLocks.Lock lock;
+    long sessionHoldCount;
+    boolean heldByTransaction;
+
+    HeldLock(AdvisoryLocks.Lock lock) {
+      this.lock = lock;
+    }
+  }
+
+  private final Database database;
+  private final Map<AdvisoryKey, HeldLock> locksByKey = new LinkedHashMap<>();
+
+  /** The latest attempt. Attempts take turns, so that a session never conflicts with itself. */
+  private Promise<Boolean> lastAttempt = Promise.of(false);
+
+  public SessionLocks(Database database) {
+    this.database = database;
+  }
+
+  public void endTransaction() {
+    if (!locksByKey.isEmpty()) {
+      locksByKey.values().forEach(held -> held.heldByTransaction = false);
+      releaseUnusedLocks();
+    }
+  }
+
+  /** Ends all session-level acquisitions. Those of the current transaction remain. */
+  public void unlockAll() {
+    locksByKey.values().forEach(held -> held.sessionHoldCount = 0);
+    releaseUnusedLocks();
+  }
+
+  /**
+   * Yields whether the key was acquired.
+   *
+   * @param statementCheck throws if the statement has ended, which then acquires nothing
+   */
+  Promise<Boolean> tryLock(AdvisoryKey key, boolean forTransaction, Runnable statementCheck) {
+    Supplier<Promise<Boolean>> attempt =
+        () ->
+            acquireKey(key, statementCheck)
+                .map(
+                    held -> {
+                      held.ifPresent(lock -> recordAcquisition(lock, forTransaction));
+                      return held.isPresent();
+                    });
+    lastAttempt = lastAttempt.handle(_ -> attempt.get(), _ -> attempt.get());
+    return lastAttempt;
+  }
+
+  /** Ends one session-level acquisition, and returns false if there is none. */
+  boolean unlock(AdvisoryKey key) {
+    HeldLock held = locksByKey.get(key);
+    if (held == null || held.sessionHoldCount == 0) {
+      return false;
+    }
+    held.sessionHoldCount--;
+    releaseUnusedLocks();
+    return true;
+  }
+
+  private Promise<Optional<HeldLock>> acquireKey(AdvisoryKey key, Runnable statementCheck) {
+    statementCheck.run();
+    HeldLock existing = locksByKey.get(key);
+    if (existing != null) {
+      return Promise.of(Optional.of(existing));
+    }
+    if (locksByKey.size() >= MAX_KEY_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session can hold at most %d advisory locks".formatted(MAX_KEY_COUNT));
+    }
+    return database
+        .tryAdvisoryLock(key)
+        .map(acquired -> acquired.map(lock -> registerLock(key, lock, statementCheck)));
+  }
+
+  private HeldLock registerLock(AdvisoryKey key, AdvisoryLocks.Lock lock, Runnable statementCheck) {
+    try {
+      statementCheck.run();
+    } catch (SqlException ended) {
+      lock.release();
+      throw ended;
+    }
+    var held = new HeldLock(lock);
+    locksByKey.put(key, held);
+    return held;
+  }
+
+  private static void recordAcquisition(HeldLock held, boolean forTransaction) {
+    if (forTransaction) {
+      held.heldByTransaction = true;
+    } else {
+      held.sessionHoldCount++;
+    }
+  }
+
+  private void releaseUnusedLocks() {
+    for (Iterator<HeldLock> iterator = locksByKey.values().iterator(); iterator.hasNext(); ) {
+      HeldLock held = iterator.next();
+      if (held.sessionHoldCount == 0 && !held.heldByTransaction) {
+        iterator.remove();
+        held.lock.release();
+      }
+    }
+  }
+}
