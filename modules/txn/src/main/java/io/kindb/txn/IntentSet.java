@@ -1,4 +1,5 @@
 package io.kindb.txn;
+import java.util.Comparator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -46,10 +47,15 @@ public final class IntentSet {
     this.owner = owner;
   }
 
-  /** Acquires intents on all {@code targets}, or fails with {@link RetryException}. */
+  /**
+   * Acquires intents on all {@code targets}, or fails with {@link RetryException}. The smallest key
+   * is acquired first: a statement that holds nothing may wait for anyone, so statements on the same
+   * rows form a queue there instead of being refused by age.
+   */
   public Promise<Unit> acquireAll(List<Target> targets) {
-    boolean holdsOthers = intents.size() + targets.size() > 1;
-    return Parallel.forEach(targets, target -> acquire(target, holdsOthers));
+    if (targets.isEmpty()) { return Promise.done(); }
+    List<Target> sorted = targets.stream().sorted(Comparator.comparing(Target::key, Bytes.ORDER)).toList();
+    return acquire(sorted.getFirst(), !intents.isEmpty()).then(_ -> Parallel.forEach(sorted.subList(1, sorted.size()), target -> acquire(target, true)));
   }
 
   /** Returns the token of the intent on {@code key}, or {@link Condition#ANY} if there is none. */

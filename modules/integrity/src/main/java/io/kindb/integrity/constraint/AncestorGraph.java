@@ -36,6 +36,9 @@ final class AncestorGraph {
 
     boolean walked;
 
+/** Whether a stored row references the key under a validated constraint, so it must exist. */
+boolean hasStoredChild;
+
     private Node(Edge edge, byte[] key) {
       this.edge = edge;
       this.key = key;
@@ -90,10 +93,13 @@ final class AncestorGraph {
   /** Adds all ancestors of {@code row}, and returns the nodes of its parents. */
   List<Node> addAncestors(TableSchema table, Row row) {
     var parents = new ArrayList<Node>(2);
+boolean stored = scope.buffer().findChange(row.key()) == null;
     for (Edge edge : table.getParentEdges()) {
       byte[] parentKey = isCascade.test(edge) ? Edges.computeParentKey(edge, row) : null;
       if (parentKey != null) {
-        parents.add(addKey(edge, parentKey, true));
+        Node parent = addKey(edge, parentKey, true);
+parent.hasStoredChild |= stored && !edge.allowsDanglingReferences();
+parents.add(parent);
       }
     }
     return parents;

@@ -119,7 +119,7 @@ final class DoomCheck {
     return new AncestorGraph(scope, edge -> edge.getDeleteBehavior() == DeleteBehavior.CASCADE);
   }
 
-  /** An absent ancestor means that a cascade has removed the row since it was read. */
+  /** If the parent of a stored row is absent, that row has changed since it was read. */
   private static Doom findDoom(List<Node> parents) {
     int deletingStatement = NOT_DELETED;
     RetryException retry = null;
@@ -134,7 +134,7 @@ final class DoomCheck {
         }
       } else if (node.getRow() == null && node.matches.getTombstoneKey() != null) {
         retry = new RetryException(Reason.CASCADE_RUNNING, node.matches.getTombstoneKey());
-      } else if (node.getRow() == null && retry == null && !node.edge.allowsDanglingReferences()) {
+      } else if (node.getRow() == null && retry == null && node.hasStoredChild) {
         retry = new RetryException(Reason.CHECK_CONFLICT);
       }
       for (Node parent : node.parents) {

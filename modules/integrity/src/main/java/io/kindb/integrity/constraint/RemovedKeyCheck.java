@@ -104,9 +104,7 @@ final class RemovedKeyCheck {
     }
     Row successor = findSuccessor(key, children.getFirst());
     List<Row> blockers =
-        children.stream()
-            .filter(child -> successor == null || !mayChangeParent(key, child))
-            .toList();
+        children.stream().filter(child -> successor == null || !mayChangeParent(key, child, successor)).toList();
     if (!blockers.isEmpty() && Edges.isCascadeStep(key.behavior)) {
       // Another transaction has added these children since the action was applied.
       return Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT));
@@ -121,9 +119,11 @@ final class RemovedKeyCheck {
                     : Promise.of(unit));
   }
 
-  private boolean mayChangeParent(RemovedKey key, Row child) {
+  /** An update of the primary key alone moves a row, but does not change its UNIQUE keys. */
+private boolean mayChangeParent(RemovedKey key, Row child, Row successor) {
     RowChange change = scope.buffer().findChange(child.key());
-    return key.behavior == DeleteBehavior.NO_ACTION
+    boolean parentMoved = !key.edge.getForeignKey().referencesPrimaryKey() && key.delta.change().rekeyed() && requireNonNull(scope.buffer().findChange(successor.key())).rekeyed();
+    return parentMoved || key.behavior == DeleteBehavior.NO_ACTION
         || (change != null
             && change.kind() == Kind.PUT
             && change.position() >= request.startPosition());

@@ -1,0 +1,157 @@
+package io.kindb.integrity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.runtime.Promise;
+import org.junit.jupiter.api.Test;
+import io.kindb.runtime.Unit;
+import static io.kindb.catalog.ReferentialAction.CASCADE;
+import static io.kindb.catalog.ReferentialAction.RESTRICT;
+import static io.kindb.catalog.SqlState.FOREIGN_KEY_VIOLATION;
+import static io.kindb.integrity.Statements.deleteRow;
+import static io.kindb.integrity.Statements.insertRow;
+import static io.kindb.integrity.Statements.setColumn;
+
+/** Scripted interleavings of deletes and writes, one for each rule of the ancestor check (I10). */
+class DeleteRaceTest extends IntegrityTestBase {
+  @Test
+  void blockerCannotAppearBetweenProbeAndCommit() {
+    startTracker();
+    Promise<Integer> delete = client.startUntilPrepare(deleteRow("workspaces", 1));
+    Promise<Integer> insert = otherClient.start(insertRow("holds", 1, 111));
+    cluster.simulation.runFor(1_000);
+    assertThat(insert.isDone()).isFalse();
+    client.gate.releaseRequests();
+    assertThat(await(delete)).isEqualTo(1);
+    otherClient.awaitError(FOREIGN_KEY_VIOLATION, insert);
+  }
+
+  @Test
+  void deleteThatLostItsIntentProbesAgain() {
+    startTracker();
+    Promise<Integer> delete = client.startUntilPrepare(deleteRow("workspaces", 1));
+    client.gate.holdRequests(_ -> true);
+    otherClient.execute(insertRow("holds", 1, 111));
+    client.gate.releaseRequests();
+    client.awaitError(FOREIGN_KEY_VIOLATION, delete);
+  }
+
+  @Test
+  void intentIsRenewedDuringLongProbe() {
+    startTracker();
+    client.gate.holdRequests(PartitionRequest.ScanEntries.class::isInstance);
+    Promise<Integer> delete = client.start(deleteRow("workspaces", 1));
+    cluster.simulation.runFor(100);
+    Promise<Integer> insert = otherClient.start(insertRow("holds", 1, 111));
+    cluster.simulation.runFor(8_000);
+    client.gate.releaseRequests();
+    assertThat(await(delete)).isEqualTo(1);
+    otherClient.awaitError(FOREIGN_KEY_VIOLATION, insert);
+  }
+
+  @Test
+  void blockerIsNotInsertedUnderCommittedDelete() {
+    startTracker();
+    deleteWithoutCascade("workspaces", 1);
+    Promise<Integer> insert = client.start(insertRow("holds", 1, 111));
+    releaseCascadeFor(insert);
+    client.awaitError(FOREIGN_KEY_VIOLATION, insert);
+  }
+
+  @Test
+  void ancestorThatMovedAfterWalkIsLockedAtItsNewParent() {
+    startTracker();
+    Promise<Integer> insert = client.startUntilPrepare(insertRow("holds", 1, 111));
+    otherClient.execute(setColumn("projects", 11, "workspace_id", 2));
+    deleteWithoutCascade("workspaces", 2);
+    client.gate.releaseRequests();
+    releaseCascadeFor(insert);
+    client.awaitError(FOREIGN_KEY_VIOLATION, insert);
+  }
+
+  @Test
+  void liveRowIsNotMovedIntoDoomedSubtree() {
+    startTracker();
+    deleteWithoutCascade("workspaces", 2);
+    Promise<Integer> move = client.start(setColumn("tasks", 111, "project_id", 21));
+    releaseCascadeFor(move);
+    client.awaitError(FOREIGN_KEY_VIOLATION, move);
+    assertThat(selectAll("tasks")).containsExactly("[111, 11, 7]");
+  }
+
+  @Test
+  void doomedRowDoesNotEscapeByMoveOrNewKey() {
+    startTracker();
+    deleteWithoutCascade("workspaces", 1);
+    Promise<Integer> move = client.start(setColumn("tasks", 111, "project_id", 21));
+    Promise<Integer> rekey = otherClient.start(setColumn("tasks", 111, "id", 112));
+    releaseCascadeFor(move);
+    assertThat(await(move)).isZero();
+    assertThat(await(rekey)).isZero();
+    assertThat(selectAll("tasks")).isEmpty();
+  }
+
+  @Test
+  void keysOfDeletedAndDoomedRowsAreInsertedAfterCascade() {
+    startTracker();
+    deleteWithoutCascade("workspaces", 1);
+    Promise<Integer> deletedKey = client.start(insertRow("workspaces", 1, 5));
+    Promise<Integer> doomedKey = otherClient.start(insertRow("tasks", 111, 21));
+    releaseCascadeFor(doomedKey);
+    assertThat(await(deletedKey) + await(doomedKey)).isEqualTo(2);
+    assertThat(selectAll("tasks")).containsExactly("[111, 21, null]");
+  }
+
+  @Test
+  void doomedBlockerDelaysDeleteInsteadOfRefusingIt() {
+    startTracker(
+        CatalogBuilder.createTracker()
+            .addTable("grants", "project_id", "user_id")
+            .addForeignKey("grants", "project_id", "projects", CASCADE)
+            .addForeignKey("grants", "user_id", "users", RESTRICT));
+    client.execute(insertRow("grants", 1, 21, 7));
+    deleteWithoutCascade("workspaces", 2);
+    Promise<Integer> delete = client.start(deleteRow("users", 7));
+    releaseCascadeFor(delete);
+    assertThat(await(delete)).isEqualTo(1);
+  }
+
+  @Test
+  void rowThatAdoptsDanglingBlockerWaitsForCascade() {
+    var catalog = CatalogBuilder.createTracker();
+    startTracker(catalog.addForeignKey("holds", "task_id", "tasks", RESTRICT, options -> options.state = ForeignKey.State.WRITE_ONLY));
+    client.execute(insertRow("holds", 1, 111));
+    client.execute(deleteRow("tasks", 111));
+    cluster.installCatalog(catalog.addForeignKey("holds", "task_id", "tasks", RESTRICT, options -> options.validated = false));
+    deleteWithoutCascade("workspaces", 1);
+    Promise<Integer> insert = client.start(insertRow("tasks", 111, 11));
+    releaseCascadeFor(insert);
+    client.awaitError(FOREIGN_KEY_VIOLATION, insert);
+  }
+
+  @Test
+  void referenceToUniqueKeyConflictsWithDeleteThatVotedOnlyAtEntryPartition() {
+    startCluster(
+        new CatalogBuilder()
+            .addTable("parents", "code")
+            .addIndex("parents", "code", Index.Kind.UNIQUE)
+            .addTable("children", "parent_code")
+            .addForeignKey("children", "parent_code", "parents", RESTRICT, options -> options.parentColumn = "code"));
+    client.execute(insertRow("parents", 1, 100));
+    client.gate.holdRequests(
+        request -> request instanceof PartitionRequest.Prepare prepare && prepare.conditions().getFirst() instanceof Condition.RowLive);
+    client.begin();
+    client.execute(deleteRow("parents", 1));
+    Promise<Unit> delete = client.startCommit();
+    cluster.simulation.runFor(50);
+    Promise<Integer> insert = otherClient.start(insertRow("children", 5, 100));
+    cluster.simulation.runFor(100);
+    assertThat(insert.isDone()).isFalse();
+    client.gate.releaseRequests();
+    await(delete);
+    otherClient.awaitError(FOREIGN_KEY_VIOLATION, insert);
+  }
+}

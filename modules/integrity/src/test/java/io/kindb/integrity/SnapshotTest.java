@@ -1,0 +1,104 @@
+package io.kindb.integrity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.BeforeEach;
+import io.kindb.catalog.Index;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.kindb.runtime.Promise;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import org.junit.jupiter.api.Test;
+import static io.kindb.integrity.Statements.deleteRow;
+import static io.kindb.integrity.Statements.insertRow;
+import static io.kindb.integrity.Statements.insertRows;
+import static io.kindb.integrity.Statements.selectRange;
+import static io.kindb.integrity.Statements.selectRows;
+import static io.kindb.integrity.Statements.setColumn;
+import static io.kindb.integrity.Statements.updateColumn;
+
+import io.kindb.integrity.ScanRange.Bound;
+import io.kindb.integrity.ScanRange.Order;
+
+/** Scans, and the snapshot that they read (I6). Item {@code n} starts with rank {@code n % 10}. */
+class SnapshotTest extends IntegrityTestBase {
+  private static final int ITEM_COUNT = 40;
+  private static final List<Integer> ALL_IDS = IntStream.rangeClosed(1, ITEM_COUNT).boxed().toList();
+
+  @BeforeEach
+  void loadItems() {
+    startCluster(new CatalogBuilder().addTable("items", "rank").addIndex("items", "rank", Index.Kind.SECONDARY));
+    client.execute(insertRows("items", ITEM_COUNT, number -> new Integer[] {number, number % 10}));
+  }
+
+  @Test
+  void indexScanMergesOwnWritesInOrderAndExcludesNull() {
+    client.begin();
+    client.execute(setColumn("items", 19, "rank", 0));
+    client.execute(setColumn("items", 1, "rank", 9));
+    client.execute(setColumn("items", 2, "rank", null));
+    client.execute(deleteRow("items", 29));
+    client.execute(insertRow("items", 50, 12));
+    StatementBody<List<String>> scan =
+        selectRange(schema -> createRankRange(schema, new Object[0], new Bound(8L, false), Order.DESCENDING));
+    List<String> expectedRows = List.of("[50, 12]", "[39, 9]", "[9, 9]", "[1, 9]");
+    assertThat(client.execute(scan)).isEqualTo(expectedRows);
+    client.commit();
+    assertThat(client.execute(scan)).isEqualTo(expectedRows);
+    assertThat(client.execute(selectRange(schema -> createRankRange(schema, new Object[] {null}, null, Order.ASCENDING))))
+        .containsExactly("[2, null]");
+  }
+
+  @Test
+  void primaryKeyRangeRespectsBothBounds() {
+    List<String> rows =
+        client.execute(
+            selectRange(
+                schema -> new ScanRange(schema.findTable("items"), null, new Object[0], new Bound(9L, true), new Bound(12L, false), Order.UNORDERED, 1)));
+    assertThat(rows).containsExactlyInAnyOrder("[9, 9]", "[10, 0]", "[11, 1]");
+  }
+
+  @Test
+  void readerWithSlowClockSeesEveryAcknowledgedWriteWhole() {
+    cluster.getNode(2).jumpClock(5_000);
+    for (long round = 0; round < 10; round++) {
+      long rank = 100 + round;
+      client.execute(updateColumn("items", ALL_IDS, "rank", _ -> rank));
+      assertThat(cluster.addClient().execute(selectRows("items", ALL_IDS))).hasSize(ITEM_COUNT).allMatch(row -> row.endsWith(rank + "]"));
+    }
+  }
+
+  @Test
+  void readsDuringWritesSeeNoPartialTransaction() {
+    client.execute(updateColumn("items", ALL_IDS, "rank", _ -> 0L));
+    for (int round = 0; round < 20; round++) {
+      Promise<Integer> update = client.start(updateColumn("items", ALL_IDS, "rank", rank -> rank + 1));
+      cluster.simulation.runFor(round);
+      List<String> rows = otherClient.execute(round % 2 == 0 ? selectRows("items", ALL_IDS) : Statements.selectAll("items"));
+      assertThat(rows.stream().map(row -> row.substring(row.indexOf(','))).distinct()).hasSize(1);
+      await(update);
+    }
+  }
+
+  @Test
+  void repeatableReadOutlastsVersionHistoryAndLeaderChanges() {
+    client.transaction = client.database.beginTransaction(IsolationLevel.REPEATABLE_READ);
+    List<String> initialRows = otherClient.execute(Statements.selectAll("items"));
+    client.execute(selectRows("items", List.of(1)));
+    otherClient.execute(updateColumn("items", ALL_IDS, "rank", _ -> 77L));
+    cluster.simulation.runFor(5_000);
+    cluster.getNode(1).pause();
+    cluster.simulation.runFor(3_000);
+    cluster.getNode(1).resume();
+    cluster.simulation.runFor(120_000);
+    assertThat(selectAll("items")).isEqualTo(initialRows);
+    client.execute(setColumn("items", 1, "rank", 5));
+    client.awaitError(SqlState.SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  private static ScanRange createRankRange(Schema schema, Object[] prefix, Bound lowerBound, Order order) {
+    TableSchema table = schema.findTable("items");
+    return new ScanRange(table, Statements.getIndex(table, "rank", Index.Kind.SECONDARY), prefix, lowerBound, null, order, 2);
+  }
+}

@@ -1,0 +1,156 @@
+package io.kindb.integrity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.kindb.catalog.ForeignKey;
+import java.util.List;
+import io.kindb.catalog.TableSchema;
+import org.junit.jupiter.api.Test;
+import io.kindb.integrity.buffer.WriteQuota;
+import static io.kindb.catalog.ReferentialAction.NO_ACTION;
+import static io.kindb.catalog.SqlState.FOREIGN_KEY_VIOLATION;
+import static io.kindb.catalog.SqlState.PROGRAM_LIMIT_EXCEEDED;
+import static io.kindb.catalog.SqlState.SERIALIZATION_FAILURE;
+import static io.kindb.catalog.SqlState.UNIQUE_VIOLATION;
+import static io.kindb.integrity.Statements.deleteRow;
+import static io.kindb.integrity.Statements.insertRow;
+import static io.kindb.integrity.Statements.insertRows;
+import static io.kindb.integrity.Statements.setColumn;
+
+class TransactionBlockTest extends IntegrityTestBase {
+  @Test
+  void violationSurfacesAtStatementAndUndoesOnlyThatStatement() {
+    startTracker();
+    client.begin();
+    client.execute(insertRow("projects", 12, 1));
+    client.expectError(FOREIGN_KEY_VIOLATION, insertRows("projects", 3, number -> new Integer[] {30 + number, number}));
+    client.expectError(UNIQUE_VIOLATION, insertRow("projects", 12, 2));
+    assertThat(otherClient.execute(Statements.selectAll("projects"))).hasSize(2);
+    client.commit();
+    assertThat(selectAll("projects")).containsExactly("[11, 1]", "[12, 1]", "[21, 2]");
+  }
+
+  @Test
+  void commitChecksParentsAgain() {
+    startTracker();
+    client.begin();
+    client.execute(insertRow("projects", 22, 2));
+    otherClient.execute(deleteRow("workspaces", 2));
+    client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
+  }
+
+  @Test
+  void commitProbesAgain() {
+    startTracker();
+    client.begin();
+    client.execute(deleteRow("workspaces", 1));
+    otherClient.execute(insertRow("holds", 1, 111));
+    client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
+  }
+
+  @Test
+  void concurrentUpdateOfLockedRowFailsCommit() {
+    startTracker();
+    client.begin();
+    client.execute(
+        rows -> {
+          TableSchema table = rows.getSchema().findTable("workspaces");
+          return rows.getRows(table, List.<Object[]>of(Statements.toValues(1)))
+              .map(
+                  found -> {
+                    rows.lockRow(table, found.getFirst());
+                    return 1;
+                  });
+        });
+    client.execute(insertRow("users", 8));
+    otherClient.execute(setColumn("workspaces", 1, "counter", 5));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    assertThat(selectAll("users")).containsExactly("[7]");
+  }
+
+  @Test
+  void transactionSeesItsOwnCascadeUntilSavepointRollback() {
+    startTracker();
+    client.begin();
+    int savepoint = client.transaction.createSavepoint();
+    client.execute(deleteRow("workspaces", 1));
+    assertThat(selectAll("tasks")).isEmpty();
+    client.expectError(FOREIGN_KEY_VIOLATION, insertRow("holds", 1, 111));
+    client.transaction.rollbackToSavepoint(savepoint);
+    client.execute(deleteRow("users", 7));
+    assertThat(selectAll("tasks")).containsExactly("[111, 11, null]");
+    client.commit();
+    assertThat(selectAll("tasks")).containsExactly("[111, 11, null]");
+  }
+
+  @Test
+  void recreatedKeyKeepsOnlyItsNewChildren() {
+    startTracker();
+    client.begin();
+    client.execute(deleteRow("workspaces", 1));
+    client.execute(insertRow("workspaces", 1, 9));
+    client.execute(insertRow("projects", 12, 1));
+    client.commit();
+    cluster.waitUntilIdle();
+    assertThat(selectAll("projects")).containsExactly("[12, 1]", "[21, 2]");
+    assertThat(selectAll("tasks")).isEmpty();
+  }
+
+  @Test
+  void expandedCascadeFailsIfChildIsAdded() {
+    startTracker();
+    client.begin();
+    client.execute(deleteRow("workspaces", 1));
+    assertThat(selectAll("tasks")).isEmpty();
+    otherClient.execute(insertRow("tasks", 112, 11));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @Test
+  void deleteSeesEarlierWritesOfItsTransaction() {
+    startTracker();
+    client.execute(insertRow("holds", 1, 111));
+    client.execute(insertRow("tasks", 113, 11));
+    client.begin();
+    client.execute(insertRow("projects", 12, 1));
+    client.execute(insertRow("tasks", 112, 11));
+    client.execute(setColumn("tasks", 113, "project_id", 21));
+    client.execute(insertRow("holds", 2, 112));
+    client.execute(deleteRow("holds", 1));
+    client.expectError(FOREIGN_KEY_VIOLATION, deleteRow("workspaces", 1));
+    client.execute(deleteRow("holds", 2));
+    client.execute(deleteRow("workspaces", 1));
+    client.commit();
+    assertThat(selectAll("projects")).containsExactly("[21, 2]");
+    assertThat(selectAll("tasks")).containsExactly("[113, 21, null]");
+  }
+
+  @Test
+  void deferredConstraintIsCheckedAtCommitOrWhenMadeImmediate() {
+    startCluster(
+        new CatalogBuilder()
+            .addTable("parents")
+            .addTable("children", "parent_id")
+            .addForeignKey("children", "parent_id", "parents", NO_ACTION, options -> options.timing = ForeignKey.Timing.INITIALLY_DEFERRED));
+    client.begin();
+    client.execute(insertRow("children", 5, 1));
+    client.execute(insertRow("parents", 1));
+    client.commit();
+    client.begin();
+    client.execute(deleteRow("parents", 1));
+    client.execute(insertRow("parents", 1));
+    client.commit();
+    client.begin();
+    client.execute(deleteRow("parents", 1));
+    client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
+    client.begin();
+    client.execute(insertRow("children", 6, 2));
+    client.awaitError(FOREIGN_KEY_VIOLATION, client.transaction.setConstraints(client.getSettings(), List.of(), false));
+  }
+
+  @Test
+  void statementOverSizeLimitChangesNothing() {
+    startTracker();
+    client.expectError(PROGRAM_LIMIT_EXCEEDED, insertRows("users", WriteQuota.MAX_ROW_COUNT + 1, number -> new Integer[] {10 + number}));
+    assertThat(selectAll("users")).hasSize(1);
+  }
+}
