@@ -1,30 +1,32 @@
 package io.kindb.integrity;
 
+import static io.kindb.integrity.Statements.insertRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.kindb.catalog.Index;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.audit.AuditReport;
-import org.junit.jupiter.api.BeforeEach;
+import io.kindb.integrity.audit.Finding;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.Write;
 import io.kindb.txn.CommitOutcome;
 import io.kindb.txn.CommitRequest;
 import io.kindb.txn.Committer;
-import io.kindb.partition.protocol.Condition;
-import io.kindb.partition.protocol.FenceTag;
-import io.kindb.integrity.audit.Finding;
-import io.kindb.catalog.Index;
-import io.kindb.catalog.Keys;
 import java.util.List;
-import io.kindb.partition.protocol.LockMode;
-import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.catalog.Row;
-import io.kindb.catalog.TableSchema;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.kindb.partition.protocol.Write;
-import static io.kindb.integrity.Statements.insertRow;
-import static org.assertj.core.api.Assertions.tuple;
 
 /** Defects are planted by commits that bypass the constraint checks. */
 class AuditorTest {
   private final TestCluster cluster =
-      new TestCluster(CatalogBuilder.createTracker().addIndex("workspaces", "counter", Index.Kind.UNIQUE));
+      new TestCluster(
+          CatalogBuilder.createTracker().addIndex("workspaces", "counter", Index.Kind.UNIQUE));
   private final TestClient client = cluster.addClient();
 
   @BeforeEach
@@ -39,7 +41,8 @@ class AuditorTest {
     cluster.cascadeGate.holdRequests(PartitionRequest.ApplySteps.class::isInstance);
     client.cascadeWaitMillis = 0;
     client.execute(Statements.deleteRow("workspaces", 1));
-    assertThat(client.audit()).isEqualTo(new AuditReport(2, 2, TestCluster.PARTITION_COUNT, 0, List.of(), 0));
+    assertThat(client.audit())
+        .isEqualTo(new AuditReport(2, 2, TestCluster.PARTITION_COUNT, 0, List.of(), 0));
   }
 
   @Test
@@ -48,7 +51,11 @@ class AuditorTest {
     assertThat(client.audit().findings())
         .containsExactly(
             new Finding(
-                Finding.Kind.ORPHAN, "projects", "projects_workspace_id_fkey", "(id)=(12)", "Key (workspace_id)=(9) is not present in table \"workspaces\"."));
+                Finding.Kind.ORPHAN,
+                "projects",
+                "projects_workspace_id_fkey",
+                "(id)=(12)",
+                "Key (workspace_id)=(9) is not present in table \"workspaces\"."));
   }
 
   @Test
@@ -57,16 +64,23 @@ class AuditorTest {
     plantRow("workspaces", true, 2, 5);
     assertThat(client.audit().findings())
         .extracting(Finding::kind, Finding::key)
-        .containsExactly(tuple(Finding.Kind.DUPLICATE_KEY, "(id)=(2)"), tuple(Finding.Kind.MISSING_INDEX_ENTRY, "(id)=(12)"));
+        .containsExactly(
+            tuple(Finding.Kind.DUPLICATE_KEY, "(id)=(2)"),
+            tuple(Finding.Kind.MISSING_INDEX_ENTRY, "(id)=(12)"));
   }
 
   @Test
   void findsDivergedReplicaWhileAnotherNodeIsDown() {
     var process = cluster.getNode(2).getProcess();
-    process.getStorage().getSession(process.getEventLoop(0)).put(Keys.createRelationPrefix(3, 5), new byte[1]);
+    process
+        .getStorage()
+        .getSession(process.getEventLoop(0))
+        .put(Keys.createRelationPrefix(3, 5), new byte[1]);
     cluster.getNode(3).crash();
     AuditReport report = client.audit();
-    assertThat(report.findings()).extracting(Finding::kind).containsExactly(Finding.Kind.REPLICA_DIVERGENCE);
+    assertThat(report.findings())
+        .extracting(Finding::kind)
+        .containsExactly(Finding.Kind.REPLICA_DIVERGENCE);
     assertThat(report.uncheckedReplicaCount()).isEqualTo(TestCluster.PARTITION_COUNT);
   }
 
@@ -77,9 +91,12 @@ class AuditorTest {
     request.addCondition(new Condition.RowAbsent(row.key(), LockMode.EXCLUSIVE));
     request.addWrite(new Write.PutRow(row.key(), table.getRowCodec().encodePayload(row)));
     if (withEntries) {
-      table.getIndexes().forEach(index -> request.addWrite(new Write.PutEntry(index.computeEntryKey(row))));
+      table
+          .getIndexes()
+          .forEach(index -> request.addWrite(new Write.PutEntry(index.computeEntryKey(row))));
     }
     Committer committer = client.gateway.committer();
-    assertThat(cluster.simulation.await(committer.commit(request, committer.createTransactionId()))).isInstanceOf(CommitOutcome.Committed.class);
+    assertThat(cluster.simulation.await(committer.commit(request, committer.createTransactionId())))
+        .isInstanceOf(CommitOutcome.Committed.class);
   }
 }

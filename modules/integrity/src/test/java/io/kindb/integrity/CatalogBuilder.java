@@ -1,23 +1,24 @@
 package io.kindb.integrity;
 
-import java.util.ArrayList;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
-import java.util.Comparator;
-import java.util.function.Consumer;
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.kindb.catalog.ReferentialAction;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import io.kindb.catalog.Table;
+
 /** Builds catalogs whose tables have a bigint primary key {@code id} and other bigint columns. */
 final class CatalogBuilder {
   private final Map<String, Table> tables = new LinkedHashMap<>();
@@ -52,9 +53,29 @@ final class CatalogBuilder {
     var columns = new ArrayList<Column>();
     for (String columnName : Stream.concat(Stream.of("id"), Stream.of(otherColumnNames)).toList()) {
       columns.add(
-          new Column(columns.size(), columnName, ColumnType.of(DataType.BIGINT), columns.isEmpty(), null, null, Column.Identity.NONE, 0, false, ElementState.PUBLIC));
+          new Column(
+              columns.size(),
+              columnName,
+              ColumnType.of(DataType.BIGINT),
+              columns.isEmpty(),
+              null,
+              null,
+              Column.Identity.NONE,
+              0,
+              false,
+              ElementState.PUBLIC));
     }
-    tables.put(name, new Table(nextId++, name, columns, name + "_pkey", List.of(0), List.of(), List.of(), ElementState.PUBLIC));
+    tables.put(
+        name,
+        new Table(
+            nextId++,
+            name,
+            columns,
+            name + "_pkey",
+            List.of(0),
+            List.of(),
+            List.of(),
+            ElementState.PUBLIC));
     return this;
   }
 
@@ -63,27 +84,48 @@ final class CatalogBuilder {
   }
 
   /** Adds the index {@code table_column_kind}, or changes its state. */
-  CatalogBuilder addIndex(String tableName, String columnName, Index.Kind kind, ElementState state) {
+  CatalogBuilder addIndex(
+      String tableName, String columnName, Index.Kind kind, ElementState state) {
     Table table = tables.get(tableName);
     Index existing = findIndex(table, columnName, kind);
     var indexes = new ArrayList<>(table.indexes());
     indexes.remove(existing);
     String name = "%s_%s_%s".formatted(tableName, columnName, kind.name().toLowerCase(Locale.ROOT));
-    indexes.add(new Index(existing == null ? nextId++ : existing.id(), name, kind, List.of(table.findColumn(columnName).id()), false, state));
+    indexes.add(
+        new Index(
+            existing == null ? nextId++ : existing.id(),
+            name,
+            kind,
+            List.of(table.findColumn(columnName).id()),
+            false,
+            state));
     indexes.sort(Comparator.comparingInt(Index::id));
     tables.put(
         tableName,
-        new Table(table.id(), tableName, table.columns(), table.primaryKeyName(), table.primaryKeyColumnIds(), indexes, List.of(), table.state()));
+        new Table(
+            table.id(),
+            tableName,
+            table.columns(),
+            table.primaryKeyName(),
+            table.primaryKeyColumnIds(),
+            indexes,
+            List.of(),
+            table.state()));
     return this;
   }
 
-  CatalogBuilder addForeignKey(String childName, String columnName, String parentName, ReferentialAction onDelete) {
+  CatalogBuilder addForeignKey(
+      String childName, String columnName, String parentName, ReferentialAction onDelete) {
     return addForeignKey(childName, columnName, parentName, onDelete, _ -> {});
   }
 
   /** Adds the constraint {@code child_column_fkey}, or replaces it. */
   CatalogBuilder addForeignKey(
-      String childName, String columnName, String parentName, ReferentialAction onDelete, Consumer<ForeignKeyOptions> customizer) {
+      String childName,
+      String columnName,
+      String parentName,
+      ReferentialAction onDelete,
+      Consumer<ForeignKeyOptions> customizer) {
     var options = new ForeignKeyOptions();
     customizer.accept(options);
     addIndex(childName, columnName, Index.Kind.REVERSE);
@@ -100,7 +142,9 @@ final class CatalogBuilder {
             childColumnIds,
             parent.id(),
             List.of(parent.findColumn(options.parentColumn).id()),
-            options.parentColumn.equals("id") ? parent.id() : findIndex(parent, options.parentColumn, Index.Kind.UNIQUE).id(),
+            options.parentColumn.equals("id")
+                ? parent.id()
+                : findIndex(parent, options.parentColumn, Index.Kind.UNIQUE).id(),
             findIndex(child, columnName, Index.Kind.REVERSE).id(),
             onDelete,
             options.onUpdate,
@@ -114,11 +158,19 @@ final class CatalogBuilder {
   }
 
   Catalog build(long version) {
-    return new Catalog(version, nextId, List.copyOf(tables.values()), List.copyOf(foreignKeys.values()), List.of());
+    return new Catalog(
+        version,
+        nextId,
+        List.copyOf(tables.values()),
+        List.copyOf(foreignKeys.values()),
+        List.of());
   }
 
   static Index findIndex(Table table, String columnName, Index.Kind kind) {
     List<Integer> columnIds = List.of(table.findColumn(columnName).id());
-    return table.indexes().stream().filter(index -> index.kind() == kind && index.columnIds().equals(columnIds)).findFirst().orElse(null);
+    return table.indexes().stream()
+        .filter(index -> index.kind() == kind && index.columnIds().equals(columnIds))
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -1,21 +1,22 @@
 package io.kindb.integrity;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.BeforeEach;
-import io.kindb.catalog.DeleteBehavior;
-import io.kindb.catalog.ElementState;
-import io.kindb.catalog.ForeignKey;
-import io.kindb.catalog.Index;
-import io.kindb.runtime.Promise;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
-import org.junit.jupiter.api.Test;
 import static io.kindb.catalog.ReferentialAction.CASCADE;
 import static io.kindb.catalog.ReferentialAction.RESTRICT;
 import static io.kindb.catalog.SqlState.FOREIGN_KEY_VIOLATION;
 import static io.kindb.catalog.SqlState.SERIALIZATION_FAILURE;
 import static io.kindb.integrity.Statements.deleteRow;
 import static io.kindb.integrity.Statements.insertRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Statements on a node whose catalog is stale or changing (I13, I15, I16). */
 class CatalogChangeTest extends IntegrityTestBase {
@@ -56,7 +57,13 @@ class CatalogChangeTest extends IntegrityTestBase {
 
   @Test
   void guardedEdgeDelaysOnlyDeletesThatNeedIt() {
-    cluster.installCatalog(catalog.addForeignKey("holds", "task_id", "tasks", CASCADE, options -> options.state = ForeignKey.State.GUARDED));
+    cluster.installCatalog(
+        catalog.addForeignKey(
+            "holds",
+            "task_id",
+            "tasks",
+            CASCADE,
+            options -> options.state = ForeignKey.State.GUARDED));
     assertThat(client.execute(deleteRow("workspaces", 2))).isEqualTo(1);
     client.expectError(SERIALIZATION_FAILURE, deleteRow("workspaces", 1));
     Promise<Integer> delete = client.start(deleteRow("workspaces", 1));
@@ -67,7 +74,13 @@ class CatalogChangeTest extends IntegrityTestBase {
 
   @Test
   void deleteWaitsWhileReachableActionChanges() {
-    cluster.installCatalog(catalog.addForeignKey("holds", "task_id", "tasks", CASCADE, options -> options.previousBehavior = DeleteBehavior.RESTRICT));
+    cluster.installCatalog(
+        catalog.addForeignKey(
+            "holds",
+            "task_id",
+            "tasks",
+            CASCADE,
+            options -> options.previousBehavior = DeleteBehavior.RESTRICT));
     Promise<Integer> delete = client.start(deleteRow("workspaces", 1));
     assertThat(otherClient.execute(deleteRow("users", 7))).isEqualTo(1);
     cluster.simulation.runFor(1_000);
@@ -82,7 +95,8 @@ class CatalogChangeTest extends IntegrityTestBase {
     client.execute(insertRow("users", 8));
     otherClient.begin();
     otherClient.execute(insertRow("workspaces", 3, 0));
-    cluster.installCatalog(catalog.addIndex("workspaces", "counter", Index.Kind.SECONDARY, ElementState.WRITE_ONLY));
+    cluster.installCatalog(
+        catalog.addIndex("workspaces", "counter", Index.Kind.SECONDARY, ElementState.WRITE_ONLY));
     client.commit();
     otherClient.awaitError(SERIALIZATION_FAILURE, otherClient.startCommit());
     assertThat(selectAll("users")).hasSize(2);

@@ -1,23 +1,21 @@
 package io.kindb.integrity;
 
+import static io.kindb.integrity.Statements.insertRow;
+import static io.kindb.integrity.Statements.updateColumn;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
+
 import io.kindb.catalog.DataType;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.kindb.runtime.Promise;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
+import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import static io.kindb.integrity.Statements.insertRow;
-import static io.kindb.integrity.Statements.updateColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Concurrent autocommit statements on the same rows all succeed, and none is lost. */
 class ContentionTest extends IntegrityTestBase {
@@ -35,7 +33,10 @@ class ContentionTest extends IntegrityTestBase {
   void incrementsOfOverlappingRowsAllSucceed() {
     startTracker();
     List<List<Integer>> idLists = List.of(List.of(1, 2), List.of(2, 1), List.of(1), List.of(2));
-    runSessions(session -> updateColumn("workspaces", idLists.get(session % 4), "counter", counter -> counter + 1));
+    runSessions(
+        session ->
+            updateColumn(
+                "workspaces", idLists.get(session % 4), "counter", counter -> counter + 1));
     assertThat(selectAll("workspaces")).containsExactly("[1, 300]", "[2, 300]");
   }
 
@@ -50,12 +51,18 @@ class ContentionTest extends IntegrityTestBase {
   void nodesDrawDistinctSequenceValuesUpToMaximum() {
     startTracker();
     var sequence = new Sequence(99, "numbers", DataType.BIGINT, 10, 2, 10, 1_000);
-    assertThat(IntStream.range(0, 4).mapToObj(_ -> await(client.database.getNextValue(sequence)))).containsExactly(10L, 12L, 14L, 16L);
-    List<Promise<Long>> values = IntStream.range(0, 200).mapToObj(index -> (index % 2 == 0 ? client : otherClient).database.getNextValue(sequence)).toList();
+    assertThat(IntStream.range(0, 4).mapToObj(_ -> await(client.database.getNextValue(sequence))))
+        .containsExactly(10L, 12L, 14L, 16L);
+    List<Promise<Long>> values =
+        IntStream.range(0, 200)
+            .mapToObj(
+                index -> (index % 2 == 0 ? client : otherClient).database.getNextValue(sequence))
+            .toList();
     assertThat(await(Promise.all(values))).doesNotHaveDuplicates();
     await(client.database.setValue(sequence, 998, true));
     assertThat(await(client.database.getNextValue(sequence))).isEqualTo(1_000);
-    client.awaitError(SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED, client.database.getNextValue(sequence));
+    client.awaitError(
+        SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED, client.database.getNextValue(sequence));
   }
 
   @Test
@@ -74,10 +81,13 @@ class ContentionTest extends IntegrityTestBase {
       TestClient sessionClient = session % 3 == 0 ? client : otherClient;
       StatementBody<Integer> body = bodyFactory.apply(session);
       var doneCount = new AtomicInteger();
-      sessions.add(Promise.repeatWhile(() -> sessionClient.start(body).map(_ -> doneCount.incrementAndGet() < STATEMENTS_PER_SESSION)));
+      sessions.add(
+          Promise.repeatWhile(
+              () ->
+                  sessionClient
+                      .start(body)
+                      .map(_ -> doneCount.incrementAndGet() < STATEMENTS_PER_SESSION)));
     }
-    long t0 = cluster.simulation.getNowMillis();
     await(Promise.all(sessions));
-    System.out.println("MEASURE " + (cluster.simulation.getNowMillis() - t0) + " ms " + Stream.concat(client.gate.takeRequestNames().stream(), otherClient.gate.takeRequestNames().stream()).collect(Collectors.groupingBy(n -> n, TreeMap::new, Collectors.counting())));
   }
 }

@@ -1,19 +1,20 @@
 package io.kindb.integrity;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.kindb.partition.protocol.Condition;
-import io.kindb.catalog.ForeignKey;
-import io.kindb.catalog.Index;
-import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.runtime.Promise;
-import org.junit.jupiter.api.Test;
-import io.kindb.runtime.Unit;
 import static io.kindb.catalog.ReferentialAction.CASCADE;
 import static io.kindb.catalog.ReferentialAction.RESTRICT;
 import static io.kindb.catalog.SqlState.FOREIGN_KEY_VIOLATION;
 import static io.kindb.integrity.Statements.deleteRow;
 import static io.kindb.integrity.Statements.insertRow;
 import static io.kindb.integrity.Statements.setColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import org.junit.jupiter.api.Test;
 
 /** Scripted interleavings of deletes and writes, one for each rule of the ancestor check (I10). */
 class DeleteRaceTest extends IntegrityTestBase {
@@ -122,10 +123,18 @@ class DeleteRaceTest extends IntegrityTestBase {
   @Test
   void rowThatAdoptsDanglingBlockerWaitsForCascade() {
     var catalog = CatalogBuilder.createTracker();
-    startTracker(catalog.addForeignKey("holds", "task_id", "tasks", RESTRICT, options -> options.state = ForeignKey.State.WRITE_ONLY));
+    startTracker(
+        catalog.addForeignKey(
+            "holds",
+            "task_id",
+            "tasks",
+            RESTRICT,
+            options -> options.state = ForeignKey.State.WRITE_ONLY));
     client.execute(insertRow("holds", 1, 111));
     client.execute(deleteRow("tasks", 111));
-    cluster.installCatalog(catalog.addForeignKey("holds", "task_id", "tasks", RESTRICT, options -> options.validated = false));
+    cluster.installCatalog(
+        catalog.addForeignKey(
+            "holds", "task_id", "tasks", RESTRICT, options -> options.validated = false));
     deleteWithoutCascade("workspaces", 1);
     Promise<Integer> insert = client.start(insertRow("tasks", 111, 11));
     releaseCascadeFor(insert);
@@ -139,10 +148,17 @@ class DeleteRaceTest extends IntegrityTestBase {
             .addTable("parents", "code")
             .addIndex("parents", "code", Index.Kind.UNIQUE)
             .addTable("children", "parent_code")
-            .addForeignKey("children", "parent_code", "parents", RESTRICT, options -> options.parentColumn = "code"));
+            .addForeignKey(
+                "children",
+                "parent_code",
+                "parents",
+                RESTRICT,
+                options -> options.parentColumn = "code"));
     client.execute(insertRow("parents", 1, 100));
     client.gate.holdRequests(
-        request -> request instanceof PartitionRequest.Prepare prepare && prepare.conditions().getFirst() instanceof Condition.RowLive);
+        request ->
+            request instanceof PartitionRequest.Prepare prepare
+                && prepare.conditions().getFirst() instanceof Condition.RowLive);
     client.begin();
     client.execute(deleteRow("parents", 1));
     Promise<Unit> delete = client.startCommit();

@@ -1,12 +1,5 @@
 package io.kindb.integrity;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.kindb.catalog.Index;
-import java.util.List;
-import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.catalog.ReferentialAction;
-import io.kindb.catalog.SqlException;
-import org.junit.jupiter.api.Test;
 import static io.kindb.catalog.ReferentialAction.CASCADE;
 import static io.kindb.catalog.ReferentialAction.NO_ACTION;
 import static io.kindb.catalog.ReferentialAction.RESTRICT;
@@ -18,6 +11,14 @@ import static io.kindb.integrity.Statements.insertRow;
 import static io.kindb.integrity.Statements.insertRows;
 import static io.kindb.integrity.Statements.setColumn;
 import static io.kindb.integrity.Statements.updateColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.Index;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.SqlException;
+import io.kindb.partition.protocol.PartitionRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** The results of autocommit statements with no concurrency. */
 class ForeignKeyTest extends IntegrityTestBase {
@@ -25,9 +26,13 @@ class ForeignKeyTest extends IntegrityTestBase {
   void missingParentNamesConstraintAndKey() {
     startTracker();
     SqlException error = client.expectError(FOREIGN_KEY_VIOLATION, insertRow("projects", 31, 3));
-    assertThat(error).hasMessage("insert or update on table \"projects\" violates foreign key constraint \"projects_workspace_id_fkey\"");
+    assertThat(error)
+        .hasMessage(
+            "insert or update on table \"projects\" violates foreign key constraint \"projects_workspace_id_fkey\"");
     assertThat(error.getFields())
-        .containsEntry(SqlException.Field.DETAIL, "Key (workspace_id)=(3) is not present in table \"workspaces\".")
+        .containsEntry(
+            SqlException.Field.DETAIL,
+            "Key (workspace_id)=(3) is not present in table \"workspaces\".")
         .containsEntry(SqlException.Field.CONSTRAINT, "projects_workspace_id_fkey");
   }
 
@@ -36,7 +41,8 @@ class ForeignKeyTest extends IntegrityTestBase {
     startTracker();
     client.execute(insertRow("holds", 1, 111));
     SqlException error = client.expectError(UNIQUE_VIOLATION, insertRow("holds", 1, 999));
-    assertThat(error.getFields()).containsEntry(SqlException.Field.DETAIL, "Key (id)=(1) already exists.");
+    assertThat(error.getFields())
+        .containsEntry(SqlException.Field.DETAIL, "Key (id)=(1) already exists.");
   }
 
   @Test
@@ -81,7 +87,9 @@ class ForeignKeyTest extends IntegrityTestBase {
     client.execute(insertRows("tasks", 1_000, number -> new Integer[] {1_000 + number, 11}));
     client.execute(insertRow("holds", 1, 2_000));
     SqlException error = client.expectError(FOREIGN_KEY_VIOLATION, deleteRow("workspaces", 1));
-    assertThat(error.getFields()).containsEntry(SqlException.Field.DETAIL, "Key (id)=(2000) is still referenced from table \"holds\".");
+    assertThat(error.getFields())
+        .containsEntry(
+            SqlException.Field.DETAIL, "Key (id)=(2000) is still referenced from table \"holds\".");
     assertThat(selectAll("tasks")).hasSize(1_001);
     client.execute(deleteRow("holds", 1));
     client.execute(deleteRow("workspaces", 1));
@@ -122,8 +130,12 @@ class ForeignKeyTest extends IntegrityTestBase {
 
   @Test
   void uniqueKeyIsFreedByUpdateAndDeleteAndIgnoresNull() {
-    startCluster(new CatalogBuilder().addTable("users", "code").addIndex("users", "code", Index.Kind.UNIQUE));
-    client.execute(insertRows("users", 3, number -> new Integer[] {number, number == 1 ? (Integer) 5 : null}));
+    startCluster(
+        new CatalogBuilder()
+            .addTable("users", "code")
+            .addIndex("users", "code", Index.Kind.UNIQUE));
+    client.execute(
+        insertRows("users", 3, number -> new Integer[] {number, number == 1 ? (Integer) 5 : null}));
     client.expectError(UNIQUE_VIOLATION, insertRow("users", 4, 5));
     client.expectError(UNIQUE_VIOLATION, updateColumn("users", List.of(2, 3), "code", _ -> 6L));
     client.execute(setColumn("users", 1, "code", 6));
@@ -139,8 +151,14 @@ class ForeignKeyTest extends IntegrityTestBase {
         new CatalogBuilder()
             .addTable("parents")
             .addTable("children", "cascade_id", "null_id", "plain_id")
-            .addForeignKey("children", "cascade_id", "parents", NO_ACTION, options -> options.onUpdate = CASCADE)
-            .addForeignKey("children", "null_id", "parents", NO_ACTION, options -> options.onUpdate = SET_NULL)
+            .addForeignKey(
+                "children",
+                "cascade_id",
+                "parents",
+                NO_ACTION,
+                options -> options.onUpdate = CASCADE)
+            .addForeignKey(
+                "children", "null_id", "parents", NO_ACTION, options -> options.onUpdate = SET_NULL)
             .addForeignKey("children", "plain_id", "parents", CASCADE));
     client.execute(insertRows("parents", 3, number -> new Integer[] {number}));
     client.execute(insertRows("children", 2, number -> new Integer[] {number, number, 1, 3}));

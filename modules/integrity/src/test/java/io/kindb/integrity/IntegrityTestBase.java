@@ -1,11 +1,11 @@
 package io.kindb.integrity;
 
+import static io.kindb.integrity.Statements.insertRow;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
+
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
-import static io.kindb.integrity.Statements.insertRow;
-
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 
 /** A cluster with two sessions. Every test must leave a database that passes the audit. */

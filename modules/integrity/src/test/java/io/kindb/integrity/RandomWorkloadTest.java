@@ -1,25 +1,23 @@
 package io.kindb.integrity;
 
+import static io.kindb.catalog.ReferentialAction.CASCADE;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.EnumSet;
+
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.kindb.runtime.Promise;
-import java.util.random.RandomGenerator;
 import io.kindb.catalog.ReferentialAction;
-import java.util.Set;
-import java.util.SplittableRandom;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import java.util.stream.Stream;
-import java.util.TreeMap;
+import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import static io.kindb.catalog.ReferentialAction.CASCADE;
-
 import io.kindb.simulator.runtime.NetworkConditions;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -36,12 +34,14 @@ class RandomWorkloadTest {
   private static final List<String> COLUMNS = List.of("id", "code", "first_id", "second_id");
   private static final Set<SqlState> EXPECTED_ERRORS =
       EnumSet.of(
-          SqlState.UNIQUE_VIOLATION, SqlState.FOREIGN_KEY_VIOLATION, SqlState.SERIALIZATION_FAILURE, SqlState.STATEMENT_COMPLETION_UNKNOWN);
+          SqlState.UNIQUE_VIOLATION,
+          SqlState.FOREIGN_KEY_VIOLATION,
+          SqlState.SERIALIZATION_FAILURE,
+          SqlState.STATEMENT_COMPLETION_UNKNOWN);
 
   private RandomGenerator random;
   private boolean stopped;
   private int commitCount;
-  private final Map<String,Integer> errorCounts = new TreeMap<>();
 
   static IntStream listSeeds() {
     return IntStream.rangeClosed(1, Integer.getInteger("kindb.seedCount", 8));
@@ -53,7 +53,8 @@ class RandomWorkloadTest {
     random = new SplittableRandom(seed);
     var cluster = new TestCluster(createCatalog(), seed);
     TestClient auditor = cluster.addClient();
-    List<Promise<Unit>> sessions = Stream.generate(cluster::addClient).limit(SESSION_COUNT).map(this::runSession).toList();
+    List<Promise<Unit>> sessions =
+        Stream.generate(cluster::addClient).limit(SESSION_COUNT).map(this::runSession).toList();
     cluster.simulation.runFor(2_000);
     assertThat(auditor.audit().findings()).isEmpty();
 
@@ -70,14 +71,15 @@ class RandomWorkloadTest {
     cluster.simulation.await(Promise.all(sessions));
     cluster.waitUntilIdle();
     assertThat(auditor.audit().findings()).isEmpty();
-    System.out.println("MEASURE " + seed + " " + commitCount + " " + errorCounts);
     assertThat(commitCount).isPositive();
   }
 
   private CatalogBuilder createCatalog() {
     var catalog = new CatalogBuilder();
     for (int index = 0; index < TABLE_COUNT; index++) {
-      catalog.addTable("t" + index, "code", "first_id", "second_id").addIndex("t" + index, "code", Index.Kind.UNIQUE);
+      catalog
+          .addTable("t" + index, "code", "first_id", "second_id")
+          .addIndex("t" + index, "code", Index.Kind.UNIQUE);
     }
     for (int index = 0; index < TABLE_COUNT; index++) {
       for (String column : REFERENCE_COLUMNS) {
@@ -106,11 +108,11 @@ class RandomWorkloadTest {
                       commitCount++;
                       return Promise.of(!stopped);
                     },
-                    failure -> {
-                      if (failure instanceof SqlException e) errorCounts.merge(e.getSqlState().getCode().startsWith("23") ? "23" : e.getMessage(), 1, Integer::sum);
-                      return failure instanceof SqlException error && EXPECTED_ERRORS.contains(error.getSqlState())
+                    failure ->
+                        failure instanceof SqlException error
+                                && EXPECTED_ERRORS.contains(error.getSqlState())
                             ? Promise.of(!stopped)
-                            : Promise.failed(failure);}));
+                            : Promise.failed(failure)));
   }
 
   private Promise<Unit> runTransaction(TestClient client) {
@@ -118,17 +120,23 @@ class RandomWorkloadTest {
       return client.start(createStatement()).map(_ -> Unit.VALUE);
     }
     client.begin();
-    List<StatementBody<?>> bodies = Stream.<StatementBody<?>>generate(this::createStatement).limit(4).toList();
+    List<StatementBody<?>> bodies =
+        Stream.<StatementBody<?>>generate(this::createStatement).limit(4).toList();
     Promise<Unit> executed = Promise.done();
     for (StatementBody<?> body : bodies) {
       // A failed statement leaves no changes, as if it were rolled back to a savepoint.
-      executed = executed.then(_ -> client.start(body).handle(_ -> Promise.done(), RandomWorkloadTest::ignoreSqlError));
+      executed =
+          executed.then(
+              _ ->
+                  client
+                      .start(body)
+                      .handle(_ -> Promise.done(), RandomWorkloadTest::ignoreSqlError));
     }
     return executed.then(_ -> client.startCommit());
   }
 
   private static Promise<Unit> ignoreSqlError(RuntimeException failure) {
-    return (failure.getMessage().contains("timed out") || failure.getMessage().contains("related")) && System.out.printf("MEASURE stmt %s%n", failure.getMessage()) == null || failure instanceof SqlException ? Promise.done() : Promise.failed(failure);
+    return failure instanceof SqlException ? Promise.done() : Promise.failed(failure);
   }
 
   private StatementBody<?> createStatement() {
@@ -136,8 +144,14 @@ class RandomWorkloadTest {
     int id = random.nextInt(KEY_COUNT);
     String column = select(COLUMNS);
     return switch (random.nextInt(10)) {
-      case 0, 1, 2, 3 -> Statements.insertRow(table, id, selectValue(), selectValue(), selectValue());
-      case 4, 5, 6, 7 -> Statements.setColumn(table, id, column, column.equals("id") ? (Integer) random.nextInt(KEY_COUNT) : selectValue());
+      case 0, 1, 2, 3 ->
+          Statements.insertRow(table, id, selectValue(), selectValue(), selectValue());
+      case 4, 5, 6, 7 ->
+          Statements.setColumn(
+              table,
+              id,
+              column,
+              column.equals("id") ? (Integer) random.nextInt(KEY_COUNT) : selectValue());
       case 8 -> Statements.deleteRow(table, id);
       default -> Statements.selectRows(table, List.of(id));
     };

@@ -1,16 +1,16 @@
 package io.kindb.integrity;
 
-import java.util.ArrayList;
-import io.kindb.runtime.EventLoop;
-import java.util.function.Function;
-import java.util.List;
-import io.kindb.runtime.Messenger;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
-import java.util.function.Predicate;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Records a gateway's requests, and holds back chosen ones to script an interleaving. */
 final class RequestGate {
@@ -34,14 +34,16 @@ final class RequestGate {
 
   /** Returns the names of the requests since the last call. */
   List<String> takeRequestNames() {
-    List<String> names = sentRequests.stream().map(request -> request.getClass().getSimpleName()).toList();
+    List<String> names =
+        sentRequests.stream().map(request -> request.getClass().getSimpleName()).toList();
     sentRequests.clear();
     return names;
   }
 
   EventLoop wrapLoop(EventLoop loop) {
     Messenger messenger =
-        overrideMethod(Messenger.class, loop.getMessenger(), "call", arguments -> call(loop, arguments));
+        overrideMethod(
+            Messenger.class, loop.getMessenger(), "call", arguments -> call(loop, arguments));
     return overrideMethod(EventLoop.class, loop, "getMessenger", _ -> messenger);
   }
 
@@ -49,7 +51,15 @@ final class RequestGate {
     var envelope = (PartitionRequest.Envelope) arguments[3];
     var response = new Promise<PartitionResponse>();
     Runnable call =
-        () -> loop.getMessenger().call(PartitionRequest.SERVICE, (int) arguments[1], (int) arguments[2], envelope, (long) arguments[4]).forwardTo(response);
+        () ->
+            loop.getMessenger()
+                .call(
+                    PartitionRequest.SERVICE,
+                    (int) arguments[1],
+                    (int) arguments[2],
+                    envelope,
+                    (long) arguments[4])
+                .forwardTo(response);
     sentRequests.add(envelope.request());
     if (isHeld.test(envelope.request())) {
       heldCalls.add(call);
@@ -59,12 +69,15 @@ final class RequestGate {
     return response;
   }
 
-  private static <T> T overrideMethod(Class<T> type, T target, String methodName, Function<Object[], Object> override) {
+  private static <T> T overrideMethod(
+      Class<T> type, T target, String methodName, Function<Object[], Object> override) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
             (Object _, Method method, Object[] arguments) ->
-                method.getName().equals(methodName) ? override.apply(arguments) : method.invoke(target, arguments)));
+                method.getName().equals(methodName)
+                    ? override.apply(arguments)
+                    : method.invoke(target, arguments)));
   }
 }

@@ -1,15 +1,5 @@
 package io.kindb.integrity;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.BeforeEach;
-import io.kindb.catalog.Index;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.kindb.runtime.Promise;
-import io.kindb.catalog.Schema;
-import io.kindb.catalog.SqlState;
-import io.kindb.catalog.TableSchema;
-import org.junit.jupiter.api.Test;
 import static io.kindb.integrity.Statements.deleteRow;
 import static io.kindb.integrity.Statements.insertRow;
 import static io.kindb.integrity.Statements.insertRows;
@@ -17,18 +7,32 @@ import static io.kindb.integrity.Statements.selectRange;
 import static io.kindb.integrity.Statements.selectRows;
 import static io.kindb.integrity.Statements.setColumn;
 import static io.kindb.integrity.Statements.updateColumn;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.Index;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.ScanRange.Bound;
 import io.kindb.integrity.ScanRange.Order;
+import io.kindb.runtime.Promise;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Scans, and the snapshot that they read (I6). Item {@code n} starts with rank {@code n % 10}. */
 class SnapshotTest extends IntegrityTestBase {
   private static final int ITEM_COUNT = 40;
-  private static final List<Integer> ALL_IDS = IntStream.rangeClosed(1, ITEM_COUNT).boxed().toList();
+  private static final List<Integer> ALL_IDS =
+      IntStream.rangeClosed(1, ITEM_COUNT).boxed().toList();
 
   @BeforeEach
   void loadItems() {
-    startCluster(new CatalogBuilder().addTable("items", "rank").addIndex("items", "rank", Index.Kind.SECONDARY));
+    startCluster(
+        new CatalogBuilder()
+            .addTable("items", "rank")
+            .addIndex("items", "rank", Index.Kind.SECONDARY));
     client.execute(insertRows("items", ITEM_COUNT, number -> new Integer[] {number, number % 10}));
   }
 
@@ -41,12 +45,17 @@ class SnapshotTest extends IntegrityTestBase {
     client.execute(deleteRow("items", 29));
     client.execute(insertRow("items", 50, 12));
     StatementBody<List<String>> scan =
-        selectRange(schema -> createRankRange(schema, new Object[0], new Bound(8L, false), Order.DESCENDING));
+        selectRange(
+            schema ->
+                createRankRange(schema, new Object[0], new Bound(8L, false), Order.DESCENDING));
     List<String> expectedRows = List.of("[50, 12]", "[39, 9]", "[9, 9]", "[1, 9]");
     assertThat(client.execute(scan)).isEqualTo(expectedRows);
     client.commit();
     assertThat(client.execute(scan)).isEqualTo(expectedRows);
-    assertThat(client.execute(selectRange(schema -> createRankRange(schema, new Object[] {null}, null, Order.ASCENDING))))
+    assertThat(
+            client.execute(
+                selectRange(
+                    schema -> createRankRange(schema, new Object[] {null}, null, Order.ASCENDING))))
         .containsExactly("[2, null]");
   }
 
@@ -55,7 +64,15 @@ class SnapshotTest extends IntegrityTestBase {
     List<String> rows =
         client.execute(
             selectRange(
-                schema -> new ScanRange(schema.findTable("items"), null, new Object[0], new Bound(9L, true), new Bound(12L, false), Order.UNORDERED, 1)));
+                schema ->
+                    new ScanRange(
+                        schema.findTable("items"),
+                        null,
+                        new Object[0],
+                        new Bound(9L, true),
+                        new Bound(12L, false),
+                        Order.UNORDERED,
+                        1)));
     assertThat(rows).containsExactlyInAnyOrder("[9, 9]", "[10, 0]", "[11, 1]");
   }
 
@@ -65,7 +82,9 @@ class SnapshotTest extends IntegrityTestBase {
     for (long round = 0; round < 10; round++) {
       long rank = 100 + round;
       client.execute(updateColumn("items", ALL_IDS, "rank", _ -> rank));
-      assertThat(cluster.addClient().execute(selectRows("items", ALL_IDS))).hasSize(ITEM_COUNT).allMatch(row -> row.endsWith(rank + "]"));
+      assertThat(cluster.addClient().execute(selectRows("items", ALL_IDS)))
+          .hasSize(ITEM_COUNT)
+          .allMatch(row -> row.endsWith(rank + "]"));
     }
   }
 
@@ -73,9 +92,12 @@ class SnapshotTest extends IntegrityTestBase {
   void readsDuringWritesSeeNoPartialTransaction() {
     client.execute(updateColumn("items", ALL_IDS, "rank", _ -> 0L));
     for (int round = 0; round < 20; round++) {
-      Promise<Integer> update = client.start(updateColumn("items", ALL_IDS, "rank", rank -> rank + 1));
+      Promise<Integer> update =
+          client.start(updateColumn("items", ALL_IDS, "rank", rank -> rank + 1));
       cluster.simulation.runFor(round);
-      List<String> rows = otherClient.execute(round % 2 == 0 ? selectRows("items", ALL_IDS) : Statements.selectAll("items"));
+      List<String> rows =
+          otherClient.execute(
+              round % 2 == 0 ? selectRows("items", ALL_IDS) : Statements.selectAll("items"));
       assertThat(rows.stream().map(row -> row.substring(row.indexOf(','))).distinct()).hasSize(1);
       await(update);
     }
@@ -97,8 +119,16 @@ class SnapshotTest extends IntegrityTestBase {
     client.awaitError(SqlState.SERIALIZATION_FAILURE, client.startCommit());
   }
 
-  private static ScanRange createRankRange(Schema schema, Object[] prefix, Bound lowerBound, Order order) {
+  private static ScanRange createRankRange(
+      Schema schema, Object[] prefix, Bound lowerBound, Order order) {
     TableSchema table = schema.findTable("items");
-    return new ScanRange(table, Statements.getIndex(table, "rank", Index.Kind.SECONDARY), prefix, lowerBound, null, order, 2);
+    return new ScanRange(
+        table,
+        Statements.getIndex(table, "rank", Index.Kind.SECONDARY),
+        prefix,
+        lowerBound,
+        null,
+        order,
+        2);
   }
 }

@@ -1,18 +1,19 @@
 package io.kindb.integrity;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.function.Function;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.Objects;
-import io.kindb.runtime.Promise;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
+import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+
 /** Statement bodies on the tables of a {@link CatalogBuilder}. Values are numbers or null. */
 final class Statements {
   private Statements() {}
@@ -22,25 +23,33 @@ final class Statements {
   }
 
   /** Inserts the rows that {@code rowFactory} returns for the numbers 1 to {@code rowCount}. */
-  static StatementBody<Integer> insertRows(String tableName, int rowCount, IntFunction<Integer[]> rowFactory) {
+  static StatementBody<Integer> insertRows(
+      String tableName, int rowCount, IntFunction<Integer[]> rowFactory) {
     return rows -> {
       TableSchema table = rows.getSchema().findTable(tableName);
       for (int number = 1; number <= rowCount; number++) {
-        rows.insertRow(table, Arrays.copyOf(toValues(rowFactory.apply(number)), table.getTable().columns().size()));
+        rows.insertRow(
+            table,
+            Arrays.copyOf(toValues(rowFactory.apply(number)), table.getTable().columns().size()));
       }
       return Promise.of(rowCount);
     };
   }
 
   static StatementBody<Integer> deleteRow(String tableName, int id) {
-    return rows -> rows.deleteByKey(rows.getSchema().findTable(tableName), toValues(id)).map(deleted -> deleted ? 1 : 0);
+    return rows ->
+        rows.deleteByKey(rows.getSchema().findTable(tableName), toValues(id))
+            .map(deleted -> deleted ? 1 : 0);
   }
 
-  static StatementBody<Integer> setColumn(String tableName, int id, String columnName, Integer value) {
-    return updateColumn(tableName, List.of(id), columnName, _ -> value == null ? null : (Long) value.longValue());
+  static StatementBody<Integer> setColumn(
+      String tableName, int id, String columnName, Integer value) {
+    return updateColumn(
+        tableName, List.of(id), columnName, _ -> value == null ? null : (Long) value.longValue());
   }
 
-  static StatementBody<Integer> updateColumn(String tableName, List<Integer> ids, String columnName, UnaryOperator<Long> update) {
+  static StatementBody<Integer> updateColumn(
+      String tableName, List<Integer> ids, String columnName, UnaryOperator<Long> update) {
     return rows -> {
       TableSchema table = rows.getSchema().findTable(tableName);
       int columnId = table.getTable().findColumn(columnName).id();
@@ -69,7 +78,8 @@ final class Statements {
                 if (row == null) {
                   rows.insertRow(table, toValues(id, 1));
                 } else {
-                  rows.updateRow(table, row, new Object[] {row.values()[0], (Long) row.values()[1] + 1});
+                  rows.updateRow(
+                      table, row, new Object[] {row.values()[0], (Long) row.values()[1] + 1});
                 }
                 return 1;
               });
@@ -79,16 +89,28 @@ final class Statements {
   /** Yields the rows with these ids, each as text such as {@code [1, null]}. */
   static StatementBody<List<String>> selectRows(String tableName, List<Integer> ids) {
     return rows ->
-        rows.getRows(rows.getSchema().findTable(tableName), ids.stream().map(Statements::toValues).toList()).map(Statements::formatRows);
+        rows.getRows(
+                rows.getSchema().findTable(tableName),
+                ids.stream().map(Statements::toValues).toList())
+            .map(Statements::formatRows);
   }
 
   static StatementBody<List<String>> selectAll(String tableName) {
     return selectRange(
-        schema -> new ScanRange(schema.findTable(tableName), null, new Object[0], null, null, ScanRange.Order.ASCENDING, ScanRange.ALL_ROWS));
+        schema ->
+            new ScanRange(
+                schema.findTable(tableName),
+                null,
+                new Object[0],
+                null,
+                null,
+                ScanRange.Order.ASCENDING,
+                ScanRange.ALL_ROWS));
   }
 
   static StatementBody<List<String>> selectRange(Function<Schema, ScanRange> rangeFactory) {
-    return rows -> fetchAll(rows.scanRows(rangeFactory.apply(rows.getSchema()))).map(Statements::formatRows);
+    return rows ->
+        fetchAll(rows.scanRows(rangeFactory.apply(rows.getSchema()))).map(Statements::formatRows);
   }
 
   static Promise<List<Row>> fetchAll(RowCursor cursor) {
@@ -101,10 +123,15 @@ final class Statements {
   }
 
   static Object[] toValues(Integer... numbers) {
-    return Arrays.stream(numbers).map(number -> number == null ? null : (Object) number.longValue()).toArray();
+    return Arrays.stream(numbers)
+        .map(number -> number == null ? null : (Object) number.longValue())
+        .toArray();
   }
 
   private static List<String> formatRows(List<Row> rows) {
-    return rows.stream().filter(Objects::nonNull).map(row -> Arrays.toString(row.values())).toList();
+    return rows.stream()
+        .filter(Objects::nonNull)
+        .map(row -> Arrays.toString(row.values()))
+        .toList();
   }
 }

@@ -1,25 +1,25 @@
 package io.kindb.integrity;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import io.kindb.integrity.audit.AuditReport;
-import io.kindb.integrity.audit.Auditor;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import io.kindb.catalog.CheckConstraint;
-import io.kindb.integrity.transaction.ClusterDatabase;
 import io.kindb.catalog.ColumnType;
-import io.kindb.txn.Gateway;
-import java.util.List;
-import io.kindb.integrity.transaction.NodeResources;
-import io.kindb.partition.protocol.PartitionRequest;
-import java.util.function.Predicate;
-import io.kindb.runtime.Promise;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.integrity.audit.AuditReport;
+import io.kindb.integrity.audit.Auditor;
+import io.kindb.integrity.transaction.ClusterDatabase;
+import io.kindb.integrity.transaction.NodeResources;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.txn.Gateway;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 
 /** One session. Between {@link #begin} and {@link #commit}, statements run in that transaction. */
 final class TestClient {
@@ -58,7 +58,9 @@ final class TestClient {
   }
 
   <T> Promise<T> start(StatementBody<T> body) {
-    return transaction == null ? database.executeAutocommit(getSettings(), body) : transaction.executeStatement(getSettings(), body);
+    return transaction == null
+        ? database.executeAutocommit(getSettings(), body)
+        : transaction.executeStatement(getSettings(), body);
   }
 
   /** Starts a statement, and runs the simulation until its first {@code Prepare} is held back. */

@@ -1,27 +1,27 @@
 package io.kindb.integrity;
 
-import java.util.ArrayList;
-import io.kindb.integrity.cascade.CascadeDriver;
-import io.kindb.txn.ClusterView;
-import io.kindb.runtime.EventLoop;
-import io.kindb.partition.protocol.Fence;
-import io.kindb.txn.Gateway;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.kindb.txn.Parallel;
-import io.kindb.txn.recovery.ParticipantRecovery;
-import io.kindb.partition.PartitionHost;
-import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.txn.PartitionRouter;
-import io.kindb.replication.ReplicationNode;
-import io.kindb.replication.ReplicationOptions;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
-import java.util.TreeMap;
+import io.kindb.integrity.cascade.CascadeDriver;
+import io.kindb.partition.PartitionHost;
+import io.kindb.partition.protocol.Fence;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.replication.ReplicationNode;
+import io.kindb.replication.ReplicationOptions;
+import io.kindb.runtime.EventLoop;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.txn.ClusterView;
+import io.kindb.txn.Gateway;
+import io.kindb.txn.Parallel;
+import io.kindb.txn.PartitionRouter;
+import io.kindb.txn.recovery.ParticipantRecovery;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Three simulated nodes with replicated partitions and the cascade driver. There is no metadata
@@ -67,15 +67,26 @@ final class TestCluster {
     SimulatedProcess process = startProcess(getNode(nodeId), nodeId);
     EventLoop loop = process.getEventLoop(0);
     Gateway gateway = Gateway.create(cascadeGate.wrapLoop(loop), process, new FixedView(schemas));
-    var services = new PartitionHost.Services(_ -> {}, new ParticipantRecovery(gateway), new CascadeDriver(gateway));
+    var services =
+        new PartitionHost.Services(
+            _ -> {}, new ParticipantRecovery(gateway), new CascadeDriver(gateway));
     var host = new PartitionHost(process, loop, schemas, services, 64 << 20);
     hostsByNodeId.put(nodeId, host);
     ReplicationNode replication =
-        ReplicationNode.open(process, process.getStorage(), ReplicationOptions.DEFAULT, host, failure -> { throw failure; });
+        ReplicationNode.open(
+            process,
+            process.getStorage(),
+            ReplicationOptions.DEFAULT,
+            host,
+            failure -> {
+              throw failure;
+            });
     loop.execute(
         () -> {
           for (int partitionId = 1; partitionId <= PARTITION_COUNT; partitionId++) {
-            replication.getHost(loop).bootstrapGroup(partitionId, NODE_IDS, listReplicas(partitionId)[0]);
+            replication
+                .getHost(loop)
+                .bootstrapGroup(partitionId, NODE_IDS, listReplicas(partitionId)[0]);
           }
         });
   }
@@ -86,7 +97,8 @@ final class TestCluster {
     var view = new FixedView(new SchemaRegistry());
     view.requestRefresh();
     var gate = new RequestGate();
-    return new TestClient(simulation, Gateway.create(gate.wrapLoop(process.getEventLoop(0)), process, view), gate);
+    return new TestClient(
+        simulation, Gateway.create(gate.wrapLoop(process.getEventLoop(0)), process, view), gate);
   }
 
   /** Installs the next catalog version on the partitions and retires its predecessor. */
@@ -95,25 +107,33 @@ final class TestCluster {
     schemas.install(catalog.build(version), null, PARTITION_COUNT);
     PartitionRouter router = addClient().gateway.router();
     var request = new PartitionRequest.AdvanceFence(new Fence(version, version, version), 0);
-    simulation.await(Parallel.forEachPartition(PARTITION_COUNT, partitionId -> router.send(partitionId, request)));
+    simulation.await(
+        Parallel.forEachPartition(
+            PARTITION_COUNT, partitionId -> router.send(partitionId, request)));
   }
 
   /** Runs until no transaction is prepared and no cascade is running. */
   void waitUntilIdle() {
     simulation.runFor(100);
     simulation.runUntil(
-        () -> hostsByNodeId.values().stream().map(PartitionHost::computeBacklog).allMatch(backlog -> backlog.preparedCount() + backlog.tombstoneCount() == 0));
+        () ->
+            hostsByNodeId.values().stream()
+                .map(PartitionHost::computeBacklog)
+                .allMatch(backlog -> backlog.preparedCount() + backlog.tombstoneCount() == 0));
   }
 
   private SimulatedProcess startProcess(SimulatedNode node, int nodeId) {
     SimulatedProcess process = node.start();
     process.getNetwork().setIdentity(1, nodeId);
-    NODE_IDS.forEach(peerId -> process.getNetwork().setPeerAddress(peerId, getNode(peerId).getAddress()));
+    NODE_IDS.forEach(
+        peerId -> process.getNetwork().setPeerAddress(peerId, getNode(peerId).getAddress()));
     return process;
   }
 
   private static int[] listReplicas(int partitionId) {
-    return IntStream.range(0, NODE_IDS.size()).map(offset -> NODE_IDS.get((partitionId + offset) % NODE_IDS.size())).toArray();
+    return IntStream.range(0, NODE_IDS.size())
+        .map(offset -> NODE_IDS.get((partitionId + offset) % NODE_IDS.size()))
+        .toArray();
   }
 
   private final class FixedView implements ClusterView {

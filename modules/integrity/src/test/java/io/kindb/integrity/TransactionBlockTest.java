@@ -1,11 +1,5 @@
 package io.kindb.integrity;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.kindb.catalog.ForeignKey;
-import java.util.List;
-import io.kindb.catalog.TableSchema;
-import org.junit.jupiter.api.Test;
-import io.kindb.integrity.buffer.WriteQuota;
 import static io.kindb.catalog.ReferentialAction.NO_ACTION;
 import static io.kindb.catalog.SqlState.FOREIGN_KEY_VIOLATION;
 import static io.kindb.catalog.SqlState.PROGRAM_LIMIT_EXCEEDED;
@@ -15,6 +9,13 @@ import static io.kindb.integrity.Statements.deleteRow;
 import static io.kindb.integrity.Statements.insertRow;
 import static io.kindb.integrity.Statements.insertRows;
 import static io.kindb.integrity.Statements.setColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.buffer.WriteQuota;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class TransactionBlockTest extends IntegrityTestBase {
   @Test
@@ -22,7 +23,9 @@ class TransactionBlockTest extends IntegrityTestBase {
     startTracker();
     client.begin();
     client.execute(insertRow("projects", 12, 1));
-    client.expectError(FOREIGN_KEY_VIOLATION, insertRows("projects", 3, number -> new Integer[] {30 + number, number}));
+    client.expectError(
+        FOREIGN_KEY_VIOLATION,
+        insertRows("projects", 3, number -> new Integer[] {30 + number, number}));
     client.expectError(UNIQUE_VIOLATION, insertRow("projects", 12, 2));
     assertThat(otherClient.execute(Statements.selectAll("projects"))).hasSize(2);
     client.commit();
@@ -130,7 +133,12 @@ class TransactionBlockTest extends IntegrityTestBase {
         new CatalogBuilder()
             .addTable("parents")
             .addTable("children", "parent_id")
-            .addForeignKey("children", "parent_id", "parents", NO_ACTION, options -> options.timing = ForeignKey.Timing.INITIALLY_DEFERRED));
+            .addForeignKey(
+                "children",
+                "parent_id",
+                "parents",
+                NO_ACTION,
+                options -> options.timing = ForeignKey.Timing.INITIALLY_DEFERRED));
     client.begin();
     client.execute(insertRow("children", 5, 1));
     client.execute(insertRow("parents", 1));
@@ -144,13 +152,17 @@ class TransactionBlockTest extends IntegrityTestBase {
     client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
     client.begin();
     client.execute(insertRow("children", 6, 2));
-    client.awaitError(FOREIGN_KEY_VIOLATION, client.transaction.setConstraints(client.getSettings(), List.of(), false));
+    client.awaitError(
+        FOREIGN_KEY_VIOLATION,
+        client.transaction.setConstraints(client.getSettings(), List.of(), false));
   }
 
   @Test
   void statementOverSizeLimitChangesNothing() {
     startTracker();
-    client.expectError(PROGRAM_LIMIT_EXCEEDED, insertRows("users", WriteQuota.MAX_ROW_COUNT + 1, number -> new Integer[] {10 + number}));
+    client.expectError(
+        PROGRAM_LIMIT_EXCEEDED,
+        insertRows("users", WriteQuota.MAX_ROW_COUNT + 1, number -> new Integer[] {10 + number}));
     assertThat(selectAll("users")).hasSize(1);
   }
 }

@@ -1,5 +1,4 @@
 package io.kindb.txn;
-import java.util.Comparator;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -49,13 +49,20 @@ public final class IntentSet {
 
   /**
    * Acquires intents on all {@code targets}, or fails with {@link RetryException}. The smallest key
-   * is acquired first: a statement that holds nothing may wait for anyone, so statements on the same
-   * rows form a queue there instead of being refused by age.
+   * is acquired first: a statement that holds nothing may wait for anyone, so statements on the
+   * same rows form a queue there instead of being refused by age.
    */
   public Promise<Unit> acquireAll(List<Target> targets) {
-    if (targets.isEmpty()) { return Promise.done(); }
-    List<Target> sorted = targets.stream().sorted(Comparator.comparing(Target::key, Bytes.ORDER)).toList();
-    return acquire(sorted.getFirst(), !intents.isEmpty()).then(_ -> Parallel.forEach(sorted.subList(1, sorted.size()), target -> acquire(target, true)));
+    if (targets.isEmpty()) {
+      return Promise.done();
+    }
+    List<Target> sorted =
+        targets.stream().sorted(Comparator.comparing(Target::key, Bytes.ORDER)).toList();
+    return acquire(sorted.getFirst(), !intents.isEmpty())
+        .then(
+            _ ->
+                Parallel.forEach(
+                    sorted.subList(1, sorted.size()), target -> acquire(target, true)));
   }
 
   /** Returns the token of the intent on {@code key}, or {@link Condition#ANY} if there is none. */

@@ -15,6 +15,11 @@ public final class KeyMatches {
   byte @Nullable [] tombstoneKey;
   @Nullable KeyRange remainder;
 
+  /** Returns whether no row matches, not even one that a write of the transaction hides. */
+  public boolean isAbsent() {
+    return rows.isEmpty() && ownChanges.isEmpty() && entryKeys.size() == staleEntryKeys.size();
+  }
+
   /** Returns the live rows, the transaction's own included. */
   public List<Row> getRows() {
     return rows;

@@ -36,8 +36,8 @@ final class AncestorGraph {
 
     boolean walked;
 
-/** Whether a stored row references the key under a validated constraint, so it must exist. */
-boolean hasStoredChild;
+    /** Whether a stored row references the key under a validated constraint, so it must exist. */
+    boolean hasStoredChild;
 
     private Node(Edge edge, byte[] key) {
       this.edge = edge;
@@ -93,13 +93,13 @@ boolean hasStoredChild;
   /** Adds all ancestors of {@code row}, and returns the nodes of its parents. */
   List<Node> addAncestors(TableSchema table, Row row) {
     var parents = new ArrayList<Node>(2);
-boolean stored = scope.buffer().findChange(row.key()) == null;
+    boolean stored = scope.buffer().findChange(row.key()) == null;
     for (Edge edge : table.getParentEdges()) {
       byte[] parentKey = isCascade.test(edge) ? Edges.computeParentKey(edge, row) : null;
       if (parentKey != null) {
         Node parent = addKey(edge, parentKey, true);
-parent.hasStoredChild |= stored && !edge.allowsDanglingReferences();
-parents.add(parent);
+        parent.hasStoredChild |= stored && !edge.allowsDanglingReferences();
+        parents.add(parent);
       }
     }
     return parents;

@@ -134,7 +134,7 @@ final class DoomCheck {
         }
       } else if (node.getRow() == null && node.matches.getTombstoneKey() != null) {
         retry = new RetryException(Reason.CASCADE_RUNNING, node.matches.getTombstoneKey());
-      } else if (node.getRow() == null && retry == null && node.hasStoredChild) {
+      } else if (retry == null && node.hasStoredChild && node.matches.isAbsent()) {
         retry = new RetryException(Reason.CHECK_CONFLICT);
       }
       for (Node parent : node.parents) {

@@ -104,7 +104,9 @@ final class RemovedKeyCheck {
     }
     Row successor = findSuccessor(key, children.getFirst());
     List<Row> blockers =
-        children.stream().filter(child -> successor == null || !mayChangeParent(key, child, successor)).toList();
+        children.stream()
+            .filter(child -> successor == null || !mayChangeParent(key, child, successor))
+            .toList();
     if (!blockers.isEmpty() && Edges.isCascadeStep(key.behavior)) {
       // Another transaction has added these children since the action was applied.
       return Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT));
@@ -120,10 +122,14 @@ final class RemovedKeyCheck {
   }
 
   /** An update of the primary key alone moves a row, but does not change its UNIQUE keys. */
-private boolean mayChangeParent(RemovedKey key, Row child, Row successor) {
+  private boolean mayChangeParent(RemovedKey key, Row child, Row successor) {
     RowChange change = scope.buffer().findChange(child.key());
-    boolean parentMoved = !key.edge.getForeignKey().referencesPrimaryKey() && key.delta.change().rekeyed() && requireNonNull(scope.buffer().findChange(successor.key())).rekeyed();
-    return parentMoved || key.behavior == DeleteBehavior.NO_ACTION
+    boolean parentMoved =
+        !key.edge.getForeignKey().referencesPrimaryKey()
+            && key.delta.change().rekeyed()
+            && requireNonNull(scope.buffer().findChange(successor.key())).rekeyed();
+    return parentMoved
+        || key.behavior == DeleteBehavior.NO_ACTION
         || (change != null
             && change.kind() == Kind.PUT
             && change.position() >= request.startPosition());

@@ -19,6 +19,8 @@ import io.kindb.partition.protocol.FenceTag;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.CommitOutcome;
+import io.kindb.txn.CommitRequest;
+import io.kindb.txn.Gateway;
 import io.kindb.txn.IntentSet;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.RetryException.Reason;
@@ -119,11 +121,16 @@ final class WriteAttempt {
   }
 
   private Promise<Unit> commit(ConstraintChecker check) {
-    settings.cancellation().throwIfCancelled();
-    return state
-        .getGateway()
-        .committer()
-        .commit(check.createCommitRequest(), state.getAge())
+    Gateway gateway = state.getGateway();
+    CommitRequest request = check.createCommitRequest();
+    return gateway
+        .router()
+        .awaitAdmission(request)
+        .then(
+            _ -> {
+              settings.cancellation().throwIfCancelled();
+              return gateway.committer().commit(request, state.getAge());
+            })
         .then(
             outcome ->
                 switch (outcome) {

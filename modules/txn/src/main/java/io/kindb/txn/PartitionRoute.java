@@ -1,0 +1,213 @@
+package io.kindb.txn;
+
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.UnreachableException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The presumed leader of one partition, and the requests that await its answer.
+ *
+ * <p>A request follows a few redirects by itself. Beyond that the leader is <i>missing</i>:
+ * requests are parked while the replicas are pinged, so the cost of a failover does not grow with
+ * the number or size of the requests. The other replicas are also pinged while the leader is
+ * silent, with its calls left open. So a paused or isolated leader is replaced as soon as it has a
+ * successor, and one that is only slow gets no duplicates.
+ */
+final class PartitionRoute {
+  /** A request that a leader answers at once. */
+  static final PartitionRequest PING = new PartitionRequest.AwaitRows(List.of(), false, 0);
+
+  private static final long CALL_TIMEOUT_MILLIS = 3_000;
+  private static final long PING_TIMEOUT_MILLIS = 300;
+  private static final long SILENCE_MILLIS = 200;
+  private static final long MIN_PING_INTERVAL_MILLIS = 5;
+  private static final long MAX_PING_INTERVAL_MILLIS = 50;
+  private static final int MAX_REDIRECT_COUNT = 2;
+
+  private static final class Delivery {
+    final Promise<PartitionResponse> result = new Promise<>();
+    final PartitionRequest.Envelope envelope;
+    final long deadlineMillis;
+
+    /** The node of the latest call, or {@link Network#NO_NODE} while parked. */
+    int nodeId;
+
+    long callMillis;
+    int redirectCount;
+
+    Delivery(PartitionRequest.Envelope envelope, long deadlineMillis) {
+      this.envelope = envelope;
+      this.deadlineMillis = deadlineMillis;
+    }
+  }
+
+  private final EventLoop loop;
+  private final ClusterView cluster;
+  private final int partitionId;
+  private final Set<Delivery> deliveries = new LinkedHashSet<>();
+  private final List<Integer> pingedNodeIds = new ArrayList<>(0);
+  private int leaderNodeId;
+  private boolean leaderMissing;
+  private long nextPingMillis = Long.MIN_VALUE;
+  private long pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
+
+  /** Whether the router sweeps this route. */
+  boolean active;
+
+  PartitionRoute(EventLoop loop, ClusterView cluster, int partitionId) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.partitionId = partitionId;
+  }
+
+  int getLeaderNodeId() {
+    if (leaderNodeId == Network.NO_NODE) {
+      int[] replicaNodeIds = cluster.getReplicaNodeIds(partitionId);
+      leaderNodeId = replicaNodeIds.length == 0 ? Network.NO_NODE : replicaNodeIds[0];
+    }
+    return leaderNodeId;
+  }
+
+  boolean isLeaderMissing() {
+    return leaderMissing;
+  }
+
+  int getUnansweredCount() {
+    return deliveries.size();
+  }
+
+  Promise<PartitionResponse> send(PartitionRequest request, long deadlineMillis) {
+    var delivery =
+        new Delivery(new PartitionRequest.Envelope(partitionId, request), deadlineMillis);
+    deliveries.add(delivery);
+    if (leaderMissing || getLeaderNodeId() == Network.NO_NODE) {
+      searchLeader();
+    } else {
+      callLeader(delivery);
+    }
+    return delivery.result;
+  }
+
+  /** Fails the requests that are past their deadline, and pings if the others are not answered. */
+  void checkProgress(long nowMillis) {
+    var expired = new ArrayList<Delivery>(0);
+    boolean silent = false;
+    for (Delivery delivery : deliveries) {
+      if (nowMillis >= delivery.deadlineMillis) {
+        expired.add(delivery);
+      } else {
+        silent |= leaderMissing || nowMillis - delivery.callMillis >= SILENCE_MILLIS;
+      }
+    }
+    for (Delivery delivery : expired) {
+      deliveries.remove(delivery);
+      delivery.result.fail(
+          new UnreachableException("partition %d has no reachable leader".formatted(partitionId)));
+    }
+    if (silent) {
+      pingReplicas();
+    }
+  }
+
+  private void callLeader(Delivery delivery) {
+    int nodeId = leaderNodeId;
+    delivery.nodeId = nodeId;
+    delivery.callMillis = loop.getMonotonicMillis();
+    call(nodeId, delivery.envelope, CALL_TIMEOUT_MILLIS)
+        .onComplete((response, _) -> handleResponse(delivery, nodeId, response));
+  }
+
+  private void handleResponse(Delivery delivery, int nodeId, @Nullable PartitionResponse response) {
+    if (response != null && !(response instanceof PartitionResponse.NotLeader)) {
+      pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
+      deliveries.remove(delivery);
+      delivery.result.complete(response);
+    } else if (!delivery.result.isDone() && nodeId == delivery.nodeId) {
+      delivery.nodeId = Network.NO_NODE;
+      retry(delivery, nodeId, getSuggestedLeader(response));
+    }
+  }
+
+  private void retry(Delivery delivery, int refusingNodeId, int suggestedNodeId) {
+    if (leaderMissing) {
+      return;
+    }
+    if (refusingNodeId != leaderNodeId) {
+      callLeader(delivery);
+    } else if (suggestedNodeId != Network.NO_NODE
+        && delivery.redirectCount++ < MAX_REDIRECT_COUNT) {
+      leaderNodeId = suggestedNodeId;
+      callLeader(delivery);
+    } else {
+      searchLeader();
+    }
+  }
+
+  private void searchLeader() {
+    leaderMissing = true;
+    pingReplicas();
+  }
+
+  private void pingReplicas() {
+    long nowMillis = loop.getMonotonicMillis();
+    if (nowMillis < nextPingMillis) {
+      return;
+    }
+    nextPingMillis = nowMillis + pingIntervalMillis;
+    if (leaderMissing && pingIntervalMillis > MIN_PING_INTERVAL_MILLIS) {
+      cluster.requestRefresh();
+    }
+    pingIntervalMillis = Math.min(MAX_PING_INTERVAL_MILLIS, 2 * pingIntervalMillis);
+    for (int nodeId : cluster.getReplicaNodeIds(partitionId)) {
+      pingNode(nodeId, true);
+    }
+  }
+
+  /** A suggestion is followed because the leader may be a node that the placement lacks. */
+  private void pingNode(int nodeId, boolean followsSuggestion) {
+    if (nodeId == Network.NO_NODE
+        || (nodeId == leaderNodeId && !leaderMissing)
+        || pingedNodeIds.contains(nodeId)) {
+      return;
+    }
+    pingedNodeIds.add(nodeId);
+    call(nodeId, new PartitionRequest.Envelope(partitionId, PING), PING_TIMEOUT_MILLIS)
+        .onComplete(
+            (response, _) -> {
+              pingedNodeIds.remove(Integer.valueOf(nodeId));
+              if (response != null && !(response instanceof PartitionResponse.NotLeader)) {
+                adoptLeader(nodeId);
+              } else if (followsSuggestion) {
+                pingNode(getSuggestedLeader(response), false);
+              }
+            });
+  }
+
+  private void adoptLeader(int nodeId) {
+    leaderNodeId = nodeId;
+    leaderMissing = false;
+    for (Delivery delivery : List.copyOf(deliveries)) {
+      if (delivery.nodeId != leaderNodeId && !delivery.result.isDone()) {
+        callLeader(delivery);
+      }
+    }
+  }
+
+  private Promise<PartitionResponse> call(
+      int nodeId, PartitionRequest.Envelope envelope, long timeoutMillis) {
+    return loop.getMessenger()
+        .call(PartitionRequest.SERVICE, nodeId, partitionId, envelope, timeoutMillis);
+  }
+
+  private static int getSuggestedLeader(@Nullable PartitionResponse response) {
+    return response instanceof PartitionResponse.NotLeader(int nodeId) ? nodeId : Network.NO_NODE;
+  }
+}
