@@ -1,0 +1,59 @@
+package io.kindb.simulator;
+
+import java.util.concurrent.atomic.AtomicLong;
+import io.kindb.simulator.run.ClusterRun;
+import io.kindb.simulator.run.RunStatistics;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs a range of seeds on all cores, or replays one. */
+@Command(name = "simulate", description = "Runs seeded whole-cluster simulations.", mixinStandardHelpOptions = true)
+public final class SimulatorCommand implements Callable<Integer> {
+  @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
+  private long firstSeed = 1;
+
+  @Option(names = "--count", description = "The number of seeds. Default: ${DEFAULT-VALUE}.")
+  private long seedCount = 1;
+
+  private final RunStatistics statistics = new RunStatistics();
+  private long failureCount;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SimulatorCommand()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() {
+    var nextSeed = new AtomicLong(firstSeed);
+    LongStream.range(0, seedCount).parallel().forEach(_ -> runSeed(nextSeed.getAndIncrement()));
+    statistics.getCounts().forEach((name, count) -> System.out.printf("%,14d  %s%n", count, name));
+    System.out.printf("%d passed, %d failed%n", seedCount - failureCount, failureCount);
+    return failureCount == 0 ? 0 : 1;
+  }
+
+  private void runSeed(long seed) {
+    try {
+      recordResult(seed, ClusterRun.runSeed(seed));
+    } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+      recordFailure(seed, failure);
+    }
+  }
+
+  private synchronized void recordResult(long seed, ClusterRun.Result result) {
+    statistics.addAll(result.statistics());
+    if (seedCount == 1) {
+      System.out.printf("seed %d has trace hash %016x%n", seed, result.traceHash());
+    }
+  }
+
+  private synchronized void recordFailure(long seed, Throwable failure) {
+    failureCount++;
+    System.out.printf("seed %d failed: %s%n", seed, failure.toString().lines().findFirst().orElseThrow());
+    if (seedCount == 1) {
+      failure.printStackTrace(System.out);
+    }
+  }
+}

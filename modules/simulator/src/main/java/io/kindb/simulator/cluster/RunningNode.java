@@ -1,0 +1,17 @@
+package io.kindb.simulator.cluster;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import io.kindb.simulator.runtime.SimulatedProcess;
+/** One process on a simulated machine. */
+final class RunningNode {
+  final SimulatedProcess process;
+  final Node node;
+  final Set<Runnable> stopListeners = new LinkedHashSet<>();
+  boolean ready;
+
+  RunningNode(SimulatedProcess process, Node node) {
+    this.process = process;
+    this.node = node;
+  }
+}

@@ -1,0 +1,189 @@
+package io.kindb.simulator.cluster;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+import io.kindb.control.AdminRequest;
+import io.kindb.control.AdminResponse;
+import java.util.ArrayList;
+import io.kindb.control.ControlOptions;
+import io.kindb.runtime.EventLoop;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.kindb.runtime.NodeAddress;
+import io.kindb.partition.PartitionHost;
+import io.kindb.runtime.Promise;
+import io.kindb.replication.ReplicationOptions;
+import io.kindb.sql.session.SessionFactory;
+import java.util.Set;
+import io.kindb.simulator.runtime.SimulatedNode;
+import io.kindb.simulator.runtime.SimulatedProcess;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.TreeMap;
+import java.util.TreeSet;
+/**
+ * A cluster of production nodes in one simulation. Nodes are named by the index of their machine. As
+ * the real process does, a node with an invalid store joins again, empty, and a removed node stops.
+ */
+public final class SimulatedCluster {
+  /** Small sizes, so that short runs reach checkpoints, log truncation and multi-chunk snapshots. */
+  private static final ReplicationOptions REPLICATION_OPTIONS =
+      new ReplicationOptions(64 << 10, 128 << 10, 5_000, 256 << 10, 100, 700, 4 << 10, 4);
+
+  private static final long HEAP_BYTES = 64L << 20;
+  private static final long RETRY_DELAY_MILLIS = 100;
+  private static final int MAX_JOIN_ADDRESS_COUNT = 5;
+
+  private final Simulation simulation;
+  private final List<SimulatedNode> machines = new ArrayList<>();
+  private final Map<Integer, RunningNode> runningNodes = new TreeMap<>();
+  private final Set<Integer> removedNodeIndexes = new TreeSet<>();
+  private final EventLoop adminLoop;
+
+  private SimulatedCluster(Simulation simulation, int nodeCount) {
+    this.simulation = simulation;
+    for (int index = 0; index < nodeCount; index++) {
+      addMachine();
+    }
+    adminLoop = simulation.addNode(1).start().getEventLoop(0);
+  }
+
+  /** Returns a new cluster, with three replicas of each partition, whose nodes all serve SQL. */
+  public static SimulatedCluster start(long seed, int nodeCount, int partitionCount) {
+    var cluster = new SimulatedCluster(new Simulation(seed), nodeCount);
+    IntStream.range(0, nodeCount).forEach(cluster::startNode);
+    AdminResponse response = cluster.simulation.await(cluster.callAdmin(new AdminRequest.Initialize(partitionCount, 3, nodeCount)));
+    checkInvariant(response instanceof AdminResponse.Initialized, "init answered %s", response);
+    cluster.waitUntilReady();
+    return cluster;
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public int getNodeCount() {
+    return machines.size();
+  }
+
+  public SimulatedNode getMachine(int nodeIndex) {
+    return machines.get(nodeIndex);
+  }
+
+  public boolean isRemoved(int nodeIndex) {
+    return removedNodeIndexes.contains(nodeIndex);
+  }
+
+  public boolean isReady(int nodeIndex) {
+    RunningNode running = runningNodes.get(nodeIndex);
+    return running != null && running.ready;
+  }
+
+  public int getNodeId(int nodeIndex) {
+    return getMachine(nodeIndex).getProcess().getNetwork().getLocalNodeId();
+  }
+
+  /** Runs the simulation until every running node serves SQL. */
+  public void waitUntilReady() {
+    simulation.runUntil(() -> runningNodes.values().stream().allMatch(running -> running.ready));
+  }
+
+  /** Returns the session factory of the first loop of a running node. */
+  public SessionFactory getSessionFactory(int nodeIndex) {
+    RunningNode running = requireNonNull(runningNodes.get(nodeIndex));
+    return running.node.getSessionFactory(running.process.getEventLoop(0));
+  }
+
+  /** Returns a connection to a random loop of a node. It is not open unless the node is ready. */
+  public SimulatedConnection connect(int nodeIndex) {
+    return new SimulatedConnection(simulation, isReady(nodeIndex) ? runningNodes.get(nodeIndex) : null, simulation.getRandom().nextInt(64));
+  }
+
+  /** Starts a node on a new machine, and returns its index. It joins by itself. */
+  public int addNode() {
+    addMachine();
+    startNode(machines.size() - 1);
+    return machines.size() - 1;
+  }
+
+  /** Starts a process on a machine, unless it has one or its node was removed. */
+  public void startNode(int nodeIndex) {
+    SimulatedNode machine = getMachine(nodeIndex);
+    if (machine.isRunning() || isRemoved(nodeIndex)) {
+      return;
+    }
+    List<NodeAddress> joinAddresses = machines.stream().limit(MAX_JOIN_ADDRESS_COUNT).map(SimulatedNode::getAddress).toList();
+    SimulatedProcess process = machine.start();
+    var options = new NodeOptions(new ControlOptions(joinAddresses, ""), REPLICATION_OPTIONS, HEAP_BYTES);
+    var running = new RunningNode(process, new Node(process, process.getStorage(), options));
+    runningNodes.put(nodeIndex, running);
+    running.node.getExit().onValue(exit -> simulation.schedule(0, () -> handleExit(nodeIndex, running, exit)));
+    process.getEventLoop(0).execute(() -> running.node.start().onValue(_ -> running.ready = true));
+  }
+
+  /** Cuts a machine's power. */
+  public void crashNode(int nodeIndex) {
+    getMachine(nodeIndex).crash();
+    disconnectClients(nodeIndex);
+  }
+
+  /** Kills a node's process. */
+  public void killNode(int nodeIndex) {
+    getMachine(nodeIndex).kill();
+    disconnectClients(nodeIndex);
+  }
+
+  /** Sends {@code request} to the nodes in turn, until one gives an answer other than {@code Retry}. */
+  public Promise<AdminResponse> callAdmin(AdminRequest request) {
+    var response = new Promise<AdminResponse>();
+    adminLoop.execute(() -> callAdmin(request, 0, response));
+    return response;
+  }
+
+  /** Returns the backlog of every loop of every running node. */
+  public List<PartitionHost.Backlog> listBacklogs() {
+    return runningNodes.values().stream()
+        .flatMap(running -> running.process.getEventLoops().stream().map(running.node::getPartitionHost))
+        .map(PartitionHost::computeBacklog)
+        .toList();
+  }
+
+  private void callAdmin(AdminRequest request, int attemptCount, Promise<AdminResponse> response) {
+    // Two nodes must not both form a cluster.
+    int nodeIndex = request instanceof AdminRequest.Initialize ? 0 : attemptCount % machines.size();
+    adminLoop.getMessenger()
+        .callAddress(AdminRequest.SERVICE, getMachine(nodeIndex).getAddress(), request, AdminRequest.TIMEOUT_MILLIS)
+        .onComplete(
+            (answer, _) -> {
+              if (answer == null || answer instanceof AdminResponse.Retry) {
+                adminLoop.schedule(RETRY_DELAY_MILLIS, () -> callAdmin(request, attemptCount + 1, response));
+              } else {
+                simulation.schedule(0, () -> response.complete(answer));
+              }
+            });
+  }
+
+  private void addMachine() {
+    machines.add(simulation.addNode(1 + simulation.getRandom().nextInt(3)));
+  }
+
+  private void handleExit(int nodeIndex, RunningNode running, Node.Exit exit) {
+    if (!running.process.isRunning()) {
+      return;
+    }
+    killNode(nodeIndex);
+    if (exit instanceof Node.Exit.InvalidStore) {
+      getMachine(nodeIndex).wipeDisk();
+      startNode(nodeIndex);
+    } else {
+      removedNodeIndexes.add(nodeIndex);
+    }
+  }
+
+  private void disconnectClients(int nodeIndex) {
+    RunningNode stopped = runningNodes.remove(nodeIndex);
+    if (stopped != null) {
+      stopped.stopListeners.forEach(Runnable::run);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.kindb.simulator.run;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+import io.kindb.control.AdminRequest;
+import io.kindb.control.AdminResponse;
+import java.util.SplittableRandom;
+import java.util.function.ToIntFunction;
+import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import io.kindb.simulator.model.HistoryChecker;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.kindb.partition.PartitionHost;
+import io.kindb.runtime.Promise;
+import java.util.random.RandomGenerator;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.runtime.Simulation;
+import io.kindb.runtime.Unit;
+/**
+ * Runs one seed. Clients work under faults until enough has happened. Then the faults stop, and the
+ * cluster must finish its cascades and moves, pass its own audit, and forget every transaction; and
+ * the clients' history must be linearizable.
+ */
+public final class ClusterRun {
+  /** Equal seeds give equal results. */
+  public record Result(long traceHash, RunStatistics statistics) {}
+
+  private static final int MIN_OPERATION_COUNT = 1_000;
+  private static final int ROW_CLIENT_COUNT = 6;
+  private static final int TRANSFER_CLIENT_COUNT = 2;
+  private static final long MAX_FAULT_PHASE_MILLIS = 120_000;
+  private static final long CASCADE_DEADLINE_MILLIS = 60_000;
+  private static final long POLL_MILLIS = 500;
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final RunStatistics statistics = new RunStatistics();
+  private final GeneratedSchema schema;
+  private final RowSpaces spaces;
+  private final RowWorkload rows;
+  private boolean clientsStopped;
+
+  private ClusterRun(long seed) {
+    var sizes = new SplittableRandom(seed);
+    cluster = SimulatedCluster.start(seed, sizes.nextInt(3, 5), sizes.nextInt(4, 13));
+    simulation = cluster.getSimulation();
+    random = simulation.getRandom();
+    schema = GeneratedSchema.generateSchema(random);
+    spaces = new RowSpaces(simulation, schema);
+    rows = new RowWorkload(random, schema.model(), spaces, statistics);
+  }
+
+  /** Throws if the run violates a promise or an internal invariant. */
+  public static Result runSeed(long seed) {
+    var run = new ClusterRun(seed);
+    run.createTables();
+    run.runClients();
+    run.checkRecovery();
+    run.spaces.getAllSpaces().forEach(space -> HistoryChecker.checkHistory(space.history()));
+    run.statistics.addCount("simulated seconds", run.simulation.getNowMillis() / 1000);
+    return new Result(run.simulation.getTraceHash(), run.statistics);
+  }
+
+  private void createTables() {
+    SimulatedConnection connection = cluster.connect(0);
+    schema.listCreateStatements().forEach(connection::query);
+    TransferWorkload.listCreateStatements().forEach(connection::query);
+  }
+
+  private void runClients() {
+    var transfers = new TransferWorkload(random, statistics);
+    var changes = new SchemaChangeWorkload(random, schema, spaces, statistics);
+    var clients = new ArrayList<Promise<Unit>>();
+    startClients(ROW_CLIENT_COUNT, 200, rows::runOperation, clients);
+    startClients(TRANSFER_CLIENT_COUNT, 400, transfers::runOperation, clients);
+    startClients(1, 4_000, changes::runChange, clients);
+    var faults = new FaultInjector(cluster, statistics);
+    faults.start();
+    simulation.tryRunUntil(this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
+    faults.stop();
+    waitUntil("the clients make progress", this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
+    clientsStopped = true;
+    waitUntil("every statement is answered", Promise.all(clients)::isDone, MAX_FAULT_PHASE_MILLIS);
+  }
+
+  private void startClients(int count, int maxPauseMillis, Function<Client, Promise<Unit>> action, List<Promise<Unit>> clients) {
+    for (int index = 0; index < count; index++) {
+      var client = new Client(cluster);
+      clients.add(client.repeatAction(() -> clientsStopped, maxPauseMillis, () -> action.apply(client)));
+    }
+  }
+
+  private boolean hasDoneEnough() {
+    return statistics.getCount(RunStatistics.OPERATION) >= MIN_OPERATION_COUNT
+        && statistics.getCount(RunStatistics.SCHEMA_CHANGE) > 0
+        && statistics.getCount(RunStatistics.POWER_LOSS) > 0
+        && statistics.getCount(RunStatistics.NODE_ADDED) > 0;
+  }
+
+  private void checkRecovery() {
+    waitUntil("every cascade completes", () -> countBacklog(PartitionHost.Backlog::tombstoneCount) == 0, CASCADE_DEADLINE_MILLIS);
+    waitUntil("every node is ready and every move completes", this::isSettled, CASCADE_DEADLINE_MILLIS);
+    waitUntil(
+        "every lock and outcome is forgotten",
+        () -> countBacklog(backlog -> backlog.preparedCount() + backlog.tombstoneCount() + backlog.outcomeCount()) == 0,
+        CASCADE_DEADLINE_MILLIS);
+    SimulatedConnection connection = cluster.connect(IntStream.range(0, cluster.getNodeCount()).filter(cluster::isReady).min().orElseThrow());
+    rows.readFinalState(connection);
+    List<List<@Nullable Object>> findings = connection.query("SELECT * FROM kindb.check");
+    checkInvariant(findings.isEmpty(), "the audit found %s", findings);
+  }
+
+  private boolean isSettled() {
+    return IntStream.range(0, cluster.getNodeCount()).allMatch(index -> cluster.isReady(index) || cluster.isRemoved(index))
+        && simulation.await(cluster.callAdmin(new AdminRequest.GetStatus())) instanceof AdminResponse.Status status
+        && status.pendingMoveCount() == 0
+        && status.nodes().stream().allMatch(node -> node.state().equals("live"));
+  }
+
+  private int countBacklog(ToIntFunction<PartitionHost.Backlog> field) {
+    return cluster.listBacklogs().stream().mapToInt(field).sum();
+  }
+
+  private void waitUntil(String expectation, BooleanSupplier condition, long timeoutMillis) {
+    long deadlineMillis = simulation.getNowMillis() + timeoutMillis;
+    while (!condition.getAsBoolean()) {
+      checkInvariant(
+          simulation.getNowMillis() < deadlineMillis, "expected that %s within %d ms; %s", expectation, timeoutMillis, statistics.getCounts());
+      simulation.runFor(POLL_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.kindb.simulator.run;
+
+import java.util.Collections;
+import io.kindb.simulator.model.Operation;
+import io.kindb.simulator.model.Outcome;
+import java.util.SortedMap;
+import java.util.TreeMap;
+/** Counts what happened in one or more runs. */
+public final class RunStatistics {
+  static final String OPERATION = "operation answered";
+  static final String SCHEMA_CHANGE = "schema change";
+  static final String POWER_LOSS = "power loss";
+  static final String NODE_ADDED = "node added";
+
+  private final SortedMap<String, Long> countsByName = new TreeMap<>();
+
+  public SortedMap<String, Long> getCounts() {
+    return Collections.unmodifiableSortedMap(countsByName);
+  }
+
+  public long getCount(String name) {
+    return countsByName.getOrDefault(name, 0L);
+  }
+
+  public void addAll(RunStatistics other) {
+    other.countsByName.forEach(this::addCount);
+  }
+
+  void addCount(String name, long count) {
+    countsByName.merge(name, count, Long::sum);
+  }
+
+  void countEvent(String name) {
+    addCount(name, 1);
+  }
+
+  void countOutcome(Operation operation, Outcome outcome) {
+    countEvent(operation.getClass().getSimpleName() + " -> " + outcome.getClass().getSimpleName());
+    if (!(outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown)) {
+      countEvent(OPERATION);
+    }
+  }
+}
