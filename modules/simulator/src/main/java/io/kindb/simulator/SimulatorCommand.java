@@ -1,16 +1,19 @@
 package io.kindb.simulator;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.kindb.simulator.run.ClusterRun;
 import io.kindb.simulator.run.RunStatistics;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs a range of seeds on all cores, or replays one. */
-@Command(name = "simulate", description = "Runs seeded whole-cluster simulations.", mixinStandardHelpOptions = true)
+@Command(
+    name = "simulate",
+    description = "Runs seeded whole-cluster simulations.",
+    mixinStandardHelpOptions = true)
 public final class SimulatorCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
   private long firstSeed = 1;
@@ -51,7 +54,8 @@ public final class SimulatorCommand implements Callable<Integer> {
 
   private synchronized void recordFailure(long seed, Throwable failure) {
     failureCount++;
-    System.out.printf("seed %d failed: %s%n", seed, failure.toString().lines().findFirst().orElseThrow());
+    System.out.printf(
+        "seed %d failed: %s%n", seed, failure.toString().lines().findFirst().orElseThrow());
     if (seedCount == 1) {
       failure.printStackTrace(System.out);
     }

@@ -1,14 +1,15 @@
 package io.kindb.simulator.cluster;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.session.ResultColumn;
+import io.kindb.sql.session.SessionClient;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.kindb.runtime.Promise;
-import io.kindb.sql.session.ResultColumn;
-import io.kindb.sql.session.SessionClient;
-import io.kindb.catalog.SqlException;
-import io.kindb.runtime.Unit;
+
 /** Collects what a session sends for one query at a time. It has no COPY data. */
 final class ResultCollector implements SessionClient {
   private final List<List<@Nullable Object>> rows = new ArrayList<>();

@@ -1,8 +1,9 @@
 package io.kindb.simulator.cluster;
 
+import io.kindb.simulator.runtime.SimulatedProcess;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import io.kindb.simulator.runtime.SimulatedProcess;
+
 /** One process on a simulated machine. */
 final class RunningNode {
   final SimulatedProcess process;

@@ -2,31 +2,36 @@ package io.kindb.simulator.cluster;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
+
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
-import java.util.ArrayList;
 import io.kindb.control.ControlOptions;
-import io.kindb.runtime.EventLoop;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.kindb.runtime.NodeAddress;
 import io.kindb.partition.PartitionHost;
-import io.kindb.runtime.Promise;
 import io.kindb.replication.ReplicationOptions;
-import io.kindb.sql.session.SessionFactory;
-import java.util.Set;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeAddress;
+import io.kindb.runtime.Promise;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
+import io.kindb.sql.session.SessionFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+
 /**
- * A cluster of production nodes in one simulation. Nodes are named by the index of their machine. As
- * the real process does, a node with an invalid store joins again, empty, and a removed node stops.
+ * A cluster of production nodes in one simulation. Nodes are named by the index of their machine.
+ * As the real process does, a node with an invalid store joins again, empty, and a removed node
+ * stops.
  */
 public final class SimulatedCluster {
-  /** Small sizes, so that short runs reach checkpoints, log truncation and multi-chunk snapshots. */
+  /**
+   * Small sizes, so that short runs reach checkpoints, log truncation and multi-chunk snapshots.
+   */
   private static final ReplicationOptions REPLICATION_OPTIONS =
       new ReplicationOptions(64 << 10, 128 << 10, 5_000, 256 << 10, 100, 700, 4 << 10, 4);
 
@@ -52,7 +57,9 @@ public final class SimulatedCluster {
   public static SimulatedCluster start(long seed, int nodeCount, int partitionCount) {
     var cluster = new SimulatedCluster(new Simulation(seed), nodeCount);
     IntStream.range(0, nodeCount).forEach(cluster::startNode);
-    AdminResponse response = cluster.simulation.await(cluster.callAdmin(new AdminRequest.Initialize(partitionCount, 3, nodeCount)));
+    AdminResponse response =
+        cluster.simulation.await(
+            cluster.callAdmin(new AdminRequest.Initialize(partitionCount, 3, nodeCount)));
     checkInvariant(response instanceof AdminResponse.Initialized, "init answered %s", response);
     cluster.waitUntilReady();
     return cluster;
@@ -96,7 +103,10 @@ public final class SimulatedCluster {
 
   /** Returns a connection to a random loop of a node. It is not open unless the node is ready. */
   public SimulatedConnection connect(int nodeIndex) {
-    return new SimulatedConnection(simulation, isReady(nodeIndex) ? runningNodes.get(nodeIndex) : null, simulation.getRandom().nextInt(64));
+    return new SimulatedConnection(
+        simulation,
+        isReady(nodeIndex) ? runningNodes.get(nodeIndex) : null,
+        simulation.getRandom().nextInt(64));
   }
 
   /** Starts a node on a new machine, and returns its index. It joins by itself. */
@@ -112,12 +122,17 @@ public final class SimulatedCluster {
     if (machine.isRunning() || isRemoved(nodeIndex)) {
       return;
     }
-    List<NodeAddress> joinAddresses = machines.stream().limit(MAX_JOIN_ADDRESS_COUNT).map(SimulatedNode::getAddress).toList();
+    List<NodeAddress> joinAddresses =
+        machines.stream().limit(MAX_JOIN_ADDRESS_COUNT).map(SimulatedNode::getAddress).toList();
     SimulatedProcess process = machine.start();
-    var options = new NodeOptions(new ControlOptions(joinAddresses, ""), REPLICATION_OPTIONS, HEAP_BYTES);
+    var options =
+        new NodeOptions(new ControlOptions(joinAddresses, ""), REPLICATION_OPTIONS, HEAP_BYTES);
     var running = new RunningNode(process, new Node(process, process.getStorage(), options));
     runningNodes.put(nodeIndex, running);
-    running.node.getExit().onValue(exit -> simulation.schedule(0, () -> handleExit(nodeIndex, running, exit)));
+    running
+        .node
+        .getExit()
+        .onValue(exit -> simulation.schedule(0, () -> handleExit(nodeIndex, running, exit)));
     process.getEventLoop(0).execute(() -> running.node.start().onValue(_ -> running.ready = true));
   }
 
@@ -133,7 +148,9 @@ public final class SimulatedCluster {
     disconnectClients(nodeIndex);
   }
 
-  /** Sends {@code request} to the nodes in turn, until one gives an answer other than {@code Retry}. */
+  /**
+   * Sends {@code request} to the nodes in turn, until one gives an answer other than {@code Retry}.
+   */
   public Promise<AdminResponse> callAdmin(AdminRequest request) {
     var response = new Promise<AdminResponse>();
     adminLoop.execute(() -> callAdmin(request, 0, response));
@@ -143,7 +160,8 @@ public final class SimulatedCluster {
   /** Returns the backlog of every loop of every running node. */
   public List<PartitionHost.Backlog> listBacklogs() {
     return runningNodes.values().stream()
-        .flatMap(running -> running.process.getEventLoops().stream().map(running.node::getPartitionHost))
+        .flatMap(
+            running -> running.process.getEventLoops().stream().map(running.node::getPartitionHost))
         .map(PartitionHost::computeBacklog)
         .toList();
   }
@@ -151,12 +169,18 @@ public final class SimulatedCluster {
   private void callAdmin(AdminRequest request, int attemptCount, Promise<AdminResponse> response) {
     // Two nodes must not both form a cluster.
     int nodeIndex = request instanceof AdminRequest.Initialize ? 0 : attemptCount % machines.size();
-    adminLoop.getMessenger()
-        .callAddress(AdminRequest.SERVICE, getMachine(nodeIndex).getAddress(), request, AdminRequest.TIMEOUT_MILLIS)
+    adminLoop
+        .getMessenger()
+        .callAddress(
+            AdminRequest.SERVICE,
+            getMachine(nodeIndex).getAddress(),
+            request,
+            AdminRequest.TIMEOUT_MILLIS)
         .onComplete(
             (answer, _) -> {
               if (answer == null || answer instanceof AdminResponse.Retry) {
-                adminLoop.schedule(RETRY_DELAY_MILLIS, () -> callAdmin(request, attemptCount + 1, response));
+                adminLoop.schedule(
+                    RETRY_DELAY_MILLIS, () -> callAdmin(request, attemptCount + 1, response));
               } else {
                 simulation.schedule(0, () -> response.complete(answer));
               }

@@ -1,18 +1,20 @@
 package io.kindb.simulator.cluster;
 
-import io.kindb.runtime.EventLoop;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.kindb.runtime.Promise;
-import io.kindb.sql.session.Session;
-import io.kindb.simulator.runtime.Simulation;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.runtime.Simulation;
+import io.kindb.sql.session.Session;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** A client's session on one process. It runs one query at a time, and ends with the process. */
 public final class SimulatedConnection {
-  private static final Map<String, String> STARTUP_PARAMETERS = new TreeMap<>(Map.of("user", "kindb", "database", "kindb"));
+  private static final Map<String, String> STARTUP_PARAMETERS =
+      new TreeMap<>(Map.of("user", "kindb", "database", "kindb"));
 
   private final Simulation simulation;
   private final @Nullable RunningNode node;
@@ -35,11 +37,18 @@ public final class SimulatedConnection {
   public Promise<SqlResult> execute(String sql) {
     var result = new Promise<SqlResult>();
     if (node == null || !isOpen()) {
-      deliverResult(result, SqlResult.createFailure(new SqlException(SqlState.CANNOT_CONNECT_NOW, "the node is not running")));
+      deliverResult(
+          result,
+          SqlResult.createFailure(
+              new SqlException(SqlState.CANNOT_CONNECT_NOW, "the node is not running")));
       return result;
     }
     Runnable disconnect =
-        () -> deliverResult(result, SqlResult.createFailure(new SqlException(SqlState.CONNECTION_FAILURE, "the node stopped")));
+        () ->
+            deliverResult(
+                result,
+                SqlResult.createFailure(
+                    new SqlException(SqlState.CONNECTION_FAILURE, "the node stopped")));
     node.stopListeners.add(disconnect);
     EventLoop loop = node.process.getEventLoop(loopIndex);
     loop.execute(

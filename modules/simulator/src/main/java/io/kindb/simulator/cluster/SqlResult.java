@@ -1,9 +1,10 @@
 package io.kindb.simulator.cluster;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The response to one query.
  *
@@ -12,7 +13,10 @@ import io.kindb.catalog.SqlState;
  * @param error the failure; {@link SqlState#CONNECTION_FAILURE} if the node stopped
  */
 public record SqlResult(
-    List<List<@Nullable Object>> rows, String commandTag, List<SqlException> notices, @Nullable SqlException error) {
+    List<List<@Nullable Object>> rows,
+    String commandTag,
+    List<SqlException> notices,
+    @Nullable SqlException error) {
 
   static SqlResult createFailure(SqlException error) {
     return new SqlResult(List.of(), "", List.of(), error);
@@ -24,12 +28,15 @@ public record SqlResult(
 
   /** Returns whether a write that got this result may have taken effect, although it failed. */
   public boolean isOutcomeUnknown() {
-    return getSqlState() == SqlState.CONNECTION_FAILURE || getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
+    return getSqlState() == SqlState.CONNECTION_FAILURE
+        || getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
   }
 
   /** Returns whether the query may succeed if it is sent again. */
   public boolean isTransientFailure() {
-    return isOutcomeUnknown() || getSqlState() == SqlState.SERIALIZATION_FAILURE || getSqlState() == SqlState.CANNOT_CONNECT_NOW;
+    return isOutcomeUnknown()
+        || getSqlState() == SqlState.SERIALIZATION_FAILURE
+        || getSqlState() == SqlState.CANNOT_CONNECT_NOW;
   }
 
   /** Returns the count at the end of the command tag. */

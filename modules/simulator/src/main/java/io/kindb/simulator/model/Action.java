@@ -1,6 +1,5 @@
 package io.kindb.simulator.model;
 
-
 /** The delete action of a reference column. */
 public enum Action {
   /** The column has no foreign key. */

@@ -1,9 +1,10 @@
 package io.kindb.simulator.model;
 
 import java.util.ArrayList;
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+
 /** The calls that clients made on one independent set of rows, in real-time order. */
 public final class History {
   /** The invocation or the return of a call. */

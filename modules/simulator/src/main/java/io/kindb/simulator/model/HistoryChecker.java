@@ -3,16 +3,17 @@ package io.kindb.simulator.model;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Checks that a history is linearizable. It follows the events in order, keeping every configuration
- * that explains them, and linearizes a call only when some return requires it.
+ * Checks that a history is linearizable. It follows the events in order, keeping every
+ * configuration that explains them, and linearizes a call only when some return requires it.
  */
 public final class HistoryChecker {
   private static final int REPORTED_EVENT_COUNT = 60;
@@ -23,12 +24,15 @@ public final class HistoryChecker {
   private final History history;
   private final List<Call> openCalls = new ArrayList<>();
   private final Map<Integer, Set<Integer>> changingColumnsByCallId = new HashMap<>();
- private Set<Integer> changingColumns = Set.of();
+  private Set<Integer> changingColumns = Set.of();
   private Set<Configuration> configurations;
 
   private HistoryChecker(History history) {
     this.history = history;
-    configurations = Set.of(new Configuration(ModelState.createEmpty(history.schema, history.initialActions), new BitSet()));
+    configurations =
+        Set.of(
+            new Configuration(
+                ModelState.createEmpty(history.schema, history.initialActions), new BitSet()));
   }
 
   /** Throws an {@link AssertionError} that describes the first call that cannot be explained. */
@@ -62,7 +66,9 @@ public final class HistoryChecker {
       changingColumns = isReturn ? Set.of() : Set.of(change.column());
     }
     for (Call open : openCalls) {
-      changingColumnsByCallId.computeIfAbsent(open.id(), _ -> new HashSet<>()).addAll(changingColumns);
+      changingColumnsByCallId
+          .computeIfAbsent(open.id(), _ -> new HashSet<>())
+          .addAll(changingColumns);
     }
   }
 
@@ -91,7 +97,12 @@ public final class HistoryChecker {
     if (configuration.linearizedCallIds.get(call.id())) {
       return null;
     }
-    ModelState state = Transition.applyCall(history.schema, configuration.state, call, changingColumnsByCallId.getOrDefault(call.id(), Set.of()));
+    ModelState state =
+        Transition.applyCall(
+            history.schema,
+            configuration.state,
+            call,
+            changingColumnsByCallId.getOrDefault(call.id(), Set.of()));
     if (state == null) {
       return null;
     }
@@ -103,18 +114,31 @@ public final class HistoryChecker {
   private static Configuration closeCall(Configuration configuration, Call call) {
     var callIds = (BitSet) configuration.linearizedCallIds.clone();
     callIds.clear(call.id());
-    boolean cascadeComplete = call.outcome() instanceof Outcome.Applied applied && applied.cascadeComplete();
-    return new Configuration(cascadeComplete ? configuration.state.completeCascade(call.id()) : configuration.state, callIds);
+    boolean cascadeComplete =
+        call.outcome() instanceof Outcome.Applied applied && applied.cascadeComplete();
+    return new Configuration(
+        cascadeComplete ? configuration.state.completeCascade(call.id()) : configuration.state,
+        callIds);
   }
 
   private String describeViolation(int eventIndex) {
-    var report = new StringBuilder("the last call below is not linearizable in " + history.schema + "\n");
-    for (History.Event event : history.events.subList(Math.max(0, eventIndex - REPORTED_EVENT_COUNT), eventIndex + 1)) {
+    var report =
+        new StringBuilder("the last call below is not linearizable in " + history.schema + "\n");
+    for (History.Event event :
+        history.events.subList(Math.max(0, eventIndex - REPORTED_EVENT_COUNT), eventIndex + 1)) {
       Call call = history.calls.get(event.callId());
-      report.append("%8d ms #%d %s%s%n".formatted(event.timeMillis(), call.id(), call.operation(), event.isReturn() ? " -> " + call.outcome() : ""));
+      report.append(
+          "%8d ms #%d %s%s%n"
+              .formatted(
+                  event.timeMillis(),
+                  call.id(),
+                  call.operation(),
+                  event.isReturn() ? " -> " + call.outcome() : ""));
     }
     ModelState state = configurations.iterator().next().state;
-    report.append("open calls: %s%none of %d states: %s%n".formatted(openCalls, configurations.size(), state.actions()));
+    report.append(
+        "open calls: %s%none of %d states: %s%n"
+            .formatted(openCalls, configurations.size(), state.actions()));
     for (int row = 0; row < state.rows().size(); row++) {
       if (!state.rows().get(row).equals(RowState.ABSENT)) {
         report.append("  row %d: %s%n".formatted(row, state.rows().get(row)));

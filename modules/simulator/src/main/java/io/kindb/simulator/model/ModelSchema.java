@@ -1,9 +1,10 @@
 package io.kindb.simulator.model;
 
 import java.util.List;
+
 /**
- * The shape of a generated schema. Each table has {@link #COLUMNS_PER_TABLE} reference columns, each
- * with a fixed parent table. Rows and reference columns are numbered across all tables.
+ * The shape of a generated schema. Each table has {@link #COLUMNS_PER_TABLE} reference columns,
+ * each with a fixed parent table. Rows and reference columns are numbered across all tables.
  *
  * @param parentTables by reference column
  */

@@ -1,6 +1,7 @@
 package io.kindb.simulator.model;
 
 import java.util.List;
+
 /** What a client asked for. A {@code tag} is a unique value that identifies one write. */
 public sealed interface Operation {
   /** An operation on one row that reports whether it changed the row. */

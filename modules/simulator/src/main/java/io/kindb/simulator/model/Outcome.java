@@ -2,6 +2,7 @@ package io.kindb.simulator.model;
 
 import java.util.List;
 import java.util.Set;
+
 /** What a client was told. */
 public sealed interface Outcome {
   /** The operation took effect. {@code cascadeComplete} is false if a NOTICE said otherwise. */

@@ -3,6 +3,7 @@ package io.kindb.simulator.model;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+
 /**
  * One row in the specification.
  *
@@ -10,7 +11,8 @@ import java.util.List;
  * @param staleParents by slot, a reference that was nulled but may still be visible
  * @param cascadeCallId the call whose completion ends the row's doomed or stale visibility
  */
-record RowState(Status status, long tag, List<Integer> parents, List<Integer> staleParents, int cascadeCallId) {
+record RowState(
+    Status status, long tag, List<Integer> parents, List<Integer> staleParents, int cascadeCallId) {
   enum Status {
     ABSENT,
     LIVE,
@@ -21,7 +23,8 @@ record RowState(Status status, long tag, List<Integer> parents, List<Integer> st
   /** The row may be reached by several cascades, so no single call's completion covers it. */
   static final int NO_CALL = -1;
 
-  static final List<Integer> NO_PARENTS = Collections.nCopies(ModelSchema.COLUMNS_PER_TABLE, ModelSchema.NO_ROW);
+  static final List<Integer> NO_PARENTS =
+      Collections.nCopies(ModelSchema.COLUMNS_PER_TABLE, ModelSchema.NO_ROW);
   static final RowState ABSENT = new RowState(Status.ABSENT, 0, NO_PARENTS, NO_PARENTS, NO_CALL);
 
   static RowState createLive(long tag) {
@@ -41,7 +44,12 @@ record RowState(Status status, long tag, List<Integer> parents, List<Integer> st
   }
 
   RowState withReference(int slot, int parent, int staleParent) {
-    return new RowState(status, tag, replaceSlot(parents, slot, parent), replaceSlot(staleParents, slot, staleParent), cascadeCallId);
+    return new RowState(
+        status,
+        tag,
+        replaceSlot(parents, slot, parent),
+        replaceSlot(staleParents, slot, staleParent),
+        cascadeCallId);
   }
 
   RowState withCascadeCall(int callId) {

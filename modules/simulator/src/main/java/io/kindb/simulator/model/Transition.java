@@ -1,11 +1,12 @@
 package io.kindb.simulator.model;
 
 import java.util.ArrayList;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Decides whether one call can have its outcome in a state, and computes the next state. */
 final class Transition {
   private static final int NO_ROW = ModelSchema.NO_ROW;
@@ -16,7 +17,8 @@ final class Transition {
   private final int callId;
   private final Set<Integer> changingColumns;
 
-  private Transition(ModelSchema schema, ModelState before, int callId, Set<Integer> changingColumns) {
+  private Transition(
+      ModelSchema schema, ModelState before, int callId, Set<Integer> changingColumns) {
     this.schema = schema;
     this.callId = callId;
     this.changingColumns = changingColumns;
@@ -29,21 +31,27 @@ final class Transition {
    *
    * @param changingColumns the columns under a schema change, which writers may already enforce
    */
-  static @Nullable ModelState applyCall(ModelSchema schema, ModelState before, Call call, Set<Integer> changingColumns) {
+  static @Nullable ModelState applyCall(
+      ModelSchema schema, ModelState before, Call call, Set<Integer> changingColumns) {
     var transition = new Transition(schema, before, call.id(), changingColumns);
-    Outcome outcome = call.outcome() instanceof Outcome.Unknown ? new Outcome.Applied(false) : call.outcome();
+    Outcome outcome =
+        call.outcome() instanceof Outcome.Unknown ? new Outcome.Applied(false) : call.outcome();
     return transition.applyOperation(call.operation(), outcome) ? transition.state : null;
   }
 
   private boolean applyOperation(Operation operation, Outcome outcome) {
     return switch (operation) {
       case Operation.Insert insert -> applyInsert(insert, outcome);
-      case Operation.SetTag(int row, long tag) -> outcome instanceof Outcome.NoRow ? observeAbsent(row) : setTag(row, tag);
+      case Operation.SetTag(int row, long tag) ->
+          outcome instanceof Outcome.NoRow ? observeAbsent(row) : setTag(row, tag);
       case Operation.SetReference update -> applySetReference(update, outcome);
       case Operation.Delete(int row) -> applyDelete(row, outcome);
-      case Operation.Transaction(List<Operation.Write> writes) -> writes.stream().allMatch(write -> applyOperation(write, outcome));
-      case Operation.ReadRow(int row) -> outcome instanceof Outcome.RowFound found ? observeRow(row, found) : observeAbsent(row);
-      case Operation.ListChildren list -> observeChildren(list, ((Outcome.Children) outcome).rows());
+      case Operation.Transaction(List<Operation.Write> writes) ->
+          writes.stream().allMatch(write -> applyOperation(write, outcome));
+      case Operation.ReadRow(int row) ->
+          outcome instanceof Outcome.RowFound found ? observeRow(row, found) : observeAbsent(row);
+      case Operation.ListChildren list ->
+          observeChildren(list, ((Outcome.Children) outcome).rows());
       case Operation.SetAction(int column, Action action) -> setAction(column, action);
       case Operation.ObserveNoCascades _ -> {
         rows.replaceAll(RowState::completeCascades);
@@ -74,9 +82,12 @@ final class Transition {
       return observeAbsent(row);
     }
     if (outcome instanceof Outcome.ForeignKeyViolation) {
-      return !rows.get(row).equals(RowState.ABSENT) && mayViolate(row, update.slot(), update.parent());
+      return !rows.get(row).equals(RowState.ABSENT)
+          && mayViolate(row, update.slot(), update.parent());
     }
-    boolean keepsStaleReference = update.parent() != NO_ROW && rows.get(row).staleParents().get(update.slot()) == update.parent();
+    boolean keepsStaleReference =
+        update.parent() != NO_ROW
+            && rows.get(row).staleParents().get(update.slot()) == update.parent();
     return setTag(row, update.tag())
         && (rows.get(row).isDoomed()
             || (keepsStaleReference && !rows.get(update.parent()).isLive())
@@ -89,7 +100,8 @@ final class Transition {
 
   private boolean mayViolate(int row, int slot, int parent) {
     int column = schema.getColumn(row, slot);
-    boolean enforced = state.actions().get(column) != Action.NONE || changingColumns.contains(column);
+    boolean enforced =
+        state.actions().get(column) != Action.NONE || changingColumns.contains(column);
     return enforced && parent != NO_ROW && parent != row && !rows.get(parent).isLive();
   }
 
@@ -131,8 +143,11 @@ final class Transition {
     for (Reference reference : listReferences()) {
       if (reference.action == Action.SET_NULL && closure.contains(reference.parent)) {
         RowState child = rows.get(reference.child);
-        int owner = child.staleParents().equals(RowState.NO_PARENTS) ? callId : child.cascadeCallId();
-        rows.set(reference.child, child.withReference(reference.slot, NO_ROW, reference.parent).withCascadeCall(owner));
+        int owner =
+            child.staleParents().equals(RowState.NO_PARENTS) ? callId : child.cascadeCallId();
+        rows.set(
+            reference.child,
+            child.withReference(reference.slot, NO_ROW, reference.parent).withCascadeCall(owner));
       }
     }
     return true;
@@ -144,24 +159,36 @@ final class Transition {
     for (boolean grew = true; grew; ) {
       grew = false;
       for (Reference reference : references) {
-        grew |= reference.action == Action.CASCADE && closure.contains(reference.parent) && closure.add(reference.child);
+        grew |=
+            reference.action == Action.CASCADE
+                && closure.contains(reference.parent)
+                && closure.add(reference.child);
       }
     }
     return closure;
   }
 
-  /** As in PostgreSQL, the references that the deleted row itself holds need not refuse its delete. */
+  /**
+   * As in PostgreSQL, the references that the deleted row itself holds need not refuse its delete.
+   */
   private boolean isBlocked(Set<Integer> closure, int exemptChild) {
     return listReferences().stream()
         .filter(reference -> closure.contains(reference.parent) && reference.child != exemptChild)
-        .anyMatch(reference -> reference.action == Action.RESTRICT || (reference.action == Action.NO_ACTION && !closure.contains(reference.child)));
+        .anyMatch(
+            reference ->
+                reference.action == Action.RESTRICT
+                    || (reference.action == Action.NO_ACTION
+                        && !closure.contains(reference.child)));
   }
 
   private boolean setAction(int column, Action action) {
     state.actions().set(column, action);
     return action == Action.NONE
         || listReferences().stream()
-            .noneMatch(reference -> schema.getColumn(reference.child, reference.slot) == column && !rows.get(reference.parent).isLive());
+            .noneMatch(
+                reference ->
+                    schema.getColumn(reference.child, reference.slot) == column
+                        && !rows.get(reference.parent).isLive());
   }
 
   private boolean observeAbsent(int row) {
@@ -191,8 +218,10 @@ final class Transition {
         .allMatch(
             row -> {
               RowState child = rows.get(row);
-              boolean optional = child.isDoomed() || child.staleParents().get(slot) == list.parent();
-              return optional || children.contains(row) == (child.parents().get(slot) == list.parent());
+              boolean optional =
+                  child.isDoomed() || child.staleParents().get(slot) == list.parent();
+              return optional
+                  || children.contains(row) == (child.parents().get(slot) == list.parent());
             });
   }
 
@@ -205,7 +234,8 @@ final class Transition {
       for (int slot = 0; slot < ModelSchema.COLUMNS_PER_TABLE; slot++) {
         int parent = rows.get(row).parents().get(slot);
         if (parent != NO_ROW) {
-          references.add(new Reference(row, slot, parent, state.actions().get(schema.getColumn(row, slot))));
+          references.add(
+              new Reference(row, slot, parent, state.actions().get(schema.getColumn(row, slot))));
         }
       }
     }

@@ -1,15 +1,16 @@
 package io.kindb.simulator.run;
 
-import java.util.function.BooleanSupplier;
-import java.util.List;
 import io.kindb.runtime.Promise;
-import java.util.random.RandomGenerator;
+import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
-import io.kindb.simulator.runtime.Simulation;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import io.kindb.runtime.Unit;
+import java.util.random.RandomGenerator;
+
 /** A client that does one thing at a time, and moves to another node when its node fails. */
 final class Client {
   private static final List<String> CASCADE_WAITS = List.of("0", "100ms", "5s");
@@ -34,16 +35,32 @@ final class Client {
   /** Repeats an idempotent query until it gets a definite answer. */
   Promise<SqlResult> executeUntilAnswered(String sql) {
     return execute(sql)
-        .then(result -> result.isTransientFailure() ? sleep(RETRY_DELAY_MILLIS).then(_ -> reconnect()).then(_ -> executeUntilAnswered(sql)) : Promise.of(result));
+        .then(
+            result ->
+                result.isTransientFailure()
+                    ? sleep(RETRY_DELAY_MILLIS)
+                        .then(_ -> reconnect())
+                        .then(_ -> executeUntilAnswered(sql))
+                    : Promise.of(result));
   }
 
-  /** Runs {@code action}, with random pauses of up to {@code maxPauseMillis}, until {@code stopped}. */
-  Promise<Unit> repeatAction(BooleanSupplier stopped, int maxPauseMillis, Supplier<Promise<Unit>> action) {
+  /**
+   * Runs {@code action}, with random pauses of up to {@code maxPauseMillis}, until {@code stopped}.
+   */
+  Promise<Unit> repeatAction(
+      BooleanSupplier stopped, int maxPauseMillis, Supplier<Promise<Unit>> action) {
     Promise<Unit> finished =
         Promise.repeatWhile(
             () ->
-                sleep(random.nextInt(3) == 0 ? random.nextInt(maxPauseMillis) : random.nextInt(1 + maxPauseMillis / 20))
-                    .then(_ -> connection.isOpen() && random.nextInt(20) != 0 ? Promise.done() : reconnect())
+                sleep(
+                        random.nextInt(3) == 0
+                            ? random.nextInt(maxPauseMillis)
+                            : random.nextInt(1 + maxPauseMillis / 20))
+                    .then(
+                        _ ->
+                            connection.isOpen() && random.nextInt(20) != 0
+                                ? Promise.done()
+                                : reconnect())
                     .then(_ -> connection.isOpen() ? action.get() : sleep(RETRY_DELAY_MILLIS))
                     .map(_ -> !stopped.getAsBoolean()));
     finished.onValue(_ -> connection.close());
@@ -53,7 +70,10 @@ final class Client {
   private Promise<Unit> reconnect() {
     connection.close();
     connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
-    return execute("SET cascade_wait = '%s'".formatted(CASCADE_WAITS.get(random.nextInt(CASCADE_WAITS.size())))).map(_ -> Unit.VALUE);
+    return execute(
+            "SET cascade_wait = '%s'"
+                .formatted(CASCADE_WAITS.get(random.nextInt(CASCADE_WAITS.size()))))
+        .map(_ -> Unit.VALUE);
   }
 
   private Promise<Unit> sleep(long delayMillis) {

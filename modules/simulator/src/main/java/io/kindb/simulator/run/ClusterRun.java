@@ -1,24 +1,26 @@
 package io.kindb.simulator.run;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
+
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
-import java.util.SplittableRandom;
-import java.util.function.ToIntFunction;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import io.kindb.simulator.model.HistoryChecker;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.kindb.partition.PartitionHost;
 import io.kindb.runtime.Promise;
-import java.util.random.RandomGenerator;
+import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.model.HistoryChecker;
 import io.kindb.simulator.runtime.Simulation;
-import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs one seed. Clients work under faults until enough has happened. Then the faults stop, and the
  * cluster must finish its cascades and moves, pass its own audit, and forget every transaction; and
@@ -87,10 +89,15 @@ public final class ClusterRun {
     waitUntil("every statement is answered", Promise.all(clients)::isDone, MAX_FAULT_PHASE_MILLIS);
   }
 
-  private void startClients(int count, int maxPauseMillis, Function<Client, Promise<Unit>> action, List<Promise<Unit>> clients) {
+  private void startClients(
+      int count,
+      int maxPauseMillis,
+      Function<Client, Promise<Unit>> action,
+      List<Promise<Unit>> clients) {
     for (int index = 0; index < count; index++) {
       var client = new Client(cluster);
-      clients.add(client.repeatAction(() -> clientsStopped, maxPauseMillis, () -> action.apply(client)));
+      clients.add(
+          client.repeatAction(() -> clientsStopped, maxPauseMillis, () -> action.apply(client)));
     }
   }
 
@@ -102,21 +109,36 @@ public final class ClusterRun {
   }
 
   private void checkRecovery() {
-    waitUntil("every cascade completes", () -> countBacklog(PartitionHost.Backlog::tombstoneCount) == 0, CASCADE_DEADLINE_MILLIS);
-    waitUntil("every node is ready and every move completes", this::isSettled, CASCADE_DEADLINE_MILLIS);
+    waitUntil(
+        "every cascade completes",
+        () -> countBacklog(PartitionHost.Backlog::tombstoneCount) == 0,
+        CASCADE_DEADLINE_MILLIS);
+    waitUntil(
+        "every node is ready and every move completes", this::isSettled, CASCADE_DEADLINE_MILLIS);
     waitUntil(
         "every lock and outcome is forgotten",
-        () -> countBacklog(backlog -> backlog.preparedCount() + backlog.tombstoneCount() + backlog.outcomeCount()) == 0,
+        () ->
+            countBacklog(
+                    backlog ->
+                        backlog.preparedCount() + backlog.tombstoneCount() + backlog.outcomeCount())
+                == 0,
         CASCADE_DEADLINE_MILLIS);
-    SimulatedConnection connection = cluster.connect(IntStream.range(0, cluster.getNodeCount()).filter(cluster::isReady).min().orElseThrow());
+    SimulatedConnection connection =
+        cluster.connect(
+            IntStream.range(0, cluster.getNodeCount())
+                .filter(cluster::isReady)
+                .min()
+                .orElseThrow());
     rows.readFinalState(connection);
     List<List<@Nullable Object>> findings = connection.query("SELECT * FROM kindb.check");
     checkInvariant(findings.isEmpty(), "the audit found %s", findings);
   }
 
   private boolean isSettled() {
-    return IntStream.range(0, cluster.getNodeCount()).allMatch(index -> cluster.isReady(index) || cluster.isRemoved(index))
-        && simulation.await(cluster.callAdmin(new AdminRequest.GetStatus())) instanceof AdminResponse.Status status
+    return IntStream.range(0, cluster.getNodeCount())
+            .allMatch(index -> cluster.isReady(index) || cluster.isRemoved(index))
+        && simulation.await(cluster.callAdmin(new AdminRequest.GetStatus()))
+            instanceof AdminResponse.Status status
         && status.pendingMoveCount() == 0
         && status.nodes().stream().allMatch(node -> node.state().equals("live"));
   }
@@ -129,7 +151,11 @@ public final class ClusterRun {
     long deadlineMillis = simulation.getNowMillis() + timeoutMillis;
     while (!condition.getAsBoolean()) {
       checkInvariant(
-          simulation.getNowMillis() < deadlineMillis, "expected that %s within %d ms; %s", expectation, timeoutMillis, statistics.getCounts());
+          simulation.getNowMillis() < deadlineMillis,
+          "expected that %s within %d ms; %s",
+          expectation,
+          timeoutMillis,
+          statistics.getCounts());
       simulation.runFor(POLL_MILLIS);
     }
   }

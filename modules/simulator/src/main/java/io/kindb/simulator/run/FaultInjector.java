@@ -1,16 +1,17 @@
 package io.kindb.simulator.run;
 
 import io.kindb.control.AdminRequest;
-import java.util.stream.IntStream;
-import io.kindb.simulator.runtime.NetworkConditions;
-import java.util.random.RandomGenerator;
 import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.SimulatedNetwork;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
 /**
- * Injects overlapping faults at random times. Any number of nodes may be down at once, but at most one
- * disk is lost or rolled back in a run, because the promises cover only a minority of replicas.
+ * Injects overlapping faults at random times. Any number of nodes may be down at once, but at most
+ * one disk is lost or rolled back in a run, because the promises cover only a minority of replicas.
  */
 final class FaultInjector {
   private static final int MAX_NODE_COUNT = 6;
@@ -65,13 +66,21 @@ final class FaultInjector {
     SimulatedNetwork network = simulation.getNetwork();
     switch (random.nextInt(16)) {
       case 0, 1, 2 -> crashNode(nodeIndex);
-      case 3, 4 -> injectTemporaryFault("kill", () -> cluster.killNode(nodeIndex), () -> cluster.startNode(nodeIndex));
+      case 3, 4 ->
+          injectTemporaryFault(
+              "kill", () -> cluster.killNode(nodeIndex), () -> cluster.startNode(nodeIndex));
       case 5, 6 -> pauseNode(nodeIndex);
       case 7 -> injectTemporaryFault("isolation", () -> network.isolate(machine), network::heal);
-      case 8 -> injectTemporaryFault("one-way partition", () -> network.block(machine, cluster.getMachine(drawNode())), network::heal);
+      case 8 ->
+          injectTemporaryFault(
+              "one-way partition",
+              () -> network.block(machine, cluster.getMachine(drawNode())),
+              network::heal);
       case 9, 10 ->
           injectTemporaryFault(
-              "unreliable network", () -> network.setConditions(NetworkConditions.UNRELIABLE), () -> network.setConditions(NetworkConditions.RELIABLE));
+              "unreliable network",
+              () -> network.setConditions(NetworkConditions.UNRELIABLE),
+              () -> network.setConditions(NetworkConditions.RELIABLE));
       case 11 -> {
         statistics.countEvent("clock jump");
         machine.jumpClock(random.nextLong(-300_000, 300_000));
@@ -84,12 +93,16 @@ final class FaultInjector {
   }
 
   private void crashNode(int nodeIndex) {
-    injectTemporaryFault(RunStatistics.POWER_LOSS, () -> cluster.crashNode(nodeIndex), () -> cluster.startNode(nodeIndex));
+    injectTemporaryFault(
+        RunStatistics.POWER_LOSS,
+        () -> cluster.crashNode(nodeIndex),
+        () -> cluster.startNode(nodeIndex));
   }
 
   private void pauseNode(int nodeIndex) {
     if (cluster.getMachine(nodeIndex).isRunning()) {
-      injectTemporaryFault("pause", cluster.getMachine(nodeIndex)::pause, () -> resumeNode(nodeIndex));
+      injectTemporaryFault(
+          "pause", cluster.getMachine(nodeIndex)::pause, () -> resumeNode(nodeIndex));
     }
   }
 
@@ -142,7 +155,8 @@ final class FaultInjector {
   private void injectTemporaryFault(String name, Runnable begin, Runnable end) {
     statistics.countEvent(name);
     begin.run();
-    simulation.schedule(random.nextInt(random.nextBoolean() ? MAX_FAULT_MILLIS : MAX_FAULT_MILLIS / 10), end);
+    simulation.schedule(
+        random.nextInt(random.nextBoolean() ? MAX_FAULT_MILLIS : MAX_FAULT_MILLIS / 10), end);
   }
 
   private int drawNode() {

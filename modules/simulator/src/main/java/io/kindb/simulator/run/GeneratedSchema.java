@@ -1,32 +1,46 @@
 package io.kindb.simulator.run;
 
 import io.kindb.simulator.model.Action;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.kindb.simulator.model.ModelSchema;
-import org.jspecify.annotations.Nullable;
 import io.kindb.simulator.model.Operation;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A random constraint graph, and the SQL for operations on it. Every table has the logical key {@code
- * k}, which is its primary key or a UNIQUE column; a {@code tag}; and the references {@code r0} and
- * {@code r1}.
+ * A random constraint graph, and the SQL for operations on it. Every table has the logical key
+ * {@code k}, which is its primary key or a UNIQUE column; a {@code tag}; and the references {@code
+ * r0} and {@code r1}.
  */
-record GeneratedSchema(ModelSchema model, List<Boolean> hasSurrogateKey, List<Action> initialActions) {
+record GeneratedSchema(
+    ModelSchema model, List<Boolean> hasSurrogateKey, List<Action> initialActions) {
   private static final List<Action> WEIGHTED_ACTIONS =
       List.of(
-          Action.CASCADE, Action.CASCADE, Action.CASCADE, Action.CASCADE, Action.SET_NULL, Action.SET_NULL,
-          Action.RESTRICT, Action.NO_ACTION, Action.NONE);
+          Action.CASCADE,
+          Action.CASCADE,
+          Action.CASCADE,
+          Action.CASCADE,
+          Action.SET_NULL,
+          Action.SET_NULL,
+          Action.RESTRICT,
+          Action.NO_ACTION,
+          Action.NONE);
 
   static GeneratedSchema generateSchema(RandomGenerator random) {
     int tableCount = random.nextInt(2, 6);
     int columnCount = tableCount * ModelSchema.COLUMNS_PER_TABLE;
-    // Most edges point to the preceding table, which makes deep trees; the others add cycles and diamonds.
+    // Most edges point to the preceding table, which makes deep trees; the others add cycles and
+    // diamonds.
     List<Integer> parentTables =
         IntStream.range(0, columnCount)
-            .mapToObj(column -> random.nextInt(3) == 0 ? random.nextInt(tableCount) : Math.max(0, column / ModelSchema.COLUMNS_PER_TABLE - 1))
+            .mapToObj(
+                column ->
+                    random.nextInt(3) == 0
+                        ? random.nextInt(tableCount)
+                        : Math.max(0, column / ModelSchema.COLUMNS_PER_TABLE - 1))
             .toList();
     return new GeneratedSchema(
         new ModelSchema(tableCount, random.nextInt(3, 6), parentTables),
@@ -41,53 +55,90 @@ record GeneratedSchema(ModelSchema model, List<Boolean> hasSurrogateKey, List<Ac
   List<String> listCreateStatements() {
     var statements = new ArrayList<String>();
     for (int table = 0; table < model.tableCount(); table++) {
-      String keys = hasSurrogateKey.get(table) ? "id bigint PRIMARY KEY, k bigint NOT NULL UNIQUE" : "id bigint, k bigint PRIMARY KEY";
-      statements.add("CREATE TABLE t%d (%s, tag bigint NOT NULL, r0 bigint, r1 integer)".formatted(table, keys));
+      String keys =
+          hasSurrogateKey.get(table)
+              ? "id bigint PRIMARY KEY, k bigint NOT NULL UNIQUE"
+              : "id bigint, k bigint PRIMARY KEY";
+      statements.add(
+          "CREATE TABLE t%d (%s, tag bigint NOT NULL, r0 bigint, r1 integer)"
+              .formatted(table, keys));
     }
     for (int column = 0; column < initialActions.size(); column++) {
-      statements.add(formatStatement(new Operation.SetAction(column, initialActions.get(column)), 0));
+      statements.add(
+          formatStatement(new Operation.SetAction(column, initialActions.get(column)), 0));
     }
     return statements;
   }
 
-  /** Returns the SQL of a single-statement operation on the rows whose keys start at {@code firstKey}. */
+  /**
+   * Returns the SQL of a single-statement operation on the rows whose keys start at {@code
+   * firstKey}.
+   */
   String formatStatement(Operation operation, long firstKey) {
     return switch (operation) {
       case Operation.Insert(int row, long tag, List<Integer> parents) ->
           "INSERT INTO t%d (id, k, tag, r0, r1) VALUES (%d, %s, %d, %s, %s)"
-              .formatted(model.getTable(row), tag, formatKey(row, firstKey), tag, formatKey(parents.get(0), firstKey), formatKey(parents.get(1), firstKey));
+              .formatted(
+                  model.getTable(row),
+                  tag,
+                  formatKey(row, firstKey),
+                  tag,
+                  formatKey(parents.get(0), firstKey),
+                  formatKey(parents.get(1), firstKey));
       case Operation.SetTag(int row, long tag) ->
-          "UPDATE t%d SET tag = %d WHERE k = %s".formatted(model.getTable(row), tag, formatKey(row, firstKey));
+          "UPDATE t%d SET tag = %d WHERE k = %s"
+              .formatted(model.getTable(row), tag, formatKey(row, firstKey));
       case Operation.SetReference(int row, long tag, int slot, int parent) ->
           "UPDATE t%d SET tag = %d, r%d = %s WHERE k = %s"
-              .formatted(model.getTable(row), tag, slot, formatKey(parent, firstKey), formatKey(row, firstKey));
-      case Operation.Delete(int row) -> "DELETE FROM t%d WHERE k = %s".formatted(model.getTable(row), formatKey(row, firstKey));
+              .formatted(
+                  model.getTable(row),
+                  tag,
+                  slot,
+                  formatKey(parent, firstKey),
+                  formatKey(row, firstKey));
+      case Operation.Delete(int row) ->
+          "DELETE FROM t%d WHERE k = %s".formatted(model.getTable(row), formatKey(row, firstKey));
       case Operation.ReadRow(int row) ->
-          "SELECT tag, r0, r1 FROM t%d WHERE k = %s".formatted(model.getTable(row), formatKey(row, firstKey));
+          "SELECT tag, r0, r1 FROM t%d WHERE k = %s"
+              .formatted(model.getTable(row), formatKey(row, firstKey));
       case Operation.ListChildren(int column, int parent) ->
           "SELECT k FROM t%d WHERE r%d = %s"
-              .formatted(column / ModelSchema.COLUMNS_PER_TABLE, column % ModelSchema.COLUMNS_PER_TABLE, formatKey(parent, firstKey));
+              .formatted(
+                  column / ModelSchema.COLUMNS_PER_TABLE,
+                  column % ModelSchema.COLUMNS_PER_TABLE,
+                  formatKey(parent, firstKey));
       case Operation.SetAction(int column, Action action) -> formatActionChange(column, action);
-      case Operation.Transaction _, Operation.ObserveNoCascades _ -> throw new IllegalArgumentException(operation + " is not one statement");
+      case Operation.Transaction _, Operation.ObserveNoCascades _ ->
+          throw new IllegalArgumentException(operation + " is not one statement");
     };
   }
 
   /** Returns the row of {@code table} that has the SQL value {@code key}. */
   int parseRow(int table, @Nullable Object key, long firstKey) {
-    return key == null ? ModelSchema.NO_ROW : table * model.rowsPerTable() + (int) ((Long) key - firstKey);
+    return key == null
+        ? ModelSchema.NO_ROW
+        : table * model.rowsPerTable() + (int) ((Long) key - firstKey);
   }
 
   private String formatKey(int row, long firstKey) {
-    return row == ModelSchema.NO_ROW ? "NULL" : Long.toString(firstKey + row % model.rowsPerTable());
+    return row == ModelSchema.NO_ROW
+        ? "NULL"
+        : Long.toString(firstKey + row % model.rowsPerTable());
   }
 
   /** The statement is idempotent, so that it can be repeated after an unknown outcome. */
   private String formatActionChange(int column, Action action) {
-    String drop = "ALTER TABLE t%d DROP CONSTRAINT IF EXISTS fk%d".formatted(column / ModelSchema.COLUMNS_PER_TABLE, column);
+    String drop =
+        "ALTER TABLE t%d DROP CONSTRAINT IF EXISTS fk%d"
+            .formatted(column / ModelSchema.COLUMNS_PER_TABLE, column);
     return action == Action.NONE
         ? drop
         : drop
             + ", ADD CONSTRAINT fk%d FOREIGN KEY (r%d) REFERENCES t%d (k) ON DELETE %s"
-                .formatted(column, column % ModelSchema.COLUMNS_PER_TABLE, model.parentTables().get(column), action.name().replace('_', ' '));
+                .formatted(
+                    column,
+                    column % ModelSchema.COLUMNS_PER_TABLE,
+                    model.parentTables().get(column),
+                    action.name().replace('_', ' '));
   }
 }

@@ -2,25 +2,30 @@ package io.kindb.simulator.run;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
+
+import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.model.History;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.kindb.simulator.model.ModelSchema;
-import org.jspecify.annotations.Nullable;
 import io.kindb.simulator.model.Operation;
 import io.kindb.simulator.model.Outcome;
-import io.kindb.simulator.cluster.SqlResult;
+import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** A range of keys whose rows reference only each other, so that its history is checked alone. */
 record RowSpace(GeneratedSchema schema, long firstKey, History history) {
   String formatStatement(Operation operation) {
     return schema.formatStatement(operation, firstKey);
   }
 
-  /** Interprets the response to a single statement. Any error that is not expected fails the run. */
+  /**
+   * Interprets the response to a single statement. Any error that is not expected fails the run.
+   */
   Outcome parseOutcome(Operation operation, SqlResult result) {
     if (result.isTransientFailure()) {
-      boolean isRead = operation instanceof Operation.ReadRow || operation instanceof Operation.ListChildren;
+      boolean isRead =
+          operation instanceof Operation.ReadRow || operation instanceof Operation.ListChildren;
       return result.isOutcomeUnknown() && !isRead ? new Outcome.Unknown() : new Outcome.Refused();
     }
     return switch (result.getSqlState()) {
@@ -41,13 +46,20 @@ record RowSpace(GeneratedSchema schema, long firstKey, History history) {
         yield new Outcome.RowFound(
             (Long) requireNonNull(values.getFirst()),
             IntStream.range(0, ModelSchema.COLUMNS_PER_TABLE)
-                .mapToObj(slot -> schema.parseRow(model.parentTables().get(model.getColumn(row, slot)), values.get(1 + slot), firstKey))
+                .mapToObj(
+                    slot ->
+                        schema.parseRow(
+                            model.parentTables().get(model.getColumn(row, slot)),
+                            values.get(1 + slot),
+                            firstKey))
                 .toList());
       }
       case Operation.ListChildren list -> {
         var children = new TreeSet<Integer>();
         for (List<@Nullable Object> values : result.rows()) {
-          int child = schema.parseRow(list.column() / ModelSchema.COLUMNS_PER_TABLE, values.getFirst(), firstKey);
+          int child =
+              schema.parseRow(
+                  list.column() / ModelSchema.COLUMNS_PER_TABLE, values.getFirst(), firstKey);
           checkInvariant(children.add(child), "%s returned row=%d twice", operation, child);
         }
         yield new Outcome.Children(children);

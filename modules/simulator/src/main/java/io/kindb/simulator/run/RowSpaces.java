@@ -1,15 +1,17 @@
 package io.kindb.simulator.run;
 
 import static java.util.Objects.requireNonNull;
+
 import io.kindb.simulator.model.Action;
-import java.util.ArrayList;
-import java.util.function.Consumer;
 import io.kindb.simulator.model.History;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.kindb.simulator.model.Operation;
 import io.kindb.simulator.model.Outcome;
 import io.kindb.simulator.runtime.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** The row spaces of a run. A space whose history is costly to check gets no further operations. */
 final class RowSpaces {
   private static final int ACTIVE_SPACE_COUNT = 2;
@@ -37,13 +39,15 @@ final class RowSpaces {
   }
 
   RowSpace drawSpace() {
-    activeSpaces.replaceAll(space -> space.history().getUnknownCount() < MAX_UNKNOWN_COUNT ? space : createSpace());
+    activeSpaces.replaceAll(
+        space -> space.history().getUnknownCount() < MAX_UNKNOWN_COUNT ? space : createSpace());
     return activeSpaces.get(simulation.getRandom().nextInt(ACTIVE_SPACE_COUNT));
   }
 
   /** Returns whether the column has a foreign key, or is being given one. */
   boolean isConstrained(int column) {
-    return actions.get(column) != Action.NONE || (openChange != null && openChange.column() == column);
+    return actions.get(column) != Action.NONE
+        || (openChange != null && openChange.column() == column);
   }
 
   /** Records the start of a schema change, which is part of every history. */
@@ -57,7 +61,8 @@ final class RowSpaces {
     if (applied) {
       actions.set(change.column(), change.action());
     }
-    openChangeCalls.forEach(call -> call.accept(applied ? new Outcome.Applied(false) : new Outcome.Refused()));
+    openChangeCalls.forEach(
+        call -> call.accept(applied ? new Outcome.Applied(false) : new Outcome.Refused()));
     openChangeCalls.clear();
     openChange = null;
   }

@@ -1,16 +1,19 @@
 package io.kindb.simulator.run;
 
-import java.util.function.Consumer;
-import java.util.List;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.model.ModelSchema;
 import io.kindb.simulator.model.Operation;
 import io.kindb.simulator.model.Outcome;
-import io.kindb.runtime.Promise;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import io.kindb.simulator.cluster.SimulatedConnection;
 import java.util.stream.Stream;
-import io.kindb.runtime.Unit;
-/** Random reads, writes and transactions on the generated schema, recorded for the history checker. */
+
+/**
+ * Random reads, writes and transactions on the generated schema, recorded for the history checker.
+ */
 final class RowWorkload {
   private final RandomGenerator random;
   private final ModelSchema model;
@@ -18,7 +21,8 @@ final class RowWorkload {
   private final RunStatistics statistics;
   private long nextTag = 1;
 
-  RowWorkload(RandomGenerator random, ModelSchema model, RowSpaces spaces, RunStatistics statistics) {
+  RowWorkload(
+      RandomGenerator random, ModelSchema model, RowSpaces spaces, RunStatistics statistics) {
     this.random = random;
     this.model = model;
     this.spaces = spaces;
@@ -29,34 +33,45 @@ final class RowWorkload {
     RowSpace space = spaces.drawSpace();
     int choice = random.nextInt(100);
     if (choice < 8) {
-      return runTransaction(client, space, Stream.generate(this::drawWrite).limit(random.nextInt(2, 4)).toList());
+      return runTransaction(
+          client, space, Stream.generate(this::drawWrite).limit(random.nextInt(2, 4)).toList());
     }
     int row = random.nextInt(model.getRowCount());
     int column = random.nextInt(model.parentTables().size());
     Operation operation =
-        choice < 18 ? new Operation.ReadRow(row) : choice < 26 ? new Operation.ListChildren(column, drawParent(column)) : drawWrite();
+        choice < 18
+            ? new Operation.ReadRow(row)
+            : choice < 26 ? new Operation.ListChildren(column, drawParent(column)) : drawWrite();
     Consumer<Outcome> call = beginCall(space, operation);
-    return client.execute(space.formatStatement(operation))
-        .map(result -> {
-          call.accept(space.parseOutcome(operation, result));
-          return Unit.VALUE;
-        });
+    return client
+        .execute(space.formatStatement(operation))
+        .map(
+            result -> {
+              call.accept(space.parseOutcome(operation, result));
+              return Unit.VALUE;
+            });
   }
 
   /** Reads every row after the cascades have ended, which pins the final state. */
   void readFinalState(SimulatedConnection connection) {
     for (RowSpace space : spaces.getAllSpaces()) {
-      space.history().beginCall(new Operation.ObserveNoCascades()).accept(new Outcome.Applied(true));
+      space
+          .history()
+          .beginCall(new Operation.ObserveNoCascades())
+          .accept(new Outcome.Applied(true));
       for (int row = 0; row < model.getRowCount(); row++) {
         var read = new Operation.ReadRow(row);
         Consumer<Outcome> call = space.history().beginCall(read);
-        call.accept(space.parseOutcome(read, connection.awaitResult(space.formatStatement(read)).requireSuccess()));
+        call.accept(
+            space.parseOutcome(
+                read, connection.awaitResult(space.formatStatement(read)).requireSuccess()));
       }
     }
   }
 
   /** Commits only if every write changes its row, so that the commit alone has to be linearized. */
-  private Promise<Unit> runTransaction(Client client, RowSpace space, List<Operation.Write> writes) {
+  private Promise<Unit> runTransaction(
+      Client client, RowSpace space, List<Operation.Write> writes) {
     Consumer<Outcome> call = beginCall(space, new Operation.Transaction(writes));
     Promise<Boolean> allApplied = client.execute("BEGIN").map(result -> result.error() == null);
     for (Operation.Write write : writes) {
@@ -64,21 +79,36 @@ final class RowWorkload {
           allApplied.then(
               applied ->
                   applied
-                      ? client.execute(space.formatStatement(write)).map(result -> space.parseOutcome(write, result) instanceof Outcome.Applied)
+                      ? client
+                          .execute(space.formatStatement(write))
+                          .map(
+                              result ->
+                                  space.parseOutcome(write, result) instanceof Outcome.Applied)
                       : Promise.of(false));
     }
     return allApplied.then(
         applied ->
-            client.execute(applied ? "COMMIT" : "ROLLBACK")
-                .map(result -> {
-                  Outcome outcome = applied ? space.parseOutcome(new Operation.Transaction(writes), result) : new Outcome.Refused();
-                  call.accept(outcome instanceof Outcome.Applied || outcome instanceof Outcome.Unknown ? outcome : new Outcome.Refused());
-                  return Unit.VALUE;
-                }));
+            client
+                .execute(applied ? "COMMIT" : "ROLLBACK")
+                .map(
+                    result -> {
+                      Outcome outcome =
+                          applied
+                              ? space.parseOutcome(new Operation.Transaction(writes), result)
+                              : new Outcome.Refused();
+                      call.accept(
+                          outcome instanceof Outcome.Applied || outcome instanceof Outcome.Unknown
+                              ? outcome
+                              : new Outcome.Refused());
+                      return Unit.VALUE;
+                    }));
   }
 
   private Consumer<Outcome> beginCall(RowSpace space, Operation operation) {
-    return space.history().beginCall(operation).andThen(outcome -> statistics.countOutcome(operation, outcome));
+    return space
+        .history()
+        .beginCall(operation)
+        .andThen(outcome -> statistics.countOutcome(operation, outcome));
   }
 
   private Operation.Write drawWrite() {
@@ -86,7 +116,8 @@ final class RowWorkload {
     int slot = random.nextInt(ModelSchema.COLUMNS_PER_TABLE);
     int choice = random.nextInt(100);
     if (choice < 55) {
-      return new Operation.Insert(row, nextTag++, List.of(drawReference(row, 0), drawReference(row, 1)));
+      return new Operation.Insert(
+          row, nextTag++, List.of(drawReference(row, 0), drawReference(row, 1)));
     }
     if (choice < 80) {
       return new Operation.SetReference(row, nextTag++, slot, drawReference(row, slot));
@@ -97,10 +128,13 @@ final class RowWorkload {
   /** A column without a constraint is nearly always NULL, so that adding one can succeed. */
   private int drawReference(int row, int slot) {
     int column = model.getColumn(row, slot);
-    return random.nextInt(200) < (spaces.isConstrained(column) ? 120 : 1) ? drawParent(column) : ModelSchema.NO_ROW;
+    return random.nextInt(200) < (spaces.isConstrained(column) ? 120 : 1)
+        ? drawParent(column)
+        : ModelSchema.NO_ROW;
   }
 
   private int drawParent(int column) {
-    return model.parentTables().get(column) * model.rowsPerTable() + random.nextInt(model.rowsPerTable());
+    return model.parentTables().get(column) * model.rowsPerTable()
+        + random.nextInt(model.rowsPerTable());
   }
 }

@@ -1,10 +1,11 @@
 package io.kindb.simulator.run;
 
-import java.util.Collections;
 import io.kindb.simulator.model.Operation;
 import io.kindb.simulator.model.Outcome;
+import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
+
 /** Counts what happened in one or more runs. */
 public final class RunStatistics {
   static final String OPERATION = "operation answered";

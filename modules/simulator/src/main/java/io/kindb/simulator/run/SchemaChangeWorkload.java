@@ -1,12 +1,13 @@
 package io.kindb.simulator.run;
 
-import java.util.List;
-import io.kindb.simulator.model.Operation;
-import io.kindb.runtime.Promise;
-import java.util.random.RandomGenerator;
-import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.model.Operation;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
 /** Adds, drops and changes foreign keys, and makes changes that must not affect any answer. */
 final class SchemaChangeWorkload {
   private final RandomGenerator random;
@@ -14,7 +15,8 @@ final class SchemaChangeWorkload {
   private final RowSpaces spaces;
   private final RunStatistics statistics;
 
-  SchemaChangeWorkload(RandomGenerator random, GeneratedSchema schema, RowSpaces spaces, RunStatistics statistics) {
+  SchemaChangeWorkload(
+      RandomGenerator random, GeneratedSchema schema, RowSpaces spaces, RunStatistics statistics) {
     this.random = random;
     this.schema = schema;
     this.spaces = spaces;
@@ -23,20 +25,27 @@ final class SchemaChangeWorkload {
 
   Promise<Unit> runChange(Client client) {
     if (random.nextInt(3) == 0) {
-      return client.executeUntilAnswered(drawNeutralChange()).map(result -> countChange(result.requireSuccess()));
+      return client
+          .executeUntilAnswered(drawNeutralChange())
+          .map(result -> countChange(result.requireSuccess()));
     }
-    var change = new Operation.SetAction(random.nextInt(schema.initialActions().size()), GeneratedSchema.drawAction(random));
+    var change =
+        new Operation.SetAction(
+            random.nextInt(schema.initialActions().size()), GeneratedSchema.drawAction(random));
     spaces.beginChange(change);
-    return client.executeUntilAnswered(schema.formatStatement(change, 0))
-        .map(result -> {
-          boolean applied = result.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION;
-          spaces.finishChange(applied);
-          return countChange(applied ? result.requireSuccess() : result);
-        });
+    return client
+        .executeUntilAnswered(schema.formatStatement(change, 0))
+        .map(
+            result -> {
+              boolean applied = result.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION;
+              spaces.finishChange(applied);
+              return countChange(applied ? result.requireSuccess() : result);
+            });
   }
 
   private Unit countChange(SqlResult result) {
-    statistics.countEvent(result.error() == null ? RunStatistics.SCHEMA_CHANGE : "schema change rolled back");
+    statistics.countEvent(
+        result.error() == null ? RunStatistics.SCHEMA_CHANGE : "schema change rolled back");
     return Unit.VALUE;
   }
 
@@ -50,6 +59,8 @@ final class SchemaChangeWorkload {
             "DROP INDEX IF EXISTS t%1$d_r0_tag",
             "ALTER TABLE t%1$d ADD COLUMN IF NOT EXISTS note text DEFAULT 'none'",
             "ALTER TABLE t%1$d DROP COLUMN IF EXISTS note");
-    return formats.get(random.nextInt(formats.size())).formatted(random.nextInt(schema.model().tableCount()));
+    return formats
+        .get(random.nextInt(formats.size()))
+        .formatted(random.nextInt(schema.model().tableCount()));
   }
 }
