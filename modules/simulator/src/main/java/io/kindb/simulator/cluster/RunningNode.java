@@ -1,5 +1,6 @@
 package io.kindb.simulator.cluster;
 
+import io.kindb.server.Node;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import java.util.LinkedHashSet;
 import java.util.Set;

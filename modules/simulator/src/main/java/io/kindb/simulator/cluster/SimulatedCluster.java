@@ -11,6 +11,8 @@ import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
+import io.kindb.server.Node;
+import io.kindb.server.NodeOptions;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
