@@ -71,7 +71,13 @@ public final class Arguments {
     return (String) getValue(index);
   }
 
-  public byte[] getBytes(int index) {
+  /** Returns a text argument, or {@code defaultText} if the call has fewer arguments. */
+public String getOptionalText(int index, String defaultText) { return index < values.length ? getText(index) : defaultText; }
+
+/** Returns an argument of any type as its cast to {@code text} does. */
+public String convertToText(int index) { return Casts.convertToText(getType(index), getValue(index), context); }
+
+public byte[] getBytes(int index) {
     return (byte[]) getValue(index);
   }
 

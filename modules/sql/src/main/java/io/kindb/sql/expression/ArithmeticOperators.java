@@ -1,4 +1,5 @@
 package io.kindb.sql.expression;
+import io.kindb.sql.type.Floats;
 
 import static io.kindb.sql.type.SqlType.BIGINT;
 import static io.kindb.sql.type.SqlType.DOUBLE;
@@ -55,7 +56,7 @@ final class ArithmeticOperators {
   }
 
   static double addFloats(SqlType type, double left, double right) {
-    return NumericCasts.checkFloatRange(
+    return Floats.checkRange(
         type, left + right, Double.isInfinite(left) || Double.isInfinite(right), true);
   }
 
@@ -137,7 +138,7 @@ final class ArithmeticOperators {
     addOperator.accept(
         "*",
         (left, right) ->
-            NumericCasts.checkFloatRange(
+            Floats.checkRange(
                 type,
                 left * right,
                 Double.isInfinite(left) || Double.isInfinite(right),
@@ -148,7 +149,7 @@ final class ArithmeticOperators {
           if (right == 0 && !Double.isNaN(left)) {
             throw TypeErrors.createDivisionByZero();
           }
-          return NumericCasts.checkFloatRange(
+          return Floats.checkRange(
               type, left / right, Double.isInfinite(left), left == 0 || Double.isInfinite(right));
         });
   }

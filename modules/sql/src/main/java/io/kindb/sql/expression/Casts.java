@@ -157,7 +157,7 @@ final class Casts {
   /**
    * Returns the session's zone for a type that has a zone, without reading the context otherwise.
    */
-  static ZoneId getZone(SqlType type, EvaluationContext context) {
+  private static ZoneId getZone(SqlType type, EvaluationContext context) {
     return isZoned(type) ? context.getTimeZone() : ZoneOffset.UTC;
   }
 }

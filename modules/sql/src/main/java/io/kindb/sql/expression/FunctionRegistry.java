@@ -1,4 +1,6 @@
 package io.kindb.sql.expression;
+import java.util.Set;
+import java.util.HashSet;
 
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
@@ -19,8 +21,12 @@ public final class FunctionRegistry {
   private final Map<String, List<ScalarFunction>> scalarFunctions = new HashMap<>();
   private final Map<String, List<AggregateFunction>> aggregates = new HashMap<>();
   private final Map<String, List<SetFunction>> setFunctions = new HashMap<>();
+private final Set<String> unsupportedNames = new HashSet<>();
 
-  public void add(ScalarFunction function) {
+/** Makes a call that matches no overload of these PostgreSQL functions fail with 0A000. */
+public void markUnsupported(List<String> names) { unsupportedNames.addAll(names); }
+
+public void add(ScalarFunction function) {
     addOverload(scalarFunctions, function.signature(), function);
   }
 
@@ -60,7 +66,9 @@ public final class FunctionRegistry {
     return setFunctions.containsKey(name);
   }
 
-  List<ScalarFunction> getScalarFunctions(String name) {
+  boolean isUnsupported(String name) { return unsupportedNames.contains(name); }
+
+List<ScalarFunction> getScalarFunctions(String name) {
     return scalarFunctions.getOrDefault(name, List.of());
   }
 

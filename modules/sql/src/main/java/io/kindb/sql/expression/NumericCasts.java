@@ -1,4 +1,5 @@
 package io.kindb.sql.expression;
+import io.kindb.sql.type.Floats;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -106,22 +107,9 @@ final class NumericCasts {
     return switch (value) {
       case Long number ->
           target == SqlType.REAL ? (double) number.floatValue() : number.doubleValue();
-      case Double number -> checkFloatRange(target, number, Double.isInfinite(number), number == 0);
+      case Double number -> Floats.checkRange(target, number, Double.isInfinite(number), number == 0);
       default -> TypeCodec.of(target).parseText(value.toString(), ZoneOffset.UTC);
     };
-  }
-
-  /** Rounds {@code value} to {@code type}. Throws 22003 for an unexpected infinity or zero. */
-  static double checkFloatRange(
-      SqlType type, double value, boolean allowsInfinity, boolean allowsZero) {
-    double rounded = type == SqlType.REAL ? (float) value : value;
-    if (Double.isInfinite(rounded) && !allowsInfinity) {
-      throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
-    }
-    if (rounded == 0 && !allowsZero) {
-      throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: underflow");
-    }
-    return rounded;
   }
 
   private static long getOid(Object value) {

@@ -1,0 +1,149 @@
+package io.kindb.sql.expression;
+
+import java.util.ArrayList;
+import io.kindb.sql.type.JsonOrder;
+import io.kindb.sql.type.JsonValue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import java.util.stream.Stream;
+import io.kindb.sql.type.TypeErrors;
+import io.kindb.sql.type.JsonValue.JsonArray;
+import io.kindb.sql.type.JsonValue.JsonObject;
+import io.kindb.sql.type.JsonValue.JsonString;
+
+/** Navigation, containment and modification of {@code jsonb} documents, which are never mutated. */
+final class JsonDocuments {
+  private JsonDocuments() {}
+
+  /** Returns an array's element. A negative {@code index} counts from the end. */
+  static @Nullable JsonValue findElement(JsonValue document, long index) {
+    if (!(document instanceof JsonArray(List<JsonValue> elements))) {
+      return null;
+    }
+    long position = index < 0 ? index + elements.size() : index;
+    return position >= 0 && position < elements.size() ? elements.get((int) position) : null;
+  }
+
+  static @Nullable JsonValue findMember(JsonValue document, String key) {
+    return document instanceof JsonObject object ? object.members().get(key) : null;
+  }
+
+  static @Nullable JsonValue findAtPath(JsonValue document, List<?> path) {
+    JsonValue current = document;
+    for (Object element : path) {
+      if (current == null || !(element instanceof String step)) {
+        return null;
+      }
+      Integer index = tryParseIndex(step);
+      current = (current instanceof JsonArray && index != null) ? findElement(current, index) : findMember(current, step);
+    }
+    return current;
+  }
+
+  /** Returns whether {@code key} is a top-level key, an array's string element or the document. */
+  static boolean hasKey(JsonValue document, String key) {
+    return document instanceof JsonObject object ? object.members().containsKey(key) : wrapInArray(document).contains(new JsonString(key));
+  }
+
+  /** Implements {@code @>}. At the top level only, an array contains a bare scalar. */
+  static boolean containsDocument(JsonValue container, JsonValue part) {
+    return containsValue(container, (container instanceof JsonArray && isScalar(part)) ? new JsonArray(List.of(part)) : part);
+  }
+
+  static JsonValue concatenate(JsonValue left, JsonValue right) {
+    if (left instanceof JsonObject leftObject && right instanceof JsonObject rightObject) {
+      JsonObject merged = leftObject.createCopy();
+      merged.members().putAll(rightObject.members());
+      return merged;
+    }
+    return new JsonArray(Stream.concat(wrapInArray(left).stream(), wrapInArray(right).stream()).toList());
+  }
+
+  /** Removes the members with these keys, or the elements that are these strings. */
+  static JsonValue removeKeys(JsonValue document, List<?> keys) {
+    if (checkContainer(document) instanceof JsonObject object) {
+      JsonObject copy = object.createCopy();
+      copy.members().keySet().removeIf(keys::contains);
+      return copy;
+    }
+    return new JsonArray(wrapInArray(document).stream().filter(element -> !(element instanceof JsonString(String text) && keys.contains(text))).toList());
+  }
+
+  /**
+   * Replaces the value at {@code path}, or removes it if {@code replacement} is null.
+   *
+   * @param createsMissing whether to add the value if only the last step of the path is missing
+   */
+  static JsonValue replaceAtPath(JsonValue document, List<?> path, @Nullable JsonValue replacement, boolean createsMissing) {
+    if (path.isEmpty() || isScalar(document)) {
+      return document;
+    }
+    if (!(path.getFirst() instanceof String step)) {
+      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "a path element is null");
+    }
+    boolean isLastStep = path.size() == 1;
+    JsonValue child = document instanceof JsonArray ? findElement(document, parseIndex(step)) : findMember(document, step);
+    if (child == null && !(isLastStep && createsMissing)) {
+      return document;
+    }
+    JsonValue newChild = (child == null || isLastStep) ? replacement : replaceAtPath(child, path.subList(1, path.size()), replacement, createsMissing);
+    if (document instanceof JsonObject object) {
+      JsonObject copy = object.createCopy();
+      copy.members().compute(step, (_, _) -> newChild);
+      return copy;
+    }
+    var elements = new ArrayList<>(wrapInArray(document));
+    int index = parseIndex(step);
+    int position = Math.clamp(index < 0 ? index + elements.size() : index, 0, elements.size());
+    if (child != null) {
+      elements.remove(position);
+    }
+    if (newChild != null) {
+      elements.add(position, newChild);
+    }
+    return new JsonArray(elements);
+  }
+
+  static JsonValue checkContainer(JsonValue document) {
+    if (isScalar(document)) {
+      throw TypeErrors.createInvalidParameter("cannot modify a scalar jsonb value");
+    }
+    return document;
+  }
+
+  static boolean isScalar(JsonValue value) {
+    return !(value instanceof JsonArray || value instanceof JsonObject);
+  }
+
+  private static boolean containsValue(@Nullable JsonValue container, JsonValue part) {
+    return switch (part) {
+      case JsonObject object -> container instanceof JsonObject
+          && object.members().entrySet().stream().allMatch(member -> containsValue(findMember(container, member.getKey()), member.getValue()));
+      case JsonArray array -> container instanceof JsonArray(List<JsonValue> candidates)
+          && array.elements().stream().allMatch(element -> candidates.stream().anyMatch(candidate -> containsValue(candidate, element)));
+      default -> container != null && JsonOrder.compare(container, part) == 0;
+    };
+  }
+
+  private static List<JsonValue> wrapInArray(JsonValue value) {
+    return value instanceof JsonArray array ? array.elements() : List.of(value);
+  }
+
+  private static int parseIndex(String step) {
+    Integer index = tryParseIndex(step);
+    if (index == null) {
+      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
+    }
+    return index;
+  }
+
+  private static @Nullable Integer tryParseIndex(String step) {
+    try {
+      return Integer.valueOf(step);
+    } catch (NumberFormatException _) {
+      return null;
+    }
+  }
+}
