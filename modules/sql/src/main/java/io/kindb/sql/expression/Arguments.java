@@ -72,12 +72,16 @@ public final class Arguments {
   }
 
   /** Returns a text argument, or {@code defaultText} if the call has fewer arguments. */
-public String getOptionalText(int index, String defaultText) { return index < values.length ? getText(index) : defaultText; }
+  public String getOptionalText(int index, String defaultText) {
+    return index < values.length ? getText(index) : defaultText;
+  }
 
-/** Returns an argument of any type as its cast to {@code text} does. */
-public String convertToText(int index) { return Casts.convertToText(getType(index), getValue(index), context); }
+  /** Returns an argument of any type as its cast to {@code text} does. */
+  public String convertToText(int index) {
+    return Casts.convertToText(getType(index), getValue(index), context);
+  }
 
-public byte[] getBytes(int index) {
+  public byte[] getBytes(int index) {
     return (byte[]) getValue(index);
   }
 

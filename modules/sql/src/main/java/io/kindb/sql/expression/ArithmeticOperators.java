@@ -1,5 +1,4 @@
 package io.kindb.sql.expression;
-import io.kindb.sql.type.Floats;
 
 import static io.kindb.sql.type.SqlType.BIGINT;
 import static io.kindb.sql.type.SqlType.DOUBLE;
@@ -8,6 +7,7 @@ import static io.kindb.sql.type.SqlType.NUMERIC;
 import static io.kindb.sql.type.SqlType.REAL;
 import static io.kindb.sql.type.SqlType.SMALLINT;
 
+import io.kindb.sql.type.Floats;
 import io.kindb.sql.type.Integers;
 import io.kindb.sql.type.Numerics;
 import io.kindb.sql.type.SqlType;

@@ -1,32 +1,33 @@
 package io.kindb.sql.expression;
+
+import static io.kindb.sql.type.SqlType.ANY_ARRAY;
+import static io.kindb.sql.type.SqlType.ANY_ELEMENT;
+import static io.kindb.sql.type.SqlType.BIGINT;
 import static io.kindb.sql.type.SqlType.BOOLEAN;
 import static io.kindb.sql.type.SqlType.INTEGER;
-import static io.kindb.sql.type.SqlType.BIGINT;
+import static io.kindb.sql.type.SqlType.INTERVAL;
 import static io.kindb.sql.type.SqlType.TEXT;
+import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
 import static io.kindb.sql.type.SqlType.TIMESTAMP;
 import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
-import static io.kindb.sql.type.SqlType.INTERVAL;
-import static io.kindb.sql.type.SqlType.ANY_ELEMENT;
-import static io.kindb.sql.type.SqlType.ANY_ARRAY;
-import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import io.kindb.sql.type.DateTimes;
-import java.util.function.Function;
 import io.kindb.sql.type.Interval;
-import java.util.Iterator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Set;
 import io.kindb.sql.type.SqlType;
-import java.util.stream.Stream;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.sql.type.TypeErrors;
 import io.kindb.sql.type.ValueOrder;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The functions and operators on arrays, {@code greatest} and {@code least}, and the series. */
 final class ArrayFunctions {
@@ -37,73 +38,132 @@ final class ArrayFunctions {
     registerConcatenation(registry);
     registerSearch(registry);
     registerSeries(registry);
-    registry.addStable(Signature.of("array_to_string", TEXT, ANY_ARRAY, TEXT), ArrayFunctions::joinElements);
-    registry.addNullAccepting(Signature.of("string_to_array", TEXT_ARRAY, TEXT, TEXT), ArrayFunctions::splitText);
-    registry.addNullAccepting(Signature.ofVariadic("greatest", ANY_ELEMENT, ANY_ELEMENT), arguments -> findExtremum(arguments, ComparisonOperator.GREATER));
-    registry.addNullAccepting(Signature.ofVariadic("least", ANY_ELEMENT, ANY_ELEMENT), arguments -> findExtremum(arguments, ComparisonOperator.LESS));
+    registry.addStable(
+        Signature.of("array_to_string", TEXT, ANY_ARRAY, TEXT), ArrayFunctions::joinElements);
+    registry.addNullAccepting(
+        Signature.of("string_to_array", TEXT_ARRAY, TEXT, TEXT), ArrayFunctions::splitText);
+    registry.addNullAccepting(
+        Signature.ofVariadic("greatest", ANY_ELEMENT, ANY_ELEMENT),
+        arguments -> findExtremum(arguments, ComparisonOperator.GREATER));
+    registry.addNullAccepting(
+        Signature.ofVariadic("least", ANY_ELEMENT, ANY_ELEMENT),
+        arguments -> findExtremum(arguments, ComparisonOperator.LESS));
   }
 
   private static void registerBounds(FunctionRegistry registry) {
-    registry.addImmutable(Signature.of("cardinality", INTEGER, ANY_ARRAY), arguments -> (long) arguments.getArray(0).size());
-    addDimensionFunction(registry, "array_length", arguments -> (long) arguments.getArray(0).size());
-    addDimensionFunction(registry, "array_lower", arguments -> (long) arguments.getType(0).getLowerBound());
-    addDimensionFunction(registry, "array_upper", arguments -> arguments.getArray(0).size() - 1L + arguments.getType(0).getLowerBound());
+    registry.addImmutable(
+        Signature.of("cardinality", INTEGER, ANY_ARRAY),
+        arguments -> (long) arguments.getArray(0).size());
+    addDimensionFunction(
+        registry, "array_length", arguments -> (long) arguments.getArray(0).size());
+    addDimensionFunction(
+        registry, "array_lower", arguments -> (long) arguments.getType(0).getLowerBound());
+    addDimensionFunction(
+        registry,
+        "array_upper",
+        arguments -> arguments.getArray(0).size() - 1L + arguments.getType(0).getLowerBound());
   }
 
-  private static void addDimensionFunction(FunctionRegistry registry, String name, ScalarFunction.Body body) {
-    registry.addImmutable(Signature.of(name, INTEGER, ANY_ARRAY, INTEGER),
-        arguments -> (arguments.getLong(1) != 1 || arguments.getArray(0).isEmpty()) ? null : body.invoke(arguments));
+  private static void addDimensionFunction(
+      FunctionRegistry registry, String name, ScalarFunction.Body body) {
+    registry.addImmutable(
+        Signature.of(name, INTEGER, ANY_ARRAY, INTEGER),
+        arguments ->
+            (arguments.getLong(1) != 1 || arguments.getArray(0).isEmpty())
+                ? null
+                : body.invoke(arguments));
   }
 
   private static void registerConcatenation(FunctionRegistry registry) {
-    BiConsumer<String, List<SqlType>> addOverloads = (functionName, parameterTypes) -> {
-      for (String name : List.of("||", functionName)) {
-        registry.addNullAccepting(new Signature(name, ANY_ARRAY, parameterTypes, false), ArrayFunctions::concatenate);
-      }
-    };
+    BiConsumer<String, List<SqlType>> addOverloads =
+        (functionName, parameterTypes) -> {
+          for (String name : List.of("||", functionName)) {
+            registry.addNullAccepting(
+                new Signature(name, ANY_ARRAY, parameterTypes, false), ArrayFunctions::concatenate);
+          }
+        };
     addOverloads.accept("array_cat", List.of(ANY_ARRAY, ANY_ARRAY));
     addOverloads.accept("array_append", List.of(ANY_ARRAY, ANY_ELEMENT));
     addOverloads.accept("array_prepend", List.of(ANY_ELEMENT, ANY_ARRAY));
   }
 
   private static void registerSearch(FunctionRegistry registry) {
-    registry.addImmutable(Signature.of("@>", BOOLEAN, ANY_ARRAY, ANY_ARRAY), arguments -> testMembership(arguments, 1, 0).allMatch(isMember -> isMember));
-    registry.addImmutable(Signature.of("<@", BOOLEAN, ANY_ARRAY, ANY_ARRAY), arguments -> testMembership(arguments, 0, 1).allMatch(isMember -> isMember));
-    registry.addImmutable(Signature.of("&&", BOOLEAN, ANY_ARRAY, ANY_ARRAY), arguments -> testMembership(arguments, 0, 1).anyMatch(isMember -> isMember));
-    registry.addNullAccepting(Signature.of("array_position", INTEGER, ANY_ARRAY, ANY_ELEMENT), arguments -> {
-      int index = arguments.findValue(0) instanceof List<?> elements ? elements.stream().map(element -> equalsSecondArgument(arguments, element)).toList().indexOf(true) : -1;
-      return index < 0 ? null : (Object) ((long) index + arguments.getType(0).getLowerBound());
-    });
-    registry.addNullAccepting(Signature.of("array_remove", ANY_ARRAY, ANY_ARRAY, ANY_ELEMENT),
-        arguments -> arguments.findValue(0) instanceof List<?> elements ? elements.stream().filter(element -> !equalsSecondArgument(arguments, element)).toList() : null);
+    registry.addImmutable(
+        Signature.of("@>", BOOLEAN, ANY_ARRAY, ANY_ARRAY),
+        arguments -> testMembership(arguments, 1, 0).allMatch(isMember -> isMember));
+    registry.addImmutable(
+        Signature.of("<@", BOOLEAN, ANY_ARRAY, ANY_ARRAY),
+        arguments -> testMembership(arguments, 0, 1).allMatch(isMember -> isMember));
+    registry.addImmutable(
+        Signature.of("&&", BOOLEAN, ANY_ARRAY, ANY_ARRAY),
+        arguments -> testMembership(arguments, 0, 1).anyMatch(isMember -> isMember));
+    registry.addNullAccepting(
+        Signature.of("array_position", INTEGER, ANY_ARRAY, ANY_ELEMENT),
+        arguments -> {
+          int index =
+              arguments.findValue(0) instanceof List<?> elements
+                  ? elements.stream()
+                      .map(element -> equalsSecondArgument(arguments, element))
+                      .toList()
+                      .indexOf(true)
+                  : -1;
+          return index < 0 ? null : (Object) ((long) index + arguments.getType(0).getLowerBound());
+        });
+    registry.addNullAccepting(
+        Signature.of("array_remove", ANY_ARRAY, ANY_ARRAY, ANY_ELEMENT),
+        arguments ->
+            arguments.findValue(0) instanceof List<?> elements
+                ? elements.stream()
+                    .filter(element -> !equalsSecondArgument(arguments, element))
+                    .toList()
+                : null);
   }
 
   private static void registerSeries(FunctionRegistry registry) {
-    registry.addSetFunction(Signature.of("unnest", ANY_ELEMENT, ANY_ARRAY), arguments -> arguments.getArray(0).iterator());
+    registry.addSetFunction(
+        Signature.of("unnest", ANY_ELEMENT, ANY_ARRAY),
+        arguments -> arguments.getArray(0).iterator());
     for (SqlType type : List.of(INTEGER, BIGINT)) {
-      registry.addSetFunction(Signature.of("generate_series", type, type, type), arguments -> generateIntegers(arguments, 1));
-      registry.addSetFunction(Signature.of("generate_series", type, type, type, type), arguments -> generateIntegers(arguments, arguments.getLong(2)));
+      registry.addSetFunction(
+          Signature.of("generate_series", type, type, type),
+          arguments -> generateIntegers(arguments, 1));
+      registry.addSetFunction(
+          Signature.of("generate_series", type, type, type, type),
+          arguments -> generateIntegers(arguments, arguments.getLong(2)));
     }
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
-      registry.addSetFunction(Signature.of("generate_series", type, type, type, INTERVAL), arguments -> {
-        Interval step = arguments.getInterval(2);
-        ZoneId zone = DateTimeFunctions.getZone(arguments, 0);
-        return generateSeries(arguments, step.computeSpanMicros().signum(), timestamp -> DateTimes.addInterval(timestamp, step, zone));
-      });
+      registry.addSetFunction(
+          Signature.of("generate_series", type, type, type, INTERVAL),
+          arguments -> {
+            Interval step = arguments.getInterval(2);
+            ZoneId zone = DateTimeFunctions.getZone(arguments, 0);
+            return generateSeries(
+                arguments,
+                step.computeSpanMicros().signum(),
+                timestamp -> DateTimes.addInterval(timestamp, step, zone));
+          });
     }
   }
 
   private static Iterator<?> generateIntegers(Arguments arguments, long step) {
-    return generateSeries(arguments, Long.signum(step), value -> (value + step > value) == (step > 0) ? (Long) (value + step) : null);
+    return generateSeries(
+        arguments,
+        Long.signum(step),
+        value -> (value + step > value) == (step > 0) ? (Long) (value + step) : null);
   }
 
   /** Yields the first argument and its successors until one passes the second, or is null. */
-  private static Iterator<?> generateSeries(Arguments arguments, int direction, Function<Long, @Nullable Long> computeSuccessor) {
+  private static Iterator<?> generateSeries(
+      Arguments arguments, int direction, Function<Long, @Nullable Long> computeSuccessor) {
     if (direction == 0) {
       throw TypeErrors.createInvalidParameter("step size cannot equal zero");
     }
     long end = arguments.getLong(1);
-    return Stream.iterate(arguments.getLong(0), value -> value != null && Long.compare(value, end) != direction, computeSuccessor::apply).iterator();
+    return Stream.iterate(
+            arguments.getLong(0),
+            value -> value != null && Long.compare(value, end) != direction,
+            computeSuccessor::apply)
+        .iterator();
   }
 
   private static @Nullable Object concatenate(Arguments arguments) {
@@ -124,10 +184,16 @@ final class ArrayFunctions {
   }
 
   /** Tests each element of one argument for membership in another. Null is a member of nothing. */
-  private static Stream<Boolean> testMembership(Arguments arguments, int candidatesIndex, int containerIndex) {
+  private static Stream<Boolean> testMembership(
+      Arguments arguments, int candidatesIndex, int containerIndex) {
     SqlType type = arguments.getType(0).getElementType();
-    Set<Object> keys = arguments.getArray(containerIndex).stream().filter(Objects::nonNull).map(element -> ValueOrder.createHashKey(type, element)).collect(Collectors.toSet());
-    return arguments.getArray(candidatesIndex).stream().map(element -> element != null && keys.contains(ValueOrder.createHashKey(type, element)));
+    Set<Object> keys =
+        arguments.getArray(containerIndex).stream()
+            .filter(Objects::nonNull)
+            .map(element -> ValueOrder.createHashKey(type, element))
+            .collect(Collectors.toSet());
+    return arguments.getArray(candidatesIndex).stream()
+        .map(element -> element != null && keys.contains(ValueOrder.createHashKey(type, element)));
   }
 
   private static boolean equalsSecondArgument(Arguments arguments, @Nullable Object element) {
@@ -136,7 +202,12 @@ final class ArrayFunctions {
 
   private static String joinElements(Arguments arguments) {
     TypeCodec codec = TypeCodec.of(arguments.getType(0).getElementType());
-    return Strings.join(arguments.getText(1), arguments.getArray(0).stream().filter(Objects::nonNull).map(element -> codec.formatText(element, arguments.getTimeZone())).toList());
+    return Strings.join(
+        arguments.getText(1),
+        arguments.getArray(0).stream()
+            .filter(Objects::nonNull)
+            .map(element -> codec.formatText(element, arguments.getTimeZone()))
+            .toList());
   }
 
   private static @Nullable Object splitText(Arguments arguments) {
@@ -150,10 +221,14 @@ final class ArrayFunctions {
     return text.codePoints().mapToObj(Character::toString).toList();
   }
 
-  private static @Nullable Object findExtremum(Arguments arguments, ComparisonOperator replacesCurrent) {
+  private static @Nullable Object findExtremum(
+      Arguments arguments, ComparisonOperator replacesCurrent) {
     Object extremum = null;
     for (Object value : arguments.getValues()) {
-      if (value != null && (extremum == null || replacesCurrent.acceptsOrder(ValueOrder.compare(arguments.getType(0), value, extremum)))) {
+      if (value != null
+          && (extremum == null
+              || replacesCurrent.acceptsOrder(
+                  ValueOrder.compare(arguments.getType(0), value, extremum)))) {
         extremum = value;
       }
     }

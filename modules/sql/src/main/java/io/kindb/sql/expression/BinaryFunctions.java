@@ -1,25 +1,26 @@
 package io.kindb.sql.expression;
-import static io.kindb.sql.type.SqlType.INTEGER;
-import static io.kindb.sql.type.SqlType.TEXT;
-import static io.kindb.sql.type.SqlType.BYTEA;
-import static io.kindb.sql.type.SqlType.NAME;
 
-import java.nio.ByteBuffer;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Locale;
-import java.util.random.RandomGenerator;
+import static io.kindb.sql.type.SqlType.BYTEA;
+import static io.kindb.sql.type.SqlType.INTEGER;
+import static io.kindb.sql.type.SqlType.NAME;
+import static io.kindb.sql.type.SqlType.TEXT;
+
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.type.SqlType;
-import java.nio.charset.StandardCharsets;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.sql.type.TypeErrors;
-import java.util.UUID;
 import io.kindb.sql.type.Utf8;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.ZoneOffset;
 import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
 
 /** The functions on {@code bytea} and {@code uuid}, and the digests. */
 final class BinaryFunctions {
@@ -29,32 +30,58 @@ final class BinaryFunctions {
 
   static void register(FunctionRegistry registry) {
     for (String name : List.of("length", "octet_length")) {
-      registry.addImmutable(Signature.of(name, INTEGER, BYTEA), arguments -> (long) arguments.getBytes(0).length);
+      registry.addImmutable(
+          Signature.of(name, INTEGER, BYTEA), arguments -> (long) arguments.getBytes(0).length);
     }
-    registry.addImmutable(Signature.of("||", BYTEA, BYTEA, BYTEA), arguments -> {
-      int length = arguments.getBytes(0).length + arguments.getBytes(1).length;
-      ValueLimits.checkLength(length);
-      return ByteBuffer.allocate(length).put(arguments.getBytes(0)).put(arguments.getBytes(1)).array();
-    });
-    registry.addImmutable(Signature.of("md5", TEXT, TEXT), arguments -> HexFormat.of().formatHex(computeDigest("MD5", arguments.getText(0).getBytes(StandardCharsets.UTF_8))));
-    registry.addImmutable(Signature.of("md5", TEXT, BYTEA), arguments -> HexFormat.of().formatHex(computeDigest("MD5", arguments.getBytes(0))));
-    registry.addImmutable(Signature.of("sha256", BYTEA, BYTEA), arguments -> computeDigest("SHA-256", arguments.getBytes(0)));
-    registry.addImmutable(Signature.of("encode", TEXT, BYTEA, TEXT), arguments -> encodeBytes(arguments.getBytes(0), arguments.getText(1)));
-    registry.addImmutable(Signature.of("decode", BYTEA, TEXT, TEXT), arguments -> decodeBytes(arguments.getText(0), arguments.getText(1)));
-    registry.addImmutable(Signature.of("convert_to", BYTEA, TEXT, NAME), arguments -> {
-      checkEncoding(arguments.getText(1));
-      return arguments.getText(0).getBytes(StandardCharsets.UTF_8);
-    });
-    registry.addImmutable(Signature.of("convert_from", TEXT, BYTEA, NAME), arguments -> {
-      checkEncoding(arguments.getText(1));
-      return Utf8.decode(arguments.getBytes(0));
-    });
-    registry.addVolatile(Signature.of("gen_random_uuid", SqlType.UUID), arguments -> generateUuid(arguments.getContext().getRandom()));
+    registry.addImmutable(
+        Signature.of("||", BYTEA, BYTEA, BYTEA),
+        arguments -> {
+          int length = arguments.getBytes(0).length + arguments.getBytes(1).length;
+          ValueLimits.checkLength(length);
+          return ByteBuffer.allocate(length)
+              .put(arguments.getBytes(0))
+              .put(arguments.getBytes(1))
+              .array();
+        });
+    registry.addImmutable(
+        Signature.of("md5", TEXT, TEXT),
+        arguments ->
+            HexFormat.of()
+                .formatHex(
+                    computeDigest("MD5", arguments.getText(0).getBytes(StandardCharsets.UTF_8))));
+    registry.addImmutable(
+        Signature.of("md5", TEXT, BYTEA),
+        arguments -> HexFormat.of().formatHex(computeDigest("MD5", arguments.getBytes(0))));
+    registry.addImmutable(
+        Signature.of("sha256", BYTEA, BYTEA),
+        arguments -> computeDigest("SHA-256", arguments.getBytes(0)));
+    registry.addImmutable(
+        Signature.of("encode", TEXT, BYTEA, TEXT),
+        arguments -> encodeBytes(arguments.getBytes(0), arguments.getText(1)));
+    registry.addImmutable(
+        Signature.of("decode", BYTEA, TEXT, TEXT),
+        arguments -> decodeBytes(arguments.getText(0), arguments.getText(1)));
+    registry.addImmutable(
+        Signature.of("convert_to", BYTEA, TEXT, NAME),
+        arguments -> {
+          checkEncoding(arguments.getText(1));
+          return arguments.getText(0).getBytes(StandardCharsets.UTF_8);
+        });
+    registry.addImmutable(
+        Signature.of("convert_from", TEXT, BYTEA, NAME),
+        arguments -> {
+          checkEncoding(arguments.getText(1));
+          return Utf8.decode(arguments.getBytes(0));
+        });
+    registry.addVolatile(
+        Signature.of("gen_random_uuid", SqlType.UUID),
+        arguments -> generateUuid(arguments.getContext().getRandom()));
   }
 
   /** Returns a UUID of version 4 and variant 2. */
   private static UUID generateUuid(RandomGenerator random) {
-    return new UUID((random.nextLong() & ~0xF000L) | 0x4000L, (random.nextLong() >>> 2) | Long.MIN_VALUE);
+    return new UUID(
+        (random.nextLong() & ~0xF000L) | 0x4000L, (random.nextLong() >>> 2) | Long.MIN_VALUE);
   }
 
   private static byte[] computeDigest(String algorithm, byte[] bytes) {
@@ -69,7 +96,8 @@ final class BinaryFunctions {
     ValueLimits.checkLength(2L * bytes.length);
     return switch (format.toLowerCase(Locale.ROOT)) {
       case "hex" -> HexFormat.of().formatHex(bytes);
-      case "base64" -> Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes);
+      case "base64" ->
+          Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes);
       default -> throw createFormatError(format);
     };
   }

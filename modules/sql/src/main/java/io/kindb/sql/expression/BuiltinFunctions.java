@@ -1,6 +1,7 @@
 package io.kindb.sql.expression;
 
 import java.util.List;
+
 /** The functions, operators and aggregates that do not depend on the catalog. */
 public final class BuiltinFunctions {
   /** PostgreSQL's better-known functions that KinDB lacks, wholly or for some argument types. */

@@ -74,11 +74,12 @@ public final class CallResolver {
         substituteElementType(signature.returnType(), elementType));
   }
 
-  private Signature chooseOverload(
-      String name, List<Signature> signatures, List<SqlType> types) {
+  private Signature chooseOverload(String name, List<Signature> signatures, List<SqlType> types) {
     List<Signature> best = OverloadResolver.findBestOverloads(signatures, types, isOperator(name));
     if (best.isEmpty()) {
-      throw registry.isUnsupported(name) ? SqlException.createUnsupported("the function " + formatCall(name, types)) : createUndefinedError(name, types);
+      throw registry.isUnsupported(name)
+          ? SqlException.createUnsupported("the function " + formatCall(name, types))
+          : createUndefinedError(name, types);
     }
     if (best.size() > 1) {
       throw new SqlException(

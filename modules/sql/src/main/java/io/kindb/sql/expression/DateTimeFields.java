@@ -1,27 +1,28 @@
 package io.kindb.sql.expression;
-import static io.kindb.sql.type.SqlType.NUMERIC;
-import static io.kindb.sql.type.SqlType.DOUBLE;
-import static io.kindb.sql.type.SqlType.TEXT;
+
 import static io.kindb.sql.type.SqlType.DATE;
+import static io.kindb.sql.type.SqlType.DOUBLE;
+import static io.kindb.sql.type.SqlType.INTERVAL;
+import static io.kindb.sql.type.SqlType.NUMERIC;
+import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TIMESTAMP;
 import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
-import static io.kindb.sql.type.SqlType.INTERVAL;
 
-import java.math.BigDecimal;
+import io.kindb.catalog.SqlException;
 import io.kindb.sql.type.DateTimes;
 import io.kindb.sql.type.Interval;
-import java.util.List;
-import java.util.Locale;
-import io.kindb.catalog.SqlException;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TimeField;
 import io.kindb.sql.type.TimeZones;
 import io.kindb.sql.type.TypeErrors;
+import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.temporal.IsoFields;
+import java.util.List;
+import java.util.Locale;
 
 /** {@code extract}, {@code date_part} and {@code date_trunc}. */
 final class DateTimeFields {
@@ -32,20 +33,39 @@ final class DateTimeFields {
 
   static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
-      registry.addStable(Signature.of("extract", NUMERIC, TEXT, type), arguments -> extractField(arguments, type == DATE));
-      registry.addStable(Signature.of("date_part", DOUBLE, TEXT, type), arguments -> extractField(arguments, false).doubleValue());
+      registry.addStable(
+          Signature.of("extract", NUMERIC, TEXT, type),
+          arguments -> extractField(arguments, type == DATE));
+      registry.addStable(
+          Signature.of("date_part", DOUBLE, TEXT, type),
+          arguments -> extractField(arguments, false).doubleValue());
     }
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
-      registry.addStable(Signature.of("date_trunc", type, TEXT, type), arguments -> truncateTimestamp(getField(arguments), arguments.getLong(1), DateTimeFunctions.getZone(arguments, 1)));
+      registry.addStable(
+          Signature.of("date_trunc", type, TEXT, type),
+          arguments ->
+              truncateTimestamp(
+                  getField(arguments),
+                  arguments.getLong(1),
+                  DateTimeFunctions.getZone(arguments, 1)));
     }
-    registry.addImmutable(Signature.of("date_trunc", TIMESTAMPTZ, TEXT, TIMESTAMPTZ, TEXT),
-        arguments -> truncateTimestamp(getField(arguments), arguments.getLong(1), TimeZones.getZone(arguments.getText(2))));
+    registry.addImmutable(
+        Signature.of("date_trunc", TIMESTAMPTZ, TEXT, TIMESTAMPTZ, TEXT),
+        arguments ->
+            truncateTimestamp(
+                getField(arguments),
+                arguments.getLong(1),
+                TimeZones.getZone(arguments.getText(2))));
   }
 
   private static TimeField getField(Arguments arguments) {
     TimeField field = TimeField.findByName(arguments.getText(0));
     if (field == null) {
-      throw TypeErrors.createInvalidParameter("unit \"" + arguments.getText(0) + "\" not recognized for type " + arguments.getType(1).getSqlName());
+      throw TypeErrors.createInvalidParameter(
+          "unit \""
+              + arguments.getText(0)
+              + "\" not recognized for type "
+              + arguments.getType(1).getSqlName());
     }
     return field;
   }
@@ -57,23 +77,33 @@ final class DateTimeFields {
       return extractFromInterval(field, arguments.getInterval(1));
     }
     boolean isTimeField = field.compareTo(TimeField.HOUR) <= 0;
-    if ((hasOnlyDateFields && isTimeField) || (field == TimeField.TIMEZONE && type != TIMESTAMPTZ)) {
+    if ((hasOnlyDateFields && isTimeField)
+        || (field == TimeField.TIMEZONE && type != TIMESTAMPTZ)) {
       throw createUnitError(field);
     }
-    long timestamp = type == DATE ? DateTimes.convertDateToTimestamp(arguments.getLong(1)) : arguments.getLong(1);
+    long timestamp =
+        type == DATE
+            ? DateTimes.convertDateToTimestamp(arguments.getLong(1))
+            : arguments.getLong(1);
     if (!DateTimes.isFiniteTimestamp(timestamp)) {
       throw SqlException.createUnsupported("extracting a field from an infinite value");
     }
     ZoneId zone = DateTimeFunctions.getZone(arguments, 1);
     long local = DateTimes.convertToLocal(timestamp, zone);
     if (field == TimeField.EPOCH) {
-      BigDecimal seconds = type == DATE ? BigDecimal.valueOf(timestamp / DateTimes.MICROS_PER_SECOND) : BigDecimal.valueOf(timestamp, 6);
+      BigDecimal seconds =
+          type == DATE
+              ? BigDecimal.valueOf(timestamp / DateTimes.MICROS_PER_SECOND)
+              : BigDecimal.valueOf(timestamp, 6);
       return seconds.add(BigDecimal.valueOf(DateTimes.EPOCH_UNIX_SECONDS));
     }
     if (isTimeField) {
       return extractFromTime(field, Math.floorMod(local, DateTimes.MICROS_PER_DAY));
     }
-    return BigDecimal.valueOf(field == TimeField.TIMEZONE ? DateTimes.getOffsetSeconds(timestamp, zone) : extractFromDate(field, DateTimes.toLocalDateTime(local).toLocalDate()));
+    return BigDecimal.valueOf(
+        field == TimeField.TIMEZONE
+            ? DateTimes.getOffsetSeconds(timestamp, zone)
+            : extractFromDate(field, DateTimes.toLocalDateTime(local).toLocalDate()));
   }
 
   private static BigDecimal extractFromTime(TimeField field, long micros) {
@@ -118,8 +148,13 @@ final class DateTimeFields {
       case DAY -> BigDecimal.valueOf(interval.days());
       case MONTH -> BigDecimal.valueOf(months);
       case YEAR -> BigDecimal.valueOf(years);
-      case EPOCH -> BigDecimal.valueOf(interval.micros(), 6)
-          .add(BigDecimal.valueOf(years * SECONDS_PER_JULIAN_YEAR + ((long) months * Interval.DAYS_PER_MONTH + interval.days()) * SECONDS_PER_DAY));
+      case EPOCH ->
+          BigDecimal.valueOf(interval.micros(), 6)
+              .add(
+                  BigDecimal.valueOf(
+                      years * SECONDS_PER_JULIAN_YEAR
+                          + ((long) months * Interval.DAYS_PER_MONTH + interval.days())
+                              * SECONDS_PER_DAY));
       default -> extractFromTime(field, interval.micros());
     };
   }
@@ -135,7 +170,9 @@ final class DateTimeFields {
       case SECOND -> timestamp - Math.floorMod(local, DateTimes.MICROS_PER_SECOND);
       case MINUTE -> timestamp - Math.floorMod(local, DateTimes.MICROS_PER_MINUTE);
       case HOUR -> timestamp - Math.floorMod(local, DateTimes.MICROS_PER_HOUR);
-      default -> DateTimes.adjustLocalTime(timestamp, zone, dateTime -> truncateDate(field, dateTime).atStartOfDay());
+      default ->
+          DateTimes.adjustLocalTime(
+              timestamp, zone, dateTime -> truncateDate(field, dateTime).atStartOfDay());
     };
   }
 
@@ -155,6 +192,7 @@ final class DateTimeFields {
   }
 
   private static SqlException createUnitError(TimeField field) {
-    return SqlException.createUnsupported("unit \"" + field.name().toLowerCase(Locale.ROOT) + "\" for this type");
+    return SqlException.createUnsupported(
+        "unit \"" + field.name().toLowerCase(Locale.ROOT) + "\" for this type");
   }
 }

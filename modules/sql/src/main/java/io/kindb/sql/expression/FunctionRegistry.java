@@ -1,13 +1,13 @@
 package io.kindb.sql.expression;
-import java.util.Set;
-import java.util.HashSet;
 
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -21,12 +21,14 @@ public final class FunctionRegistry {
   private final Map<String, List<ScalarFunction>> scalarFunctions = new HashMap<>();
   private final Map<String, List<AggregateFunction>> aggregates = new HashMap<>();
   private final Map<String, List<SetFunction>> setFunctions = new HashMap<>();
-private final Set<String> unsupportedNames = new HashSet<>();
+  private final Set<String> unsupportedNames = new HashSet<>();
 
-/** Makes a call that matches no overload of these PostgreSQL functions fail with 0A000. */
-public void markUnsupported(List<String> names) { unsupportedNames.addAll(names); }
+  /** Makes a call that matches no overload of these PostgreSQL functions fail with 0A000. */
+  public void markUnsupported(List<String> names) {
+    unsupportedNames.addAll(names);
+  }
 
-public void add(ScalarFunction function) {
+  public void add(ScalarFunction function) {
     addOverload(scalarFunctions, function.signature(), function);
   }
 
@@ -66,9 +68,11 @@ public void add(ScalarFunction function) {
     return setFunctions.containsKey(name);
   }
 
-  boolean isUnsupported(String name) { return unsupportedNames.contains(name); }
+  boolean isUnsupported(String name) {
+    return unsupportedNames.contains(name);
+  }
 
-List<ScalarFunction> getScalarFunctions(String name) {
+  List<ScalarFunction> getScalarFunctions(String name) {
     return scalarFunctions.getOrDefault(name, List.of());
   }
 

@@ -1,17 +1,17 @@
 package io.kindb.sql.expression;
 
-import java.util.ArrayList;
-import io.kindb.sql.type.JsonOrder;
-import io.kindb.sql.type.JsonValue;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import java.util.stream.Stream;
-import io.kindb.sql.type.TypeErrors;
+import io.kindb.sql.type.JsonOrder;
+import io.kindb.sql.type.JsonValue;
 import io.kindb.sql.type.JsonValue.JsonArray;
 import io.kindb.sql.type.JsonValue.JsonObject;
 import io.kindb.sql.type.JsonValue.JsonString;
+import io.kindb.sql.type.TypeErrors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Navigation, containment and modification of {@code jsonb} documents, which are never mutated. */
 final class JsonDocuments {
@@ -37,19 +37,26 @@ final class JsonDocuments {
         return null;
       }
       Integer index = tryParseIndex(step);
-      current = (current instanceof JsonArray && index != null) ? findElement(current, index) : findMember(current, step);
+      current =
+          (current instanceof JsonArray && index != null)
+              ? findElement(current, index)
+              : findMember(current, step);
     }
     return current;
   }
 
   /** Returns whether {@code key} is a top-level key, an array's string element or the document. */
   static boolean hasKey(JsonValue document, String key) {
-    return document instanceof JsonObject object ? object.members().containsKey(key) : wrapInArray(document).contains(new JsonString(key));
+    return document instanceof JsonObject object
+        ? object.members().containsKey(key)
+        : wrapInArray(document).contains(new JsonString(key));
   }
 
   /** Implements {@code @>}. At the top level only, an array contains a bare scalar. */
   static boolean containsDocument(JsonValue container, JsonValue part) {
-    return containsValue(container, (container instanceof JsonArray && isScalar(part)) ? new JsonArray(List.of(part)) : part);
+    return containsValue(
+        container,
+        (container instanceof JsonArray && isScalar(part)) ? new JsonArray(List.of(part)) : part);
   }
 
   static JsonValue concatenate(JsonValue left, JsonValue right) {
@@ -58,7 +65,8 @@ final class JsonDocuments {
       merged.members().putAll(rightObject.members());
       return merged;
     }
-    return new JsonArray(Stream.concat(wrapInArray(left).stream(), wrapInArray(right).stream()).toList());
+    return new JsonArray(
+        Stream.concat(wrapInArray(left).stream(), wrapInArray(right).stream()).toList());
   }
 
   /** Removes the members with these keys, or the elements that are these strings. */
@@ -68,7 +76,10 @@ final class JsonDocuments {
       copy.members().keySet().removeIf(keys::contains);
       return copy;
     }
-    return new JsonArray(wrapInArray(document).stream().filter(element -> !(element instanceof JsonString(String text) && keys.contains(text))).toList());
+    return new JsonArray(
+        wrapInArray(document).stream()
+            .filter(element -> !(element instanceof JsonString(String text) && keys.contains(text)))
+            .toList());
   }
 
   /**
@@ -76,7 +87,8 @@ final class JsonDocuments {
    *
    * @param createsMissing whether to add the value if only the last step of the path is missing
    */
-  static JsonValue replaceAtPath(JsonValue document, List<?> path, @Nullable JsonValue replacement, boolean createsMissing) {
+  static JsonValue replaceAtPath(
+      JsonValue document, List<?> path, @Nullable JsonValue replacement, boolean createsMissing) {
     if (path.isEmpty() || isScalar(document)) {
       return document;
     }
@@ -84,11 +96,17 @@ final class JsonDocuments {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "a path element is null");
     }
     boolean isLastStep = path.size() == 1;
-    JsonValue child = document instanceof JsonArray ? findElement(document, parseIndex(step)) : findMember(document, step);
+    JsonValue child =
+        document instanceof JsonArray
+            ? findElement(document, parseIndex(step))
+            : findMember(document, step);
     if (child == null && !(isLastStep && createsMissing)) {
       return document;
     }
-    JsonValue newChild = (child == null || isLastStep) ? replacement : replaceAtPath(child, path.subList(1, path.size()), replacement, createsMissing);
+    JsonValue newChild =
+        (child == null || isLastStep)
+            ? replacement
+            : replaceAtPath(child, path.subList(1, path.size()), replacement, createsMissing);
     if (document instanceof JsonObject object) {
       JsonObject copy = object.createCopy();
       copy.members().compute(step, (_, _) -> newChild);
@@ -119,10 +137,19 @@ final class JsonDocuments {
 
   private static boolean containsValue(@Nullable JsonValue container, JsonValue part) {
     return switch (part) {
-      case JsonObject object -> container instanceof JsonObject
-          && object.members().entrySet().stream().allMatch(member -> containsValue(findMember(container, member.getKey()), member.getValue()));
-      case JsonArray array -> container instanceof JsonArray(List<JsonValue> candidates)
-          && array.elements().stream().allMatch(element -> candidates.stream().anyMatch(candidate -> containsValue(candidate, element)));
+      case JsonObject object ->
+          container instanceof JsonObject
+              && object.members().entrySet().stream()
+                  .allMatch(
+                      member ->
+                          containsValue(findMember(container, member.getKey()), member.getValue()));
+      case JsonArray array ->
+          container instanceof JsonArray(List<JsonValue> candidates)
+              && array.elements().stream()
+                  .allMatch(
+                      element ->
+                          candidates.stream()
+                              .anyMatch(candidate -> containsValue(candidate, element)));
       default -> container != null && JsonOrder.compare(container, part) == 0;
     };
   }
@@ -134,7 +161,8 @@ final class JsonDocuments {
   private static int parseIndex(String step) {
     Integer index = tryParseIndex(step);
     if (index == null) {
-      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
     }
     return index;
   }

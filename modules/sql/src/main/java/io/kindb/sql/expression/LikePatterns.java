@@ -1,13 +1,15 @@
 package io.kindb.sql.expression;
-import static io.kindb.sql.type.SqlType.BOOLEAN;
-import static io.kindb.sql.type.SqlType.TEXT;
-import static io.kindb.sql.type.SqlType.CHAR;
 
-import java.util.List;
+import static io.kindb.sql.type.SqlType.BOOLEAN;
+import static io.kindb.sql.type.SqlType.CHAR;
+import static io.kindb.sql.type.SqlType.TEXT;
+
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.SqlType;
+import java.util.List;
 import java.util.function.UnaryOperator;
+
 /** LIKE and ILIKE. A match takes at most the product of the two lengths in steps. */
 final class LikePatterns {
   private LikePatterns() {}
@@ -16,12 +18,21 @@ final class LikePatterns {
     for (SqlType type : List.of(TEXT, CHAR)) {
       for (String operator : List.of("~~", "!~~", "~~*", "!~~*")) {
         boolean isNegated = operator.startsWith("!");
-        UnaryOperator<String> foldCase = operator.endsWith("*") ? text -> Strings.mapCharacters(text, Character::toLowerCase) : text -> text;
-        registry.addImmutable(Signature.of(operator, BOOLEAN, type, TEXT),
-            arguments -> matchesPattern(foldCase.apply(arguments.getText(0)), foldCase.apply(arguments.getText(1))) != isNegated);
+        UnaryOperator<String> foldCase =
+            operator.endsWith("*")
+                ? text -> Strings.mapCharacters(text, Character::toLowerCase)
+                : text -> text;
+        registry.addImmutable(
+            Signature.of(operator, BOOLEAN, type, TEXT),
+            arguments ->
+                matchesPattern(
+                        foldCase.apply(arguments.getText(0)), foldCase.apply(arguments.getText(1)))
+                    != isNegated);
       }
     }
-    registry.addImmutable(Signature.of("like_escape", TEXT, TEXT, TEXT), arguments -> convertEscapes(arguments.getText(0), arguments.getText(1)));
+    registry.addImmutable(
+        Signature.of("like_escape", TEXT, TEXT, TEXT),
+        arguments -> convertEscapes(arguments.getText(0), arguments.getText(1)));
   }
 
   /** On a mismatch, only the last {@code %} is extended, because it subsumes the earlier ones. */
@@ -60,10 +71,13 @@ final class LikePatterns {
     }
     int escapeLength = pattern.startsWith("\\", index) ? 1 : 0;
     if (index + escapeLength < pattern.length()) {
-      return pattern.codePointAt(index + escapeLength) == character ? escapeLength + Character.charCount(character) : 0;
+      return pattern.codePointAt(index + escapeLength) == character
+          ? escapeLength + Character.charCount(character)
+          : 0;
     }
     if (escapeLength > 0) {
-      throw new SqlException(SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+      throw new SqlException(
+          SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
     }
     return 0;
   }

@@ -1,9 +1,7 @@
 package io.kindb.sql.expression;
-import io.kindb.sql.type.Floats;
 
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
 import io.kindb.sql.expression.Casts.Cast;
+import io.kindb.sql.type.Floats;
 import io.kindb.sql.type.Integers;
 import io.kindb.sql.type.Numerics;
 import io.kindb.sql.type.ObjectReference;
@@ -107,7 +105,8 @@ final class NumericCasts {
     return switch (value) {
       case Long number ->
           target == SqlType.REAL ? (double) number.floatValue() : number.doubleValue();
-      case Double number -> Floats.checkRange(target, number, Double.isInfinite(number), number == 0);
+      case Double number ->
+          Floats.checkRange(target, number, Double.isInfinite(number), number == 0);
       default -> TypeCodec.of(target).parseText(value.toString(), ZoneOffset.UTC);
     };
   }

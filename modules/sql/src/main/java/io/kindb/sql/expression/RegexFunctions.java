@@ -1,19 +1,20 @@
 package io.kindb.sql.expression;
+
 import static io.kindb.sql.type.SqlType.BOOLEAN;
-import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.CHAR;
+import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
-import io.kindb.sql.type.SqlType;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Regular expressions, matched by RE2/J in linear time so that no pattern can stall an event loop.
@@ -28,30 +29,50 @@ final class RegexFunctions {
   private static final Pattern LAZY_QUANTIFIER = Pattern.compile("[*+?}]\\?");
   private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(?:\\d*,)?(\\d+),?\\}");
   private static final LoadingCache<Source, Pattern> COMPILED_PATTERNS =
-      Caffeine.newBuilder().maximumSize(64).executor(Runnable::run).build(RegexFunctions::compilePattern);
+      Caffeine.newBuilder()
+          .maximumSize(64)
+          .executor(Runnable::run)
+          .build(RegexFunctions::compilePattern);
 
   private RegexFunctions() {}
 
   static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(TEXT, CHAR)) {
       for (String operator : List.of("~", "!~", "~*", "!~*")) {
-        registry.addImmutable(Signature.of(operator, BOOLEAN, type, TEXT), arguments -> createMatcher(arguments, operator.endsWith("*")).find() != operator.startsWith("!"));
+        registry.addImmutable(
+            Signature.of(operator, BOOLEAN, type, TEXT),
+            arguments ->
+                createMatcher(arguments, operator.endsWith("*")).find()
+                    != operator.startsWith("!"));
       }
     }
-    registry.addImmutable(Signature.of("substring", TEXT, TEXT, TEXT), arguments -> {
-      Matcher matcher = createMatcher(arguments, false);
-      return matcher.find() ? matcher.group(Math.min(1, matcher.groupCount())) : null;
-    });
-    registry.addImmutable(Signature.of("regexp_match", TEXT_ARRAY, TEXT, TEXT), arguments -> {
-      Matcher matcher = createMatcher(arguments, false);
-      return matcher.find() ? IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount()).mapToObj(matcher::group).toList() : null;
-    });
-    registry.addImmutable(Signature.of("regexp_replace", TEXT, TEXT, TEXT, TEXT), RegexFunctions::replaceMatches);
-    registry.addImmutable(Signature.of("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT), RegexFunctions::replaceMatches);
+    registry.addImmutable(
+        Signature.of("substring", TEXT, TEXT, TEXT),
+        arguments -> {
+          Matcher matcher = createMatcher(arguments, false);
+          return matcher.find() ? matcher.group(Math.min(1, matcher.groupCount())) : null;
+        });
+    registry.addImmutable(
+        Signature.of("regexp_match", TEXT_ARRAY, TEXT, TEXT),
+        arguments -> {
+          Matcher matcher = createMatcher(arguments, false);
+          return matcher.find()
+              ? IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
+                  .mapToObj(matcher::group)
+                  .toList()
+              : null;
+        });
+    registry.addImmutable(
+        Signature.of("regexp_replace", TEXT, TEXT, TEXT, TEXT), RegexFunctions::replaceMatches);
+    registry.addImmutable(
+        Signature.of("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT),
+        RegexFunctions::replaceMatches);
   }
 
   private static Matcher createMatcher(Arguments arguments, boolean ignoresCase) {
-    return COMPILED_PATTERNS.get(new Source(arguments.getText(1), ignoresCase)).matcher(arguments.getText(0));
+    return COMPILED_PATTERNS
+        .get(new Source(arguments.getText(1), ignoresCase))
+        .matcher(arguments.getText(0));
   }
 
   private static Pattern compilePattern(Source source) {
@@ -59,13 +80,19 @@ final class RegexFunctions {
     String pattern = source.pattern.replace("\\\\", "\\x5c");
     checkComplexity(pattern);
     if (UNSUPPORTED_SYNTAX.matcher(pattern).find()) {
-      throw SqlException.createUnsupported("a back reference, lookaround, or one of \\m, \\M, \\Z, \\b and \\B in a regular expression");
+      throw SqlException.createUnsupported(
+          "a back reference, lookaround, or one of \\m, \\M, \\Z, \\b and \\B in a regular expression");
     }
-    int flags = Pattern.DOTALL | (source.ignoresCase ? Pattern.CASE_INSENSITIVE : 0) | (LAZY_QUANTIFIER.matcher(pattern).find() ? 0 : Pattern.LONGEST_MATCH);
+    int flags =
+        Pattern.DOTALL
+            | (source.ignoresCase ? Pattern.CASE_INSENSITIVE : 0)
+            | (LAZY_QUANTIFIER.matcher(pattern).find() ? 0 : Pattern.LONGEST_MATCH);
     try {
       return Pattern.compile(pattern.replace("\\y", "\\b").replace("\\Y", "\\B"), flags);
     } catch (PatternSyntaxException exception) {
-      throw new SqlException(SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + exception.getDescription());
+      throw new SqlException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "invalid regular expression: " + exception.getDescription());
     }
   }
 
@@ -75,8 +102,11 @@ final class RegexFunctions {
     for (Matcher repetition = GROUP_REPETITION.matcher(pattern); repetition.find(); ) {
       repetitionProduct *= Math.max(1, Double.parseDouble(repetition.group(1)));
     }
-    if (pattern.length() > MAX_PATTERN_LENGTH || repetitionProduct * pattern.length() > MAX_REPETITION_PRODUCT) {
-      throw new SqlException(SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: regular expression is too complex");
+    if (pattern.length() > MAX_PATTERN_LENGTH
+        || repetitionProduct * pattern.length() > MAX_REPETITION_PRODUCT) {
+      throw new SqlException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "invalid regular expression: regular expression is too complex");
     }
   }
 
@@ -89,8 +119,11 @@ final class RegexFunctions {
     Matcher matcher = createMatcher(arguments, flags.contains("i"));
     var output = new StringBuilder();
     int copiedEnd = 0;
-    for (boolean isMatch = matcher.find(); isMatch; isMatch = flags.contains("g") && matcher.find()) {
-      appendReplacement(output.append(text, copiedEnd, matcher.start()), arguments.getText(2), matcher);
+    for (boolean isMatch = matcher.find();
+        isMatch;
+        isMatch = flags.contains("g") && matcher.find()) {
+      appendReplacement(
+          output.append(text, copiedEnd, matcher.start()), arguments.getText(2), matcher);
       copiedEnd = matcher.end();
     }
     return output.append(text, copiedEnd, text.length()).toString();

@@ -17,7 +17,8 @@ final class Strings {
     int length = (int) countCharacters(text);
     int firstIndex = Math.clamp(start - 1, 0, length);
     int endIndex = Math.clamp(end - 1, firstIndex, length);
-    return text.substring(text.offsetByCodePoints(0, firstIndex), text.offsetByCodePoints(0, endIndex));
+    return text.substring(
+        text.offsetByCodePoints(0, firstIndex), text.offsetByCodePoints(0, endIndex));
   }
 
   static String mapCharacters(String text, IntUnaryOperator mapping) {
@@ -30,7 +31,9 @@ final class Strings {
   static List<String> split(String text, String delimiter) {
     var parts = new ArrayList<String>();
     int start = 0;
-    for (int end = text.indexOf(delimiter); end >= 0 && !delimiter.isEmpty(); end = text.indexOf(delimiter, start)) {
+    for (int end = text.indexOf(delimiter);
+        end >= 0 && !delimiter.isEmpty();
+        end = text.indexOf(delimiter, start)) {
       ValueLimits.checkElementCount(parts.size());
       parts.add(text.substring(start, end));
       start = end + delimiter.length();
@@ -71,7 +74,9 @@ final class Strings {
     if (missingCount <= 0 || fill.isEmpty()) {
       return extractRange(text, 1, length + 1);
     }
-    String padding = extractRange(repeat(fill, Math.ceilDiv(missingCount, countCharacters(fill))), 1, missingCount + 1);
+    String padding =
+        extractRange(
+            repeat(fill, Math.ceilDiv(missingCount, countCharacters(fill))), 1, missingCount + 1);
     return padsStart ? padding + text : text + padding;
   }
 }
