@@ -13,6 +13,7 @@ import picocli.CommandLine.Option;
     version = "KinDB 0.1.0",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       InitCommand.class,

@@ -44,7 +44,7 @@ abstract class Subcommand implements Callable<Integer> {
     }
   }
 
-  private CommandLine getCommandLine() {
+  final CommandLine getCommandLine() {
     return requireNonNull(spec).commandLine();
   }
 }

@@ -126,7 +126,7 @@ final class TestCluster {
   }
 
   /** Stays below the ephemeral range, whose ports an outgoing connection may take at any time. */
-  private static int findFreePorts() {
+  static int findFreePorts() {
     while (true) {
       int port = ThreadLocalRandom.current().nextInt(20_500, 21_000 - RESERVED_NODE_COUNT);
       if (IntStream.range(port, port + RESERVED_NODE_COUNT)
