@@ -166,16 +166,8 @@ final class TestCluster {
 
   /** Returns the keys of a table or index, from the storage of each partition's leader. */
   List<byte[]> listStoredKeys(int relationId) {
-    var keys = new ArrayList<byte[]>();
-    for (int partitionId = 1; partitionId <= getSchema().getPartitionCount(); partitionId++) {
-      SimulatedProcess process = findLeader(partitionId).process;
-      byte[] prefix = Keys.createRelationPrefix(partitionId, relationId);
-      process
-          .getStorage()
-          .getSession(process.getEventLoop(partitionId))
-          .scan(prefix, Bytes.computePrefixEnd(prefix), false, (key, _) -> keys.add(key));
-    }
-    return keys;
+    IntStream.rangeClosed(1, getSchema().getPartitionCount()).forEach(this::findLeader);
+    return nodes.stream().flatMap(node -> node.listLedKeys(relationId).stream()).sorted(Bytes.ORDER).toList();
   }
 
   /** Returns the least key of {@code p} whose partition id satisfies {@code condition}. */

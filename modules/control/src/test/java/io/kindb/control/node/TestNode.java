@@ -1,4 +1,6 @@
 package io.kindb.control.node;
+import io.kindb.catalog.Keys;
+import io.kindb.runtime.Bytes;
 
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ColumnType;
@@ -122,6 +124,19 @@ final class TestNode {
   boolean isLeader(int groupId) {
     GroupStatus status = getReplicaStatus(groupId);
     return status != null && status.role() == GroupStatus.Role.LEADER;
+  }
+
+  /** Returns the stored keys of a table or index in the partitions that the node leads. */
+  List<byte[]> listLedKeys(int relationId) {
+    var keys = new ArrayList<byte[]>();
+    for (int partitionId = 1; isServing() && partitionId <= schemas.findLatestSchema().getPartitionCount(); partitionId++) {
+      if (isLeader(partitionId)) {
+        byte[] prefix = Keys.createRelationPrefix(partitionId, relationId);
+        process.getStorage().getSession(process.getEventLoop(partitionId))
+          .scan(prefix, Bytes.computePrefixEnd(prefix), false, (key, _) -> keys.add(key));
+      }
+    }
+    return keys;
   }
 
   Promise<Unit> changeSchema(UnaryOperator<CatalogEditor> edit) {
