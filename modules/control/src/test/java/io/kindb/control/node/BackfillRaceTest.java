@@ -1,12 +1,14 @@
 package io.kindb.control.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.kindb.control.AdminRequest;
-import org.junit.jupiter.api.BeforeEach;
+
 import io.kindb.catalog.Index;
+import io.kindb.control.AdminRequest;
 import io.kindb.runtime.Promise;
-import org.junit.jupiter.api.Test;
 import io.kindb.runtime.Unit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /**
  * A row changes after the backfill has scanned it and before its entry is written. Each partition
  * has one replica, so blocking the link from the row's node to the entry's node delays that write.

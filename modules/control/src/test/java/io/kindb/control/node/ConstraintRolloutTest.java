@@ -1,26 +1,26 @@
 package io.kindb.control.node;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.kindb.control.AdminRequest;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.kindb.runtime.Promise;
-import io.kindb.catalog.ReferentialAction;
-import io.kindb.replication.Replica;
-import io.kindb.catalog.SqlState;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import java.util.function.UnaryOperator;
-import io.kindb.runtime.Unit;
 import static io.kindb.catalog.ReferentialAction.CASCADE;
 import static io.kindb.catalog.ReferentialAction.NO_ACTION;
 import static io.kindb.catalog.ReferentialAction.RESTRICT;
 import static io.kindb.catalog.ReferentialAction.SET_NULL;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.SqlState;
+import io.kindb.control.AdminRequest;
 import io.kindb.control.CatalogEditor;
+import io.kindb.replication.Replica;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /**
  * The schedules that break a constraint change if one rule of the rollout is missing.
@@ -44,8 +44,15 @@ class ConstraintRolloutTest {
   void createTables() {
     cluster.administer(new AdminRequest.Initialize(NODE_COUNT, 1, NODE_COUNT));
     cluster.waitUntilReady();
-    cluster.changeSchema(editor -> editor.createTable("p", "id").createTable("t", "id", "p").createTable("x", "id", "t", "p")
-        .createTable("y", "id", "x").addForeignKey("tp", "t.p", "p.id", CASCADE).addForeignKey("yx", "y.x", "x.id", RESTRICT));
+    cluster.changeSchema(
+        editor ->
+            editor
+                .createTable("p", "id")
+                .createTable("t", "id", "p")
+                .createTable("x", "id", "t", "p")
+                .createTable("y", "id", "x")
+                .addForeignKey("tp", "t.p", "p.id", CASCADE)
+                .addForeignKey("yx", "y.x", "x.id", RESTRICT));
     for (String table : List.of("p", "t", "x", "y")) {
       TestNode node = cluster.nodes.get(3 + nodesByTable.size());
       nodesByTable.put(table, node);
@@ -110,7 +117,8 @@ class ConstraintRolloutTest {
 
   @Test
   void newSetNullActionDoesNotSaveARowThatAnEarlierDeleteMustRemove() {
-    cluster.changeSchema(editor -> setAction(CASCADE).apply(editor).addForeignKey("xp", "x.p", "p.id", NO_ACTION));
+    cluster.changeSchema(
+        editor -> setAction(CASCADE).apply(editor).addForeignKey("xp", "x.p", "p.id", NO_ACTION));
     cluster.await(insertRow("x", "t", "p"));
     deleteParentAndSuspendCascade();
     Promise<Unit> change = startChange(setAction(SET_NULL), 1);
@@ -148,7 +156,9 @@ class ConstraintRolloutTest {
   @Test
   void doomedParentCannotSatisfyValidationOfADanglingRow() {
     prepareDanglingRow();
-    Promise<Unit> change = startChange(editor -> editor.addForeignKey("yx", "y.x", "x.id", RESTRICT), GUARDED_STEP_COUNT);
+    Promise<Unit> change =
+        startChange(
+            editor -> editor.addForeignKey("yx", "y.x", "x.id", RESTRICT), GUARDED_STEP_COUNT);
     deleteParentAndSuspendCascade();
     Promise<Unit> insert = insertRow("x", "t");
     cluster.simulation.runFor(SETTLE_MILLIS);
@@ -161,7 +171,8 @@ class ConstraintRolloutTest {
   @Test
   void danglingRowIsNotCascadedThroughAParentInsertedUnderADoomedRow() {
     prepareDanglingRow();
-    cluster.changeSchema(editor -> editor.addForeignKey("yx", "y.x", "x.id", CASCADE).setValidated("yx", false));
+    cluster.changeSchema(
+        editor -> editor.addForeignKey("yx", "y.x", "x.id", CASCADE).setValidated("yx", false));
     deleteParentAndSuspendCascade();
     Promise<Unit> insert = insertRow("x", "t");
     resumeAll();
@@ -180,7 +191,8 @@ class ConstraintRolloutTest {
 
   /** Inserts the row of the first table, with references to the rows of the others. */
   private Promise<Unit> insertRow(String... tables) {
-    return gateway.insertRow(tables[0], Stream.of(tables).map(keysByTable::get).toArray(Long[]::new));
+    return gateway.insertRow(
+        tables[0], Stream.of(tables).map(keysByTable::get).toArray(Long[]::new));
   }
 
   private Promise<Boolean> deleteRow(String table) {
@@ -188,7 +200,10 @@ class ConstraintRolloutTest {
   }
 
   private void deleteParentAndSuspendCascade() {
-    cluster.simulation.getNetwork().block(nodesByTable.get("p").machine, nodesByTable.get("t").machine);
+    cluster
+        .simulation
+        .getNetwork()
+        .block(nodesByTable.get("p").machine, nodesByTable.get("t").machine);
     assertThat(cluster.await(deleteRow("p"))).isTrue();
   }
 
@@ -221,6 +236,7 @@ class ConstraintRolloutTest {
   }
 
   private void assertViolation(Promise<?> statement) {
-    assertThat(cluster.awaitError(statement).getSqlState()).isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+    assertThat(cluster.awaitError(statement).getSqlState())
+        .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
   }
 }

@@ -167,7 +167,10 @@ final class TestCluster {
   /** Returns the keys of a table or index, from the storage of each partition's leader. */
   List<byte[]> listStoredKeys(int relationId) {
     IntStream.rangeClosed(1, getSchema().getPartitionCount()).forEach(this::findLeader);
-    return nodes.stream().flatMap(node -> node.listLedKeys(relationId).stream()).sorted(Bytes.ORDER).toList();
+    return nodes.stream()
+        .flatMap(node -> node.listLedKeys(relationId).stream())
+        .sorted(Bytes.ORDER)
+        .toList();
   }
 
   /** Returns the least key of {@code p} whose partition id satisfies {@code condition}. */

@@ -1,9 +1,8 @@
 package io.kindb.control.node;
-import io.kindb.catalog.Keys;
-import io.kindb.runtime.Bytes;
 
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
@@ -28,6 +27,7 @@ import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicationNode;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.StateMachine;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
@@ -129,11 +129,15 @@ final class TestNode {
   /** Returns the stored keys of a table or index in the partitions that the node leads. */
   List<byte[]> listLedKeys(int relationId) {
     var keys = new ArrayList<byte[]>();
-    for (int partitionId = 1; isServing() && partitionId <= schemas.findLatestSchema().getPartitionCount(); partitionId++) {
+    for (int partitionId = 1;
+        isServing() && partitionId <= schemas.findLatestSchema().getPartitionCount();
+        partitionId++) {
       if (isLeader(partitionId)) {
         byte[] prefix = Keys.createRelationPrefix(partitionId, relationId);
-        process.getStorage().getSession(process.getEventLoop(partitionId))
-          .scan(prefix, Bytes.computePrefixEnd(prefix), false, (key, _) -> keys.add(key));
+        process
+            .getStorage()
+            .getSession(process.getEventLoop(partitionId))
+            .scan(prefix, Bytes.computePrefixEnd(prefix), false, (key, _) -> keys.add(key));
       }
     }
     return keys;
