@@ -1,7 +1,7 @@
 package io.kindb.sql.execution;
 
 import io.kindb.runtime.Promise;
-import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,7 +65,7 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
 
   private RowSource joinRow(Frame frame, @Nullable Object[] leftRow, RowSource candidates) {
     RowSource matches =
-        condition.equals(BoundConstant.TRUE)
+        BoundAnd.splitConjuncts(condition).isEmpty()
             ? candidates
             : candidates.mapBatches(batch -> Filter.filterBatch(frame, batch, condition));
     if (type == Type.INNER) {

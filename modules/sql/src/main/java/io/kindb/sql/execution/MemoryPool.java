@@ -61,6 +61,7 @@ public final class MemoryPool {
           case String text -> ARRAY_BYTES + text.length();
           case byte[] bytes -> BOXED_BYTES + bytes.length;
           case BigDecimal number -> ARRAY_BYTES + number.precision() / 2;
+          case Object[] nestedRow -> estimateRowBytes(nestedRow);
           case List<?> elements -> estimateRowBytes(elements.toArray());
           default -> BOXED_BYTES;
         };

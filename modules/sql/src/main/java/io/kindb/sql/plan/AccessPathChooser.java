@@ -120,7 +120,7 @@ final class AccessPathChooser {
       Restrictions.Equality equality = restrictions.findEquality(columnId);
       if (equality == null
           || (equality.values() instanceof KeyValues.Null && !nullable)
-          || (equality.values() instanceof KeyValues.Multiple && prefix.hasMultipleValues())) {
+          || !prefix.canAppend(equality.values())) {
         break;
       }
       prefix.columns().add(table.columns().get(columnId));

@@ -45,6 +45,7 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
     String name = call.name().toString();
     PlanContext context = scope.environment().context();
     if (call.window() != null) {
+      context.countStackedOperator();
       return bindWindow(call, call.window(), createArgumentBinder(Kind.WINDOW));
     }
     if (context.getFunctions().isAggregate(name)) {

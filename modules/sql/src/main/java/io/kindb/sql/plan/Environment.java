@@ -45,6 +45,7 @@ record Environment(
       }
       var tables = new ArrayList<>(environment.commonTables);
       tables.add(new CommonTable(item, environment));
+      context.addCommonTable(tables.getLast());
       environment = new Environment(context, correlation, tables);
     }
     return environment;

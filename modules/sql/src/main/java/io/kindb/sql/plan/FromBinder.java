@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves the items of one FROM clause, and assigns each its columns in the block's rows. */
 final class FromBinder {
-  private static final int MAX_ITEM_COUNT = 64;
-
   /** Some items of the clause, with the names that they provide. */
   record Items(JoinTree tree, Scope scope) {}
 
@@ -33,7 +31,6 @@ final class FromBinder {
   private final Query.@Nullable RowLock lock;
   private final Map<String, JoinTree.Stored> lockedTables = new LinkedHashMap<>();
   private int columnCount;
-  private int itemCount;
 
   FromBinder(Environment environment, Query.@Nullable RowLock lock) {
     this.environment = environment;
@@ -221,11 +218,7 @@ final class FromBinder {
   }
 
   private ColumnRange allocateRange(int count) {
-    if (++itemCount > MAX_ITEM_COUNT) {
-      throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "a FROM clause can have at most " + MAX_ITEM_COUNT + " items");
-    }
+    context.countStackedOperator();
     columnCount += count;
     return new ColumnRange(columnCount - count, columnCount);
   }

@@ -2,9 +2,9 @@ package io.kindb.sql.plan;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.FromItem;
-import io.kindb.sql.execution.Append;
 import io.kindb.sql.execution.ColumnRange;
 import io.kindb.sql.execution.Filter;
+import io.kindb.sql.execution.FullJoin;
 import io.kindb.sql.execution.HashInput;
 import io.kindb.sql.execution.Join;
 import io.kindb.sql.execution.LateralInput;
@@ -13,10 +13,8 @@ import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.execution.Widen;
 import io.kindb.sql.expression.BoundAnd;
-import io.kindb.sql.expression.BoundComparison;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
-import io.kindb.sql.expression.ComparisonOperator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -36,7 +34,9 @@ import org.jspecify.annotations.Nullable;
  * until none is left, and the cheapest of those plans wins.
  */
 final class JoinPlanner {
-  private static final int MAX_FIRST_UNIT_COUNT = 8;
+  /** With more units than this, only the cheapest first unit is tried. */
+  private static final int MAX_COMPARED_UNIT_COUNT = 10;
+
   private static final double DERIVED_ROWS = 50;
   private static final double FILTER_SELECTIVITY = 0.5;
   private static final double HASH_BUILD_COST_FACTOR = 1000;
@@ -82,7 +82,7 @@ final class JoinPlanner {
             .filter(unit -> unit.outerConditions == null && isJoinable(unit, new BitSet()))
             .map(unit -> Map.entry(unit, planFirstUnit(unit.tree, allConjuncts, order)))
             .sorted(Comparator.comparingDouble(first -> first.getValue().cost))
-            .limit(MAX_FIRST_UNIT_COUNT)
+            .limit(units.size() <= MAX_COMPARED_UNIT_COUNT ? MAX_COMPARED_UNIT_COUNT : 1)
             .map(first -> joinRemainingUnits(first.getValue(), removeUnit(units, first.getKey())))
             .min(Comparator.comparingDouble(Partial::cost))
             .orElseThrow(JoinPlanner::createLateralError);
@@ -183,18 +183,13 @@ final class JoinPlanner {
         .choosePath();
   }
 
-  /** A full join is a left join, followed by the right rows that have no match. */
   private Operator planFullJoin(JoinTree.Joined join) {
-    return new Append(
-        List.of(
-            planOuterJoin(Join.Type.LEFT, join.left(), join.right(), join.conditions()),
-            planOuterJoin(Join.Type.ANTI, join.right(), join.left(), join.conditions())));
-  }
-
-  private Operator planOuterJoin(
-      Join.Type type, JoinTree left, JoinTree right, List<BoundExpression> conditions) {
-    Step step = planStep(left.getColumns(), right, conditions);
-    return createJoin(type, planTree(left, List.of(), DesiredOrder.NONE), step);
+    var keys = new HashJoinKeys(context, join.left().getColumns(), join.right(), join.conditions());
+    return new FullJoin(
+        planTree(join.left(), List.of(), DesiredOrder.NONE).operator,
+        join.left().range(),
+        keys.createInput(planTree(join.right(), List.of(), DesiredOrder.NONE).operator),
+        BoundAnd.combine(keys.getOtherConditions()));
   }
 
   private Partial joinRemainingUnits(Partial left, List<JoinUnit> units) {
@@ -221,7 +216,11 @@ final class JoinPlanner {
     double rowCount = left.rowCount * Math.max(1, step.rowsPerLeftRow);
     return applyFilters(
         new Partial(
-            createJoin(inner ? Join.Type.INNER : Join.Type.LEFT, left, step),
+            new Join(
+                inner ? Join.Type.INNER : Join.Type.LEFT,
+                left.operator,
+                step.input,
+                BoundAnd.combine(step.conditions)),
             columns,
             inner ? removeAll(left.pendingConjuncts, conditions) : left.pendingConjuncts,
             left.ordered,
@@ -229,15 +228,8 @@ final class JoinPlanner {
             left.cost + step.setupCost + rowCount));
   }
 
-  private static Operator createJoin(Join.Type type, Partial left, Step step) {
-    return new Join(
-        type,
-        left.operator,
-        step.input,
-        step.conditions.isEmpty() ? BoundConstant.TRUE : BoundAnd.combine(step.conditions));
-  }
-
   private Step planStep(BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
+    context.countJoinStep();
     if (right instanceof JoinTree.Derived(var operator, var arguments, var range)
         && !arguments.isEmpty()) {
       return new Step(new LateralInput(operator, arguments, range), conditions, DERIVED_ROWS, 0);
@@ -246,7 +238,10 @@ final class JoinPlanner {
       AccessPathChooser.Choice choice =
           choosePath(table, conditions, leftColumns, DesiredOrder.NONE);
       boolean selective = choice.rowCount() < AccessPathChooser.TABLE_ROWS / 100;
-      if (selective && context.collectColumns(choice.appliedConjuncts()).intersects(leftColumns)) {
+      if (selective
+          && !choice
+              .path()
+              .equals(choosePath(table, conditions, new BitSet(), DesiredOrder.NONE).path())) {
         return new Step(
             new LookupInput(choice.path(), table.range()),
             removeAll(conditions, choice.appliedConjuncts()),
@@ -258,37 +253,13 @@ final class JoinPlanner {
   }
 
   private Step planHashStep(BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
-    BitSet rightColumns = right.getColumns();
-    List<BoundExpression> rightFilters = selectConjuncts(conditions, rightColumns);
+    List<BoundExpression> rightFilters = selectConjuncts(conditions, right.getColumns());
     Partial build = planTree(right, rightFilters, DesiredOrder.NONE);
-    var input = new HashInput(build.operator, right.range(), new ArrayList<>(), new ArrayList<>());
-    var residual = new ArrayList<BoundExpression>();
-    for (BoundExpression condition : removeAll(conditions, rightFilters)) {
-      if (!(condition instanceof BoundComparison(var operator, var first, var second)
-          && operator == ComparisonOperator.EQUAL
-          && !context.isVolatile(condition)
-          && (addHashKey(input, first, leftColumns, second, rightColumns)
-              || addHashKey(input, second, leftColumns, first, rightColumns)))) {
-        residual.add(condition);
-      }
-    }
+    var keys = new HashJoinKeys(context, leftColumns, right, removeAll(conditions, rightFilters));
+    HashInput input = keys.createInput(build.operator);
+    double rowsPerLeftRow = input.leftKeys().isEmpty() ? build.rowCount : 1;
     return new Step(
-        input,
-        residual,
-        input.leftKeys().isEmpty() ? build.rowCount : 1,
-        HASH_BUILD_COST_FACTOR * build.rowCount);
-  }
-
-  private boolean addHashKey(
-      HashInput input,
-      BoundExpression leftKey,
-      BitSet leftColumns,
-      BoundExpression rightKey,
-      BitSet rightColumns) {
-    return context.readsOnly(leftKey, leftColumns)
-        && context.readsOnly(rightKey, rightColumns)
-        && input.leftKeys().add(leftKey)
-        && input.rightKeys().add(rightKey);
+        input, keys.getOtherConditions(), rowsPerLeftRow, HASH_BUILD_COST_FACTOR * build.rowCount);
   }
 
   private Partial applyFilters(Partial plan) {

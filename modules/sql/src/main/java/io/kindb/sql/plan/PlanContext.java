@@ -6,6 +6,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.Query;
 import io.kindb.sql.execution.SequenceCall;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.expression.BindingScope;
@@ -31,6 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What the planning of one statement reads, and the slots that it defines. */
 final class PlanContext {
+  /** Bounds the height of the operator tree, and with it the stack depth of its execution. */
+  private static final int MAX_STACKED_OPERATOR_COUNT = 200;
+
+  private static final int MAX_JOIN_STEP_COUNT = 5000;
+
   private final FunctionRegistry functions;
   private final SystemRelations systemRelations;
   private final ParameterTypes parameterTypes;
@@ -38,7 +44,10 @@ final class PlanContext {
   private final ExpressionBinder binder;
   private final List<Slot> slots = new ArrayList<>();
   private @Nullable Schema schema;
+  private final List<CommonTable> commonTables = new ArrayList<>();
   private boolean locksRows;
+  private int stackedOperatorCount;
+  private int joinStepCount;
 
   PlanContext(
       FunctionRegistry functions,
@@ -130,6 +139,40 @@ final class PlanContext {
 
   List<Slot> getSlots() {
     return List.copyOf(slots);
+  }
+
+  void addCommonTable(CommonTable table) {
+    commonTables.add(table);
+  }
+
+  List<CommonTable> getCommonTables() {
+    return commonTables;
+  }
+
+  /** Counts a FROM item, a set operation or a window call, each of which may nest the others. */
+  void countStackedOperator() {
+    if (++stackedOperatorCount > MAX_STACKED_OPERATOR_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "a statement can have at most %d FROM items, set operations and window calls"
+              .formatted(MAX_STACKED_OPERATOR_COUNT));
+    }
+  }
+
+  /** Plans a subquery of an expression. Its operators do not stack with those of later ones. */
+  QueryPlan planSubquery(Environment environment, Query query) {
+    int enclosingCount = stackedOperatorCount;
+    QueryPlan plan = QueryPlanner.planQuery(environment, query);
+    stackedOperatorCount = enclosingCount;
+    return plan;
+  }
+
+  /** Counts one join that is considered, which bounds the time spent on nested outer joins. */
+  void countJoinStep() {
+    if (++joinStepCount > MAX_JOIN_STEP_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX, "the statement has too many possible join orders");
+    }
   }
 
   void recordRowLock() {

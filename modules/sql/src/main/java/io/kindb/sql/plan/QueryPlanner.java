@@ -94,6 +94,7 @@ final class QueryPlanner {
   }
 
   private static QueryPlan planSetOperation(Environment environment, Query.SetOperation operation) {
+    environment.context().countStackedOperator();
     QueryPlan left = planQuery(environment, operation.left());
     QueryPlan right = planQuery(environment, operation.right());
     String name = operation.operator().name();

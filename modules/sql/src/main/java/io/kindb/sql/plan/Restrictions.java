@@ -4,15 +4,19 @@ import io.kindb.catalog.Column;
 import io.kindb.sql.execution.IndexScan;
 import io.kindb.sql.execution.KeyValues;
 import io.kindb.sql.execution.SetMembership;
+import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundArrayComparison;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundComparison;
+import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundInList;
 import io.kindb.sql.expression.BoundNullTest;
+import io.kindb.sql.expression.BoundOr;
 import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.ComparisonOperator;
 import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The conditions on the columns of one table that a key or an index can apply. */
 final class Restrictions {
-  /** {@code conjunct} says that a column has one of {@code values}. */
+  /** A column has one of {@code values}. A row that does so satisfies {@code conjunct}. */
   record Equality(BoundExpression conjunct, KeyValues values) {}
 
   /** {@code conjunct} is {@code bound}. */
@@ -85,11 +89,35 @@ final class Restrictions {
       case BoundArrayComparison(var operator, boolean requiresAll, var left, var array)
           when operator == ComparisonOperator.EQUAL && !requiresAll && isKeyValue(array) ->
           addEquality(conjunct, left, new KeyValues.InArray(array));
+      case BoundOr(List<BoundExpression> branches) -> addDisjunction(branches);
       case BoundNullTest(var operand, boolean negated) when !negated ->
           addEquality(conjunct, operand, new KeyValues.Null());
       case BoundSlot slot when context.getSlot(slot) instanceof SetMembership membership ->
           addEquality(conjunct, membership.value(), new KeyValues.InArray(membership.elements()));
       default -> {}
+    }
+  }
+
+  /** A column that every branch compares with a value has one of those values. */
+  private void addDisjunction(List<BoundExpression> branches) {
+    List<Restrictions> alternatives =
+        branches.stream()
+            .map(
+                branch ->
+                    new Restrictions(
+                        context, table, BoundAnd.splitConjuncts(branch), availableColumns))
+            .toList();
+    for (int columnId : alternatives.getFirst().equalities.keySet()) {
+      var values = new ArrayList<BoundExpression>();
+      for (Restrictions alternative : alternatives) {
+        if (alternative.findEquality(columnId) instanceof Equality(_, KeyValues.Single single)) {
+          values.add(single.value());
+        }
+      }
+      if (values.size() == branches.size()) {
+        equalities.putIfAbsent(
+            columnId, new Equality(BoundConstant.TRUE, new KeyValues.InList(values)));
+      }
     }
   }
 

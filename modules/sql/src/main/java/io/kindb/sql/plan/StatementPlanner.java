@@ -161,6 +161,9 @@ final class StatementPlanner {
     explain.options().forEach(StatementPlanner::checkExplainOption);
     Plan explained = planStatement(explain.statement());
     PlanDescription description = explained.root().describe();
+    for (CommonTable table : context.getCommonTables()) {
+      description = description.addChild(table.describe());
+    }
     for (Slot slot : explained.slots()) {
       if (slot instanceof Subquery subquery) {
         String title = subquery.operands().isEmpty() ? "InitPlan" : "SubPlan";

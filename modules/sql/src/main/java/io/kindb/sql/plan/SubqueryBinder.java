@@ -24,7 +24,7 @@ final class SubqueryBinder {
   SubqueryBinder(Scope scope, Query query) {
     context = scope.environment().context();
     Environment nested = Environment.createNested(scope);
-    plan = QueryPlanner.planQuery(nested, query).resolveUnknownTypes(context);
+    plan = context.planSubquery(nested, query).resolveUnknownTypes(context);
     arguments = nested.getArguments();
   }
 
