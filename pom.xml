@@ -22,8 +22,8 @@
     <module>modules/pgwire</module>
     <module>modules/server</module>
     <module>modules/bench</module>
-    <module>modules/cli</module>
     <module>modules/simulator</module>
+    <module>modules/cli</module>
   </modules>
 
   <properties>

@@ -16,6 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>io.kindb</groupId>
+      <artifactId>kindb-simulator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kindb</groupId>
       <artifactId>kindb-server</artifactId>
       <version>${project.version}</version>
     </dependency>

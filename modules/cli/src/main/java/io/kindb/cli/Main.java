@@ -1,6 +1,7 @@
 package io.kindb.cli;
 
 import io.kindb.bench.BenchCommand;
+import io.kindb.simulator.SimulatorCommand;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Option;
       ConfigureCommand.class,
       DecommissionCommand.class,
       CheckCommand.class,
+      SimulatorCommand.class,
       BenchCommand.class
     })
 public final class Main {

@@ -5,7 +5,6 @@ import io.kindb.simulator.run.RunStatistics;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,12 +23,10 @@ public final class SimulatorCommand implements Callable<Integer> {
   private final RunStatistics statistics = new RunStatistics();
   private long failureCount;
 
-  public static void main(String[] arguments) {
-    System.exit(new CommandLine(new SimulatorCommand()).execute(arguments));
-  }
-
   @Override
   public Integer call() {
+    // The log of one replayed seed helps to debug it; that of many seeds would be interleaved.
+    System.setProperty("org.slf4j.simpleLogger.log.io.kindb", seedCount == 1 ? "info" : "off");
     var nextSeed = new AtomicLong(firstSeed);
     LongStream.range(0, seedCount).parallel().forEach(_ -> runSeed(nextSeed.getAndIncrement()));
     statistics.getCounts().forEach((name, count) -> System.out.printf("%,14d  %s%n", count, name));

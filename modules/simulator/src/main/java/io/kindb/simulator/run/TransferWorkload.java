@@ -29,8 +29,9 @@ final class TransferWorkload {
   static List<String> listCreateStatements() {
     return List.of(
         "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL)",
-        "INSERT INTO accounts SELECT id, %d FROM generate_series(1, %d) AS id"
-            .formatted(BALANCE, ACCOUNT_COUNT));
+        IntStream.rangeClosed(1, ACCOUNT_COUNT)
+            .mapToObj(id -> "(%d, %d)".formatted(id, BALANCE))
+            .collect(Collectors.joining(", ", "INSERT INTO accounts VALUES ", "")));
   }
 
   Promise<Unit> runOperation(Client client) {

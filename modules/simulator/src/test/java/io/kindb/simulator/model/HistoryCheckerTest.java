@@ -1,0 +1,75 @@
+package io.kindb.simulator.model;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Table 1 references table 0, and table 2 references table 1. Row n is the only row of table n. */
+class HistoryCheckerTest {
+  private static final Outcome APPLIED = new Outcome.Applied(true);
+  private static final Outcome STILL_CASCADING = new Outcome.Applied(false);
+  private static final Outcome GRANDCHILD = new Outcome.RowFound(2, List.of(1, -1));
+
+  @Test
+  void acceptsDoomedRowUntilItIsSeenToBeGone() {
+    History history = createChain(Action.CASCADE);
+    recordCall(history, new Operation.Delete(0), STILL_CASCADING);
+    recordCall(history, new Operation.ReadRow(2), GRANDCHILD);
+    recordCall(history, new Operation.ReadRow(2), new Outcome.NoRow());
+    HistoryChecker.checkHistory(history);
+    assertRejected(history, new Operation.ReadRow(2), GRANDCHILD);
+  }
+
+  @Test
+  void rejectsOrphanOfCompleteCascade() {
+    History history = createChain(Action.CASCADE);
+    recordCall(history, new Operation.Delete(0), APPLIED);
+    assertRejected(history, new Operation.ReadRow(2), GRANDCHILD);
+  }
+
+  @Test
+  void rejectsDeleteAboveRestrictEdge() {
+    assertRejected(createChain(Action.RESTRICT), new Operation.Delete(0), APPLIED);
+  }
+
+  @Test
+  void rejectsCascadeAcrossSetNullEdge() {
+    History history = createChain(Action.SET_NULL);
+    recordCall(history, new Operation.Delete(0), APPLIED);
+    assertRejected(history, new Operation.ReadRow(2), new Outcome.NoRow());
+  }
+
+  @Test
+  void acceptsUnknownDeleteThatTakesEffectLate() {
+    History history = createChain(Action.CASCADE);
+    recordCall(history, new Operation.Delete(2), new Outcome.Unknown());
+    recordCall(history, new Operation.ReadRow(2), GRANDCHILD);
+    recordCall(history, new Operation.ReadRow(2), new Outcome.NoRow());
+    HistoryChecker.checkHistory(history);
+    assertRejected(history, new Operation.ReadRow(1), new Outcome.NoRow());
+  }
+
+  private static History createChain(Action lastAction) {
+    var schema = new ModelSchema(3, 1, List.of(0, 0, 0, 0, 1, 0));
+    var history =
+        new History(
+            schema,
+            List.of(Action.NONE, Action.NONE, Action.CASCADE, Action.NONE, lastAction, Action.NONE),
+            () -> 0);
+    for (int row = 0; row < 3; row++) {
+      recordCall(history, new Operation.Insert(row, row, List.of(row - 1, -1)), APPLIED);
+    }
+    return history;
+  }
+
+  private static void recordCall(History history, Operation operation, Outcome outcome) {
+    history.beginCall(operation).accept(outcome);
+  }
+
+  private static void assertRejected(History history, Operation operation, Outcome outcome) {
+    recordCall(history, operation, outcome);
+    assertThatThrownBy(() -> HistoryChecker.checkHistory(history))
+        .hasMessageContaining("not linearizable");
+  }
+}
