@@ -1,12 +1,12 @@
 package io.kindb.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.math.BigInteger;
+
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
-import org.junit.jupiter.api.Test;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.UUID;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -14,6 +14,7 @@ import net.jqwik.api.Combinators;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
 
 class ValueCodecTest {
   record ValuePair(DataType type, Object left, Object right) {}
@@ -25,7 +26,9 @@ class ValueCodecTest {
     byte[] right = encodeKey(pair.type, pair.right);
     assertThat(Integer.signum(Arrays.compareUnsigned(left, right))).isEqualTo(expectedOrder);
     if (expectedOrder != 0) {
-      assertThat(Arrays.mismatch(left, right)).as("neither key is a prefix of the other").isLessThan(Math.min(left.length, right.length));
+      assertThat(Arrays.mismatch(left, right))
+          .as("neither key is a prefix of the other")
+          .isLessThan(Math.min(left.length, right.length));
     }
   }
 
@@ -46,12 +49,18 @@ class ValueCodecTest {
     assertThat(encodeKey(DataType.VARCHAR, "a")).isEqualTo(encodeKey(DataType.TEXT, "a"));
     assertThat(encodeKey(DataType.CHAR, "a  ")).isEqualTo(encodeKey(DataType.CHAR, "a"));
     assertThat(encodeKey(DataType.DOUBLE, -0.0)).isEqualTo(encodeKey(DataType.REAL, 0.0));
-    assertThat(encodeKey(DataType.NUMERIC, new BigDecimal("-10.500"))).isEqualTo(encodeKey(DataType.NUMERIC, new BigDecimal("-10.5")));
+    assertThat(encodeKey(DataType.NUMERIC, new BigDecimal("-10.500")))
+        .isEqualTo(encodeKey(DataType.NUMERIC, new BigDecimal("-10.5")));
   }
 
   @Provide
   Arbitrary<ValuePair> generatePairs() {
-    return Arbitraries.of(DataType.class).flatMap(type -> generateValues(type).tuple2().map(values -> new ValuePair(type, values.get1(), values.get2())));
+    return Arbitraries.of(DataType.class)
+        .flatMap(
+            type ->
+                generateValues(type)
+                    .tuple2()
+                    .map(values -> new ValuePair(type, values.get1(), values.get2())));
   }
 
   /** Small alphabets make common prefixes and equal values likely. */
@@ -59,12 +68,22 @@ class ValueCodecTest {
     return switch (type) {
       case BOOLEAN -> Arbitraries.of(true, false);
       case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> Arbitraries.longs();
-      case NUMERIC -> Combinators.combine(Arbitraries.of("", "-"), Arbitraries.strings().withChars("019").ofMinLength(1).ofMaxLength(6), Arbitraries.integers().between(0, 6))
-          .as((sign, digits, scale) -> new BigDecimal(new BigInteger(sign + digits), scale));
+      case NUMERIC ->
+          Combinators.combine(
+                  Arbitraries.of("", "-"),
+                  Arbitraries.strings().withChars("019").ofMinLength(1).ofMaxLength(6),
+                  Arbitraries.integers().between(0, 6))
+              .as((sign, digits, scale) -> new BigDecimal(new BigInteger(sign + digits), scale));
       case REAL, DOUBLE -> Arbitraries.doubles().withStandardSpecialValues().withSpecialValue(-0.0);
-      case TEXT, VARCHAR, CHAR, JSONB -> Arbitraries.of("a", " ", "\1", "é", "Ａ", "😀").list().ofMaxSize(4).map(parts -> String.join("", parts));
-      case BYTEA -> Arbitraries.bytes().between((byte) -1, (byte) 2).array(byte[].class).ofMaxSize(4);
-      case UUID -> Arbitraries.longs().tuple2().map(halves -> new UUID(halves.get1(), halves.get2()));
+      case TEXT, VARCHAR, CHAR, JSONB ->
+          Arbitraries.of("a", " ", "\1", "é", "Ａ", "😀")
+              .list()
+              .ofMaxSize(4)
+              .map(parts -> String.join("", parts));
+      case BYTEA ->
+          Arbitraries.bytes().between((byte) -1, (byte) 2).array(byte[].class).ofMaxSize(4);
+      case UUID ->
+          Arbitraries.longs().tuple2().map(halves -> new UUID(halves.get1(), halves.get2()));
     };
   }
 
@@ -73,14 +92,18 @@ class ValueCodecTest {
       case Boolean left -> left.compareTo((Boolean) pair.right);
       case Long left -> left.compareTo((Long) pair.right);
       case BigDecimal left -> left.compareTo((BigDecimal) pair.right);
-      case Double left -> left.doubleValue() == (Double) pair.right ? 0 : left.compareTo((Double) pair.right);
+      case Double left ->
+          left.doubleValue() == (Double) pair.right ? 0 : left.compareTo((Double) pair.right);
       case byte[] left -> Arrays.compareUnsigned(left, (byte[]) pair.right);
-      default -> Arrays.compare(getCodePoints(pair.type, pair.left), getCodePoints(pair.type, pair.right));
+      default ->
+          Arrays.compare(getCodePoints(pair.type, pair.left), getCodePoints(pair.type, pair.right));
     };
   }
 
   private static int[] getCodePoints(DataType type, Object value) {
-    return (type == DataType.CHAR ? value.toString().stripTrailing() : value.toString()).codePoints().toArray();
+    return (type == DataType.CHAR ? value.toString().stripTrailing() : value.toString())
+        .codePoints()
+        .toArray();
   }
 
   private static byte[] encodeKey(DataType type, Object value) {

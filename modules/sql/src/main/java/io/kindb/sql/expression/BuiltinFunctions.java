@@ -37,6 +37,7 @@ public final class BuiltinFunctions {
     DateTimeFields.register(registry);
     ArrayFunctions.register(registry);
     JsonFunctions.register(registry);
+    SessionFunctions.register(registry);
     Aggregates.register(registry);
     registry.markUnsupported(List.of(UNSUPPORTED_NAMES.split("\\s+")));
     return registry;

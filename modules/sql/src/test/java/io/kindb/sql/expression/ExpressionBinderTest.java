@@ -2,13 +2,14 @@ package io.kindb.sql.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.Map;
-import io.kindb.catalog.SqlException;
-import io.kindb.sql.parser.SqlParser;
-import io.kindb.catalog.SqlState;
-import io.kindb.sql.type.SqlType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,14 +17,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpressionBinderTest {
   private static final Map<String, BoundExpression> COLUMNS =
-      Map.of("id", new BoundColumn(0, SqlType.INTEGER, -1), "title", new BoundColumn(1, SqlType.VARCHAR, -1), "created", new BoundColumn(2, SqlType.TIMESTAMPTZ, -1));
+      Map.of(
+          "id",
+          new BoundColumn(0, SqlType.INTEGER, -1),
+          "title",
+          new BoundColumn(1, SqlType.VARCHAR, -1),
+          "created",
+          new BoundColumn(2, SqlType.TIMESTAMPTZ, -1));
 
   private final ParameterTypes parameterTypes = new ParameterTypes(new int[0]);
   private final ExpressionBinder binder =
-      new ExpressionBinder(ExpressionEvaluator.REGISTRY, parameterTypes, node -> node instanceof Expression.ColumnReference column ? COLUMNS.get(column.name()) : null);
+      new ExpressionBinder(
+          ExpressionEvaluator.REGISTRY,
+          parameterTypes,
+          node ->
+              node instanceof Expression.ColumnReference column
+                  ? COLUMNS.get(column.name())
+                  : null);
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', textBlock = """
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
       id = $1; [INTEGER]
       title = $1; [TEXT]
       id = ANY ($1); [INTEGER_ARRAY]
@@ -41,13 +57,21 @@ class ExpressionBinderTest {
   @Test
   void rejectsParameterWithoutType() {
     bind("id = $2");
-    assertThatThrownBy(parameterTypes::getResolvedTypes).hasMessage("could not determine data type of parameter $1");
+    assertThatThrownBy(parameterTypes::getResolvedTypes)
+        .hasMessage("could not determine data type of parameter $1");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id = 5000000000", "id < 1::int2", "title = 'a'::text", "created > '2024-01-01 00:00Z'"})
+  @ValueSource(
+      strings = {
+        "id = 5000000000",
+        "id < 1::int2",
+        "title = 'a'::text",
+        "created > '2024-01-01 00:00Z'"
+      })
   void comparesBareColumnWithConstant(String sql) {
-    assertThat(((BoundComparison) bind(sql)).operands()).hasExactlyElementsOfTypes(BoundColumn.class, BoundConstant.class);
+    assertThat(((BoundComparison) bind(sql)).operands())
+        .hasExactlyElementsOfTypes(BoundColumn.class, BoundConstant.class);
   }
 
   @Test
@@ -79,24 +103,45 @@ class ExpressionBinderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'NaN'::numeric", "ln(2.0)", "'{{1}}'::int[]", "'10:00'::time", "'aa' ~ '(a)\\1'", "to_tsvector('a')", "'a' COLLATE \"de_DE\"", "'now'::date"})
+  @ValueSource(
+      strings = {
+        "'NaN'::numeric",
+        "ln(2.0)",
+        "'{{1}}'::int[]",
+        "'10:00'::time",
+        "'aa' ~ '(a)\\1'",
+        "to_tsvector('a')",
+        "'a' COLLATE \"de_DE\"",
+        "'now'::date"
+      })
   void reportsUnsupportedFeature(String sql) {
     assertThat(ExpressionEvaluator.describeResult(sql)).isEqualTo("error 0A000");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"repeat('ab', 2000000000)", "lpad('a', 2000000000)", "replace(repeat('a', 100000), 'a', repeat('b', 100000))", "repeat('[', 100000)::jsonb"})
+  @ValueSource(
+      strings = {
+        "repeat('ab', 2000000000)",
+        "lpad('a', 2000000000)",
+        "replace(repeat('a', 100000), 'a', repeat('b', 100000))",
+        "repeat('[', 100000)::jsonb"
+      })
   void boundsResultSize(String sql) {
     assertThat(ExpressionEvaluator.describeResult(sql)).isEqualTo("error 54000");
   }
 
   @Test
   void boundsRegularExpressionSize() {
-    assertThat(ExpressionEvaluator.describeResult("'a' ~ '((a{1000}){1000}){1000}'")).isEqualTo("error 2201B");
+    assertThat(ExpressionEvaluator.describeResult("'a' ~ '((a{1000}){1000}){1000}'"))
+        .isEqualTo("error 2201B");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
       count; ARRAY[1, NULL, 3]; bigint <2>
       count; ARRAY[]::int[]; bigint <0>
       sum; ARRAY[2147483647, 1]; bigint <2147483648>
@@ -111,10 +156,14 @@ class ExpressionBinderTest {
       """)
   void aggregatesElements(String name, String arraySql, String expected) {
     var array = (BoundConstant) bind(arraySql);
-    BoundAggregate aggregate = binder.getCalls().resolveAggregate(name, List.of(new BoundColumn(0, array.type().getElementType(), -1)));
+    BoundAggregate aggregate =
+        binder
+            .getCalls()
+            .resolveAggregate(name, List.of(new BoundColumn(0, array.type().getElementType(), -1)));
     Accumulator accumulator = aggregate.createAccumulator();
     ((List<?>) array.value()).forEach(element -> accumulator.add(new Object[] {element}));
-    assertThat(ExpressionEvaluator.describeValue(aggregate.type(), accumulator.getResult())).isEqualTo(expected);
+    assertThat(ExpressionEvaluator.describeValue(aggregate.type(), accumulator.getResult()))
+        .isEqualTo(expected);
   }
 
   private BoundExpression bind(String sql) {
@@ -123,6 +172,8 @@ class ExpressionBinderTest {
 
   private void assertTooComplex(Expression node) {
     assertThatThrownBy(() -> binder.bind(node))
-        .isInstanceOfSatisfying(SqlException.class, error -> assertThat(error.getSqlState()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX));
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX));
   }
 }

@@ -1,9 +1,9 @@
 package io.kindb.sql.expression;
 
-import java.util.List;
-import java.nio.charset.StandardCharsets;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares types, values and SQLSTATEs with results recorded from PostgreSQL. */
 class ExpressionConformanceTest {
   @ParameterizedTest
-  @ValueSource(strings = {"numbers", "casts", "predicates", "strings", "datetime", "arrays", "jsonb"})
+  @ValueSource(
+      strings = {"numbers", "casts", "predicates", "strings", "datetime", "arrays", "jsonb"})
   void matchesPostgres(String topic) throws IOException {
     var assertions = new SoftAssertions();
     for (String line : readCases(topic)) {
@@ -22,8 +23,12 @@ class ExpressionConformanceTest {
   }
 
   private static List<String> readCases(String topic) throws IOException {
-    try (InputStream input = ExpressionConformanceTest.class.getResourceAsStream("/expressions/" + topic + ".txt")) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> !line.startsWith("#")).toList();
+    try (InputStream input =
+        ExpressionConformanceTest.class.getResourceAsStream("/expressions/" + topic + ".txt")) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> !line.startsWith("#"))
+          .toList();
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.kindb.sql.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
@@ -13,11 +14,14 @@ final class ExpressionEvaluator {
   static final ZoneId ZONE = ZoneId.of("America/New_York");
   static final FunctionRegistry REGISTRY = BuiltinFunctions.createRegistry();
   static final EvaluationContext CONTEXT =
-      (EvaluationContext) Proxy.newProxyInstance(EvaluationContext.class.getClassLoader(), new Class<?>[] {EvaluationContext.class},
-          (_, method, _) -> {
-            assertThat(method.getName()).isEqualTo("getTimeZone");
-            return ZONE;
-          });
+      (EvaluationContext)
+          Proxy.newProxyInstance(
+              EvaluationContext.class.getClassLoader(),
+              new Class<?>[] {EvaluationContext.class},
+              (_, method, _) -> {
+                assertThat(method.getName()).isEqualTo("getTimeZone");
+                return ZONE;
+              });
 
   private ExpressionEvaluator() {}
 
@@ -41,6 +45,8 @@ final class ExpressionEvaluator {
   }
 
   static String describeValue(SqlType type, Object value) {
-    return type.getSqlName() + " " + (value == null ? "NULL" : "<" + TypeCodec.of(type).formatText(value, ZONE) + ">");
+    return type.getSqlName()
+        + " "
+        + (value == null ? "NULL" : "<" + TypeCodec.of(type).formatText(value, ZONE) + ">");
   }
 }

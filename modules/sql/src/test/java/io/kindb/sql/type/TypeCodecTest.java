@@ -1,16 +1,16 @@
 package io.kindb.sql.type;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Arrays;
-import io.kindb.runtime.ByteWriter;
-import java.util.HexFormat;
-import io.kindb.catalog.SqlException;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.runtime.ByteWriter;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 
@@ -39,10 +39,18 @@ class TypeCodecTest {
       var mutatedText = new StringBuilder(text);
       for (int editCount = 1 + random.nextInt(3); editCount > 0; editCount--) {
         int start = random.nextInt(mutatedText.length() + 1);
-        mutatedText.replace(start, start + random.nextInt(3), String.valueOf(alphabet.charAt(random.nextInt(alphabet.length()))).repeat(random.nextInt(5)));
+        mutatedText.replace(
+            start,
+            start + random.nextInt(3),
+            String.valueOf(alphabet.charAt(random.nextInt(alphabet.length())))
+                .repeat(random.nextInt(5)));
       }
-      assertClean(codec, mutatedText.toString(), () -> codec.parseText(mutatedText.toString(), ZONE));
-      byte[] bytes = Arrays.copyOf(HexFormat.of().parseHex(binaryHex), Math.max(1, binaryHex.length() / 2 + random.nextInt(-1, 2)));
+      assertClean(
+          codec, mutatedText.toString(), () -> codec.parseText(mutatedText.toString(), ZONE));
+      byte[] bytes =
+          Arrays.copyOf(
+              HexFormat.of().parseHex(binaryHex),
+              Math.max(1, binaryHex.length() / 2 + random.nextInt(-1, 2)));
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       assertClean(codec, HexFormat.of().formatHex(bytes), () -> codec.parseBinary(bytes));
     }

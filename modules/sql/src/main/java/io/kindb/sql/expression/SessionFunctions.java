@@ -1,0 +1,73 @@
+package io.kindb.sql.expression;
+
+import static io.kindb.sql.type.SqlType.ANY;
+import static io.kindb.sql.type.SqlType.BOOLEAN;
+import static io.kindb.sql.type.SqlType.NAME;
+import static io.kindb.sql.type.SqlType.NAME_ARRAY;
+import static io.kindb.sql.type.SqlType.REGTYPE;
+import static io.kindb.sql.type.SqlType.TEXT;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.type.ObjectReference;
+import java.util.List;
+
+/** The functions that describe the session and its settings. */
+final class SessionFunctions {
+  private static final String USER_SCHEMA = "public";
+
+  private SessionFunctions() {}
+
+  static void register(FunctionRegistry registry) {
+    for (String name : List.of("current_user", "session_user")) {
+      registry.addStable(
+          Signature.of(name, NAME), arguments -> arguments.getContext().getUserName());
+    }
+    for (String name : List.of("current_database", "current_catalog")) {
+      registry.addStable(
+          Signature.of(name, NAME), arguments -> arguments.getContext().getDatabaseName());
+    }
+    registry.addStable(Signature.of("current_schema", NAME), _ -> USER_SCHEMA);
+    registry.addStable(
+        Signature.of("current_schemas", NAME_ARRAY, BOOLEAN),
+        arguments ->
+            arguments.getBoolean(0) ? List.of("pg_catalog", USER_SCHEMA) : List.of(USER_SCHEMA));
+    registry.addStable(
+        Signature.of("version", TEXT),
+        arguments -> "PostgreSQL " + getSetting(arguments, "server_version"));
+    registry.addStable(
+        Signature.of("current_setting", TEXT, TEXT),
+        arguments -> getSetting(arguments, arguments.getText(0)));
+    registry.addStable(
+        Signature.of("current_setting", TEXT, TEXT, BOOLEAN),
+        arguments ->
+            arguments.getBoolean(1)
+                ? arguments.getContext().findSetting(arguments.getText(0))
+                : getSetting(arguments, arguments.getText(0)));
+    registry.addVolatile(
+        Signature.of("set_config", TEXT, TEXT, TEXT, BOOLEAN),
+        arguments -> {
+          arguments
+              .getContext()
+              .changeSetting(arguments.getText(0), arguments.getText(1), arguments.getBoolean(2));
+          return getSetting(arguments, arguments.getText(0));
+        });
+    registry.addNullAccepting(
+        Signature.of("pg_typeof", REGTYPE, ANY),
+        arguments ->
+            new ObjectReference(arguments.getType(0).getOid(), arguments.getType(0).getSqlName()));
+    registry.addImmutable(
+        Signature.of("quote_ident", TEXT, TEXT),
+        arguments -> Identifiers.quoteIdentifier(arguments.getText(0)));
+  }
+
+  private static String getSetting(Arguments arguments, String name) {
+    String value = arguments.getContext().findSetting(name);
+    if (value == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    }
+    return value;
+  }
+}
