@@ -48,6 +48,13 @@ class CatalogChangeTest extends IntegrityTestBase {
   }
 
   @Test
+  void repeatableReadOnStaleNodeStartsUnderNewVersion() {
+    cluster.installCatalog(catalog.addTable("labels"));
+    client.transaction = client.database.beginTransaction(IsolationLevel.REPEATABLE_READ);
+    assertThat(selectAll("labels")).isEmpty();
+  }
+
+  @Test
   void nodeBelowMinimumVersionRefuses() {
     client.minCatalogVersion = 2;
     client.expectError(SERIALIZATION_FAILURE, Statements.selectAll("users"));

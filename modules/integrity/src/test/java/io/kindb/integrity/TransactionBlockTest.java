@@ -15,6 +15,7 @@ import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.WriteQuota;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TransactionBlockTest extends IntegrityTestBase {
@@ -155,6 +156,18 @@ class TransactionBlockTest extends IntegrityTestBase {
     client.awaitError(
         FOREIGN_KEY_VIOLATION,
         client.transaction.setConstraints(client.getSettings(), List.of(), false));
+  }
+
+  @Test
+  void deleteOfChildrenAndThenParentCommitsWithoutReads() {
+    startTracker();
+    client.execute(insertRows("holds", 50, number -> new Integer[] {number, 111}));
+    client.begin();
+    IntStream.rangeClosed(1, 50).forEach(id -> client.execute(deleteRow("holds", id)));
+    client.execute(deleteRow("tasks", 111));
+    client.gate.takeRequestNames();
+    client.commit();
+    assertThat(client.gate.takeRequestNames()).containsOnly("Prepare", "Resolve");
   }
 
   @Test

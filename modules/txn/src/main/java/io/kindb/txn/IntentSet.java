@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * was lost.
  */
 public final class IntentSet {
-  private static final long RENEWAL_INTERVAL_MILLIS = 1_500;
+  private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
 
   /** A row to lock. */
   public record Target(byte[] key, LockMode mode) {}
@@ -113,15 +113,17 @@ public final class IntentSet {
   }
 
   private void scheduleRenewal() {
+    if (closed) {
+      return;
+    }
     renewalTimer =
         gateway
             .loop()
             .schedule(
                 RENEWAL_INTERVAL_MILLIS,
-                () -> {
-                  scheduleRenewal();
-                  Parallel.forEach(List.copyOf(intents.values()), this::renew);
-                });
+                () ->
+                    Parallel.forEach(List.copyOf(intents.values()), this::renew)
+                        .andFinally(this::scheduleRenewal));
   }
 
   /** A renewal that arrives after the intent has ended acquires a new one, which is not needed. */

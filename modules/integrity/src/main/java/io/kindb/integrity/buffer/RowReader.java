@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads rows as the transaction sees them: a key that it has written hides the committed row. */
 public final class RowReader {
-  private static final int FIRST_PAGE_SIZE = 32;
+  /** A lookup starts with a small page, since its first row often decides it. */
+  public static final int FIRST_PAGE_SIZE = 32;
 
   private final KeyReader keys;
   private final WriteBuffer buffer;
@@ -111,10 +112,10 @@ public final class RowReader {
     return readPage(table, index, range, FIRST_PAGE_SIZE, matches);
   }
 
-  /** Continues after a page, with up to {@code limit} entries of its remainder. */
+  /** Continues after a page, with a page of the largest size. */
   public Promise<KeyMatches> matchNextPage(
-      TableSchema table, IndexSchema index, KeyRange remainder, int limit) {
-    return readPage(table, index, remainder, limit, new KeyMatches());
+      TableSchema table, IndexSchema index, KeyRange remainder) {
+    return readPage(table, index, remainder, KeyCursor.MAX_PAGE_SIZE, new KeyMatches());
   }
 
   /** Opens a scan. It sees the changes that are buffered now, and no later ones. */

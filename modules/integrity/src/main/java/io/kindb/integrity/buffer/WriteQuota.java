@@ -22,6 +22,7 @@ public final class WriteQuota {
   private final AtomicLong nodeUsageBytes;
   private final long nodeBudgetBytes;
   private long reservedBytes;
+  private boolean released;
 
   public WriteQuota(AtomicLong nodeUsageBytes, long nodeBudgetBytes) {
     this.nodeUsageBytes = nodeUsageBytes;
@@ -43,7 +44,7 @@ public final class WriteQuota {
     }
     long heapBytes = rowCount * HEAP_BYTES_PER_ROW + byteCount * HEAP_BYTES_PER_ENCODED_BYTE;
     long missingBytes = heapBytes - reservedBytes;
-    if (missingBytes < RESERVATION_UNIT_BYTES) {
+    if (missingBytes < RESERVATION_UNIT_BYTES || released) {
       return;
     }
     if (heapBytes > nodeBudgetBytes) {
@@ -58,7 +59,9 @@ public final class WriteQuota {
     reservedBytes = heapBytes;
   }
 
+  /** A statement that is still unwinding reserves nothing afterwards. */
   void release() {
+    released = true;
     if (reservedBytes > 0) {
       nodeUsageBytes.addAndGet(-reservedBytes);
       reservedBytes = 0;

@@ -63,15 +63,15 @@ final class CommitPlan {
     requireAbsent(prefix);
   }
 
-  void requireNoEntries(byte[] prefix) {
-    rangeConditions.add(new Condition.NoEntries(prefix, List.of()));
+  void requireNoEntries(byte[] prefix, List<byte[]> ignoredEntryKeys) {
+    rangeConditions.add(new Condition.NoEntries(prefix, ignoredEntryKeys));
   }
 
   /**
    * Requires that {@code prefix} has no entries but those that were read, and removes stale ones.
    */
   void requireNoOtherEntries(byte[] prefix, KeyMatches matches) {
-    rangeConditions.add(new Condition.NoEntries(prefix, matches.getEntryKeys()));
+    requireNoEntries(prefix, matches.getEntryKeys());
     staleEntryKeys.addAll(matches.getStaleEntryKeys());
   }
 

@@ -2,7 +2,6 @@ package io.kindb.integrity.constraint;
 
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
-import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowChange.Kind;
@@ -15,6 +14,7 @@ import io.kindb.txn.IntentSet;
 import io.kindb.txn.RetryException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One check of a range of buffered changes. The parts run in parallel. If several fail, the error
@@ -27,15 +27,15 @@ public final class ConstraintChecker {
   private final IntentSet intents;
   private final List<RowDelta> deltas;
   private final CommitPlan plan = new CommitPlan();
+  private @Nullable PendingCascades ownCascades;
 
   public ConstraintChecker(WriteScope scope, CheckRequest request, IntentSet intents) {
     this.scope = scope;
     this.intents = intents;
     deltas = scope.buffer().collectDeltas(scope.schema(), request.startPosition());
-    this.request =
-        request.isOptimistic() && needsProbe()
-            ? request.withMode(CheckMode.VERIFIED_COMMIT)
-            : request;
+    // A probe is expensive enough to be run once, so nothing is assumed beside it.
+    boolean verifies = request.isOptimistic() && hasProbeRoot();
+    this.request = verifies ? request.withMode(CheckMode.VERIFIED_COMMIT) : request;
   }
 
   public List<RowDelta> getDeltas() {
@@ -53,11 +53,10 @@ public final class ConstraintChecker {
   /** Fails with a violation or a {@link RetryException}. A commit check may leave intents held. */
   public Promise<Unit> checkConstraints() {
     deltas.forEach(ConstraintChecker::checkTableState);
-    var removedKeys = new RemovedKeyCheck(scope, request, plan, deltas);
     return Promise.all(
             List.of(
                 Promise.start(() -> new UniqueCheck(scope, request, plan).checkDeltas(deltas)),
-                Promise.start(() -> checkRemovals(removedKeys)),
+                Promise.start(this::checkRemovals),
                 Promise.start(() -> new ReferenceCheck(scope, request, plan).checkDeltas(deltas))))
         .map(_ -> Unit.VALUE);
   }
@@ -78,69 +77,65 @@ public final class ConstraintChecker {
     }
   }
 
-  /**
-   * Without a probe, the condition that a blocking edge has no entries decides a delete. That
-   * requires all such edges to be directly below the root, and no buffered row that could use them.
-   */
-  private boolean needsProbe() {
+  private boolean hasProbeRoot() {
     for (RowDelta delta : deltas) {
-      if (isProbeRoot(delta)) {
-        for (Edge edge : delta.table().getChildEdges()) {
-          boolean keyUnknown =
-              delta.oldRow() == null && !edge.getForeignKey().referencesPrimaryKey();
-          if (scope.buffer().hasLiveRows()
-              || DeleteProbe.leadsToBlockingEdge(edge)
-              || (keyUnknown && edge.getDeleteBehavior().isBlocking())) {
-            return true;
-          }
-        }
+      if (isProbeRoot(delta, true)) {
+        return true;
       }
     }
     return false;
   }
 
-  private static boolean isProbeRoot(RowDelta delta) {
-    return delta.change().kind().createsTombstone() && delta.table().reachesBlockingEdge();
-  }
-
-  private Promise<Unit> checkRemovals(RemovedKeyCheck removedKeys) {
-    var probeRoots = new ArrayList<RowDelta>(0);
-    for (RowDelta delta : deltas) {
-      if (isProbeRoot(delta) && request.isOptimistic()) {
-        requireNoBlockers(delta);
-      } else if (isProbeRoot(delta)) {
-        probeRoots.add(delta);
+  /**
+   * Returns whether a delete needs an intent and a probe. It does not if conditions on its own
+   * reverse-index ranges decide it: all blocking edges are directly below the row, and no cascade
+   * of this transaction can excuse a reference on them.
+   */
+  private boolean isProbeRoot(RowDelta delta, boolean optimistic) {
+    Kind kind = delta.change().kind();
+    if (!kind.createsTombstone() || !delta.table().reachesBlockingEdge()) {
+      return false;
+    }
+    for (Edge edge : delta.table().getChildEdges()) {
+      boolean needsRow =
+          kind == Kind.BLIND_DELETE && !(optimistic && edge.getForeignKey().referencesPrimaryKey());
+      if (DeleteProbe.leadsToBlockingEdge(edge)
+          || (edge.getDeleteBehavior().isBlocking() && (needsRow || mayBeExcused(edge)))) {
+        return true;
       }
     }
-    if (probeRoots.isEmpty() && !removedKeys.isNeeded()) {
-      return Promise.done();
+    return false;
+  }
+
+  private boolean mayBeExcused(Edge edge) {
+    if (ownCascades == null) {
+      ownCascades = new PendingCascades(scope.schema(), scope.buffer());
+    }
+    return ownCascades.affectsRead(edge.getChild());
+  }
+
+  private Promise<Unit> checkRemovals() {
+    var probeRoots = new ArrayList<RowDelta>(0);
+    var removedKeys = new RemovedKeyCheck(scope, request, plan, deltas);
+    for (RowDelta delta : deltas) {
+      if (isProbeRoot(delta, request.isOptimistic())) {
+        probeRoots.add(delta);
+      } else {
+        removedKeys.addDelta(delta);
+      }
+    }
+    if (probeRoots.isEmpty() && !removedKeys.hasEdge(this::mayBeExcused)) {
+      return removedKeys.checkKeys();
     }
     Promise<Unit> locked = request.isCommit() ? acquireIntents() : Promise.done();
     return locked.then(_ -> runProbe(probeRoots)).then(_ -> removedKeys.checkKeys());
-  }
-
-  private void requireNoBlockers(RowDelta root) {
-    byte[] key = root.change().key();
-    Row row = root.oldRow();
-    for (Edge edge : root.table().getChildEdges()) {
-      if (edge.getDeleteBehavior().isBlocking()) {
-        byte[] prefix =
-            row != null
-                ? edge.computeChildrenPrefix(row.values())
-                : Keys.replaceHeader(
-                    key, Keys.getPartitionId(key), edge.getReverseIndex().getIndex().id());
-        if (prefix != null) {
-          plan.requireNoEntries(prefix);
-        }
-      }
-    }
   }
 
   /** A root with no blocking edge needs an intent too, since its cascade may excuse a blocker. */
   private Promise<Unit> acquireIntents() {
     var targets = new ArrayList<IntentSet.Target>();
     for (RowDelta delta : deltas) {
-      if (isProbeRoot(delta)
+      if (isProbeRoot(delta, request.isOptimistic())
           || (delta.change().kind().createsTombstone() && Edges.hasCascadeSteps(delta.table()))) {
         targets.add(new IntentSet.Target(delta.change().key(), LockMode.EXCLUSIVE));
       }

@@ -11,7 +11,7 @@ import io.kindb.integrity.buffer.KeyMatches;
 import io.kindb.integrity.buffer.RowReader;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.txn.Parallel;
+import io.kindb.txn.read.KeyCursor;
 import io.kindb.txn.read.KeyRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -32,8 +32,7 @@ import org.jspecify.annotations.Nullable;
  * with its size. The exception is a cycle of tables, whose visited keys must be remembered.
  */
 final class DeleteProbe {
-  private static final int PAGES_PER_ROUND = 128;
-  private static final int PAGE_SIZE = 256;
+  private static final int MAX_ENTRIES_PER_ROUND = 16_384;
   private static final int MAX_VISITED_KEY_COUNT = 2_000_000;
 
   /** The references to {@code parent} on one edge: those in {@code remainder}, or else all. */
@@ -73,11 +72,14 @@ final class DeleteProbe {
   Promise<Unit> run() {
     return Promise.repeatWhile(
         () -> {
-          var round = new ArrayList<Task>();
-          while (round.size() < PAGES_PER_ROUND && !tasks.isEmpty()) {
-            round.add(tasks.pop());
+          var pages = new ArrayList<Promise<Unit>>();
+          for (int entryCount = 0; entryCount < MAX_ENTRIES_PER_ROUND && !tasks.isEmpty(); ) {
+            Task task = tasks.pop();
+            entryCount +=
+                task.remainder == null ? RowReader.FIRST_PAGE_SIZE : KeyCursor.MAX_PAGE_SIZE;
+            pages.add(Promise.start(() -> runTask(task)));
           }
-          return Parallel.forEach(round, this::runTask).map(_ -> !tasks.isEmpty());
+          return Promise.all(pages).map(_ -> !tasks.isEmpty());
         });
   }
 
@@ -86,7 +88,7 @@ final class DeleteProbe {
     IndexSchema index = task.edge.getReverseIndex();
     if (task.remainder != null) {
       return reader
-          .matchNextPage(childTable, index, task.remainder, PAGE_SIZE)
+          .matchNextPage(childTable, index, task.remainder)
           .then(page -> handlePage(task, page));
     }
     byte[] prefix = task.edge.computeChildrenPrefix(task.parent.values());

@@ -127,7 +127,7 @@ final class ReferenceCheck {
         continue;
       }
       if (request.isOptimistic()) {
-        plan.requireNoEntries(prefix);
+        plan.requireNoEntries(prefix, List.of());
       } else {
         getGraph().addAncestors(table, newRow);
       }

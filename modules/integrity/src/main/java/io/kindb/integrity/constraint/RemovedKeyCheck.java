@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowChange.Kind;
 import io.kindb.integrity.buffer.RowDelta;
 import io.kindb.integrity.buffer.RowReader;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Parallel;
@@ -19,12 +21,15 @@ import io.kindb.txn.read.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the referenced keys that a transaction removes without a tombstone: by an update, or by a
- * delete whose cascade it has expanded. No reference to such a key may remain, unless the action is
- * NO ACTION and another row has taken the key. The commit requires that no entry has been added.
+ * Checks the direct references to keys that a transaction removes, by an update or by a delete that
+ * needs no probe. No reference may remain, unless a tombstone will delete or null it, or the action
+ * is NO ACTION and another row has taken the key. The commit requires that no entry has been added.
  */
 final class RemovedKeyCheck {
   private record RemovedKey(
@@ -33,47 +38,94 @@ final class RemovedKeyCheck {
   private final WriteScope scope;
   private final CheckRequest request;
   private final CommitPlan plan;
+  private final List<RowDelta> deltas;
   private final List<RemovedKey> removedKeys = new ArrayList<>(0);
 
   RemovedKeyCheck(WriteScope scope, CheckRequest request, CommitPlan plan, List<RowDelta> deltas) {
     this.scope = scope;
     this.request = request;
     this.plan = plan;
-    for (RowDelta delta : deltas) {
-      Row oldRow = delta.oldRow();
-      Kind kind = delta.change().kind();
-      if (oldRow != null
-          && (kind == Kind.PUT || kind == Kind.REMOVE)
-          && delta.changesKeyColumns()) {
-        addRemovedKeys(delta, oldRow);
-      }
+    this.deltas = deltas;
+  }
+
+  void addDelta(RowDelta delta) {
+    Row oldRow = delta.oldRow();
+    if (delta.change().kind() == Kind.BLIND_DELETE) {
+      requireNoBlockers(delta.table(), delta.change().key());
+    } else if (oldRow != null && delta.changesKeyColumns()) {
+      addRemovedKeys(delta, oldRow);
     }
   }
 
-  boolean isNeeded() {
-    return !removedKeys.isEmpty();
+  boolean hasEdge(Predicate<Edge> predicate) {
+    return !removedKeys.isEmpty() && removedKeys.stream().map(RemovedKey::edge).anyMatch(predicate);
   }
 
   Promise<Unit> checkKeys() {
-    return Parallel.forEach(removedKeys, this::checkKey);
+    if (removedKeys.isEmpty() || !request.isOptimistic()) {
+      return Parallel.forEach(removedKeys, this::checkKey);
+    }
+    NavigableSet<byte[]> replacedEntries = collectReplacedEntries();
+    return Parallel.forEach(removedKeys, key -> assumeNoChildren(key, replacedEntries));
+  }
+
+  /** The row was not read, but its key is the prefix of its children's entries. */
+  private void requireNoBlockers(TableSchema table, byte[] key) {
+    for (Edge edge : table.getChildEdges()) {
+      if (edge.getDeleteBehavior().isBlocking()) {
+        int indexId = edge.getReverseIndex().getIndex().id();
+        plan.requireNoEntries(
+            Keys.replaceHeader(key, Keys.getPartitionId(key), indexId), List.of());
+      }
+    }
   }
 
   private void addRemovedKeys(RowDelta delta, Row oldRow) {
     Row newRow = delta.getNewRow();
-    boolean sameRow = newRow != null && newRow.creationStamp() == oldRow.creationStamp();
-    boolean updated = sameRow || delta.change().rekeyed();
+    Row updatedRow =
+        newRow != null && newRow.creationStamp() == oldRow.creationStamp() ? newRow : null;
+    boolean updated = updatedRow != null || delta.change().rekeyed();
+    boolean checksActions = request.isCommit() && !delta.change().kind().createsTombstone();
     for (Edge edge : delta.table().getChildEdges()) {
       DeleteBehavior behavior = updated ? Edges.getUpdateBehavior(edge) : edge.getDeleteBehavior();
-      byte[] prefix = edge.computeChildrenPrefix(oldRow.values());
-      if (prefix != null
-          && !(newRow != null
-              && sameRow
-              && Arrays.equals(prefix, edge.computeChildrenPrefix(newRow.values())))
-          && (request.isBlocking(edge, behavior)
-              || (request.isCommit() && Edges.isCascadeStep(behavior)))) {
-        removedKeys.add(new RemovedKey(delta, oldRow, edge, behavior, prefix));
+      if (request.isBlocking(edge, behavior) || (checksActions && Edges.isCascadeStep(behavior))) {
+        byte[] prefix = edge.computeChildrenPrefix(oldRow.values());
+        if (prefix != null
+            && (updatedRow == null
+                || !Arrays.equals(prefix, edge.computeChildrenPrefix(updatedRow.values())))) {
+          removedKeys.add(new RemovedKey(delta, oldRow, edge, behavior, prefix));
+        }
       }
     }
+  }
+
+  /** Returns the stored references of the rows that the transaction has written. */
+  private NavigableSet<byte[]> collectReplacedEntries() {
+    var entryKeys = new TreeSet<byte[]>(Bytes.ORDER);
+    for (RowDelta delta : deltas) {
+      Row oldRow = delta.oldRow();
+      for (Edge edge : delta.table().getParentEdges()) {
+        byte[] entryKey = oldRow == null ? null : edge.getReverseIndex().computeEntryKey(oldRow);
+        if (entryKey != null) {
+          entryKeys.add(entryKey);
+        }
+      }
+    }
+    return entryKeys;
+  }
+
+  /** Unless the transaction's own rows reference the key, a condition replaces the read. */
+  private Promise<Unit> assumeNoChildren(RemovedKey key, NavigableSet<byte[]> replacedEntries) {
+    KeyRange range = KeyRange.forPrefix(key.prefix, key.edge.getChild().getId());
+    if (!scope
+        .buffer()
+        .findRows(key.edge.getChild(), key.edge.getReverseIndex(), range)
+        .isEmpty()) {
+      return checkKey(key);
+    }
+    plan.requireNoEntries(
+        key.prefix, List.copyOf(replacedEntries.subSet(range.startKey(), range.endKey())));
+    return Promise.done();
   }
 
   /**

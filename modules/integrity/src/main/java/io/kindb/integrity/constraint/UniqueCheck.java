@@ -76,7 +76,7 @@ final class UniqueCheck {
         if (prefix != null
             && request.isOptimistic()
             && countOwnRows(delta.table(), index, prefix) == 1) {
-          plan.requireNoEntries(prefix);
+          plan.requireNoEntries(prefix, List.of());
         } else if (prefix != null) {
           claims.add(new Claim(delta, row, index, prefix));
         }

@@ -186,9 +186,7 @@ final class StatementRun<T> {
   private boolean prepareRetry(Reason reason) {
     boolean canRunBody = bodyAttempt == null || !bodyAttempt.isRetryDisabled();
     if (reason == Reason.READ_RESTART) {
-      if (isRepeatableRead()) {
-        state.recordSnapshotLoss();
-      }
+
       return canRunBody && !isRepeatableRead();
     }
     optimistic &=

@@ -23,7 +23,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
-import io.kindb.txn.RetryException;
 import io.kindb.txn.read.KeyReader;
 import io.kindb.txn.read.Snapshot;
 import java.util.Arrays;
@@ -50,7 +49,7 @@ final class TransactionState {
   private @Nullable Schema snapshotSchema;
   private @Nullable TransactionId age;
   private Promise<Unit> expansion = Promise.done();
-  private boolean snapshotLost;
+
   private boolean usedConflictLookup;
   private boolean closed;
 
@@ -59,7 +58,7 @@ final class TransactionState {
     errors = resources.getErrors();
     buffer = resources.createWriteBuffer();
     repeatableSnapshot =
-        isolationLevel == IsolationLevel.REPEATABLE_READ ? new Snapshot(gateway) : null;
+        isolationLevel == IsolationLevel.REPEATABLE_READ ? new Snapshot(gateway, true) : null;
   }
 
   Gateway getGateway() {
@@ -99,11 +98,6 @@ final class TransactionState {
     usedConflictLookup = true;
   }
 
-  /** Records that the repeatable snapshot can no longer be read. */
-  void recordSnapshotLoss() {
-    snapshotLost = true;
-  }
-
   /** Returns a check that stops the requests of a statement that was cancelled or abandoned. */
   Runnable createCancellationCheck(Cancellation cancellation) {
     return () -> {
@@ -129,7 +123,7 @@ final class TransactionState {
           .forEach(table -> checkUnchanged(table, schema));
     }
     bufferSchema = schema;
-    if (snapshotSchema == null) {
+    if (repeatableSnapshot != null && !repeatableSnapshot.isCertain()) {
       snapshotSchema = schema;
     }
   }
@@ -148,9 +142,7 @@ final class TransactionState {
 
   /** Completes when {@code table} can be read: the transaction's own cascades are visible in it. */
   Promise<Unit> prepareRead(Schema schema, TableSchema table, Cancellation cancellation) {
-    if (snapshotLost) {
-      throw new RetryException(RetryException.Reason.READ_RESTART).toSqlException();
-    }
+
     if (repeatableSnapshot != null
         && requireNonNull(snapshotSchema).getVersion() != schema.getVersion()) {
       checkUnchanged(table, snapshotSchema);

@@ -84,7 +84,7 @@ final class WriteAttempt {
 
   /** Returns whether the check skipped reads that could have found an earlier violation. */
   boolean wasOptimistic() {
-    return checker != null && checker.isOptimistic();
+    return !committed && checker != null && checker.isOptimistic();
   }
 
   /**

@@ -83,7 +83,7 @@ public final class KeyReader {
 
   /** Makes the snapshot certain, so that no read restarts. Restarts the attempt if it has read. */
   public Promise<Unit> requireCertainty() {
-    if (snapshot == null || snapshot.getPin() != null) {
+    if (snapshot == null || snapshot.isCertain()) {
       return Promise.done();
     }
     Promise<?> pending = snapshot.getPendingTimestamp();

@@ -20,20 +20,31 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshot {
   private final Gateway gateway;
   private final Map<Integer, Long> observedClocks = new HashMap<>();
+  private final boolean repeatable;
   private long timestamp;
+  private boolean closed;
   private boolean certaintyRequired;
   private @Nullable SnapshotPin pin;
   private @Nullable Promise<?> pendingTimestamp;
 
   public Snapshot(Gateway gateway) {
+    this(gateway, false);
+  }
+
+  /** A {@code repeatable} snapshot keeps its first certain timestamp even if that is unreadable. */
+  public Snapshot(Gateway gateway, boolean repeatable) {
     this.gateway = gateway;
+    this.repeatable = repeatable;
+  }
+
+  public boolean isCertain() {
+    return pin != null;
   }
 
   /** Releases the pins that a long read has taken. */
   public void close() {
-    if (pin != null) {
-      pin.release();
-    }
+    closed = true;
+    releasePin();
   }
 
   boolean hasTimestamp() {
@@ -71,6 +82,9 @@ public final class Snapshot {
   void becomeCertain(int partitionCount) {
     useLocalClock();
     pin = new SnapshotPin(gateway, timestamp, partitionCount);
+    if (closed) {
+      releasePin();
+    }
   }
 
   void recordResponse(int partitionId, long readTimestamp, long observedClock) {
@@ -87,9 +101,17 @@ public final class Snapshot {
 
   /** Discards the timestamp. The next read obtains a certain one. */
   void restartWithCertainty() {
-    close();
-    pin = null;
-    timestamp = 0;
-    certaintyRequired = true;
+    if (!repeatable) {
+      releasePin();
+      pin = null;
+      timestamp = 0;
+      certaintyRequired = true;
+    }
+  }
+
+  private void releasePin() {
+    if (pin != null) {
+      pin.release();
+    }
   }
 }

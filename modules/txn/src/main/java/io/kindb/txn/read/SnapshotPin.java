@@ -57,6 +57,9 @@ final class SnapshotPin {
 
   /** Pins every partition that can be pinned. The others are still read at the timestamp. */
   Promise<Unit> acquire() {
+    if (released) {
+      return Promise.done();
+    }
     if (acquisition == null) {
       timer.cancel();
       timer = gateway.loop().schedule(RENEWAL_INTERVAL_MILLIS, this::renew);
