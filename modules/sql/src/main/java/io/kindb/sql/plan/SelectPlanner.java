@@ -134,6 +134,7 @@ final class SelectPlanner {
     boolean namesOutput =
         expression instanceof Expression.Literal
             || (expression instanceof Expression.ColumnReference reference
+                && reference.table() == null
                 && Scope.findUniqueColumn(from.scope().columns(), reference.name()) == null);
     if (!namesOutput) {
       return context.requireComparable(
