@@ -17,7 +17,7 @@ final class LiteralExtractor {
   private int copiedLength;
   private int tokenCount;
   private boolean valueExpected;
-  private boolean insideOrderBy;
+  private boolean orderBySeen;
 
   LiteralExtractor(String sql) {
     this.sql = sql;
@@ -67,7 +67,7 @@ final class LiteralExtractor {
           || isWord(start, "delete");
     }
     valueExpected = isWord(start, "limit") || isWord(start, "offset");
-    insideOrderBy = isWord(start, "order") || (insideOrderBy && !valueExpected);
+    orderBySeen |= isWord(start, "order");
     boolean prefixesString = peek(0) == '\'' || peek(0) == '&';
     return !prefixesString && !isWord(start, "group") && !isWord(start, "distinct");
   }
@@ -85,12 +85,15 @@ final class LiteralExtractor {
     }
     // A cast binds tighter than the sign.
     boolean signedCast = sql.charAt(start) == '-' && sql.indexOf("::", position) >= 0;
-    if (integer && !signedCast && isReplaceable() && position - start <= MAX_DIGIT_COUNT) {
+    if (integer && !signedCast && valueExpected && position - start <= MAX_DIGIT_COUNT) {
       long value = Long.parseLong(sql, start, position, 10);
-      replaceLiteral(
-          start,
-          value == (int) value ? StatementTemplate.INTEGER : StatementTemplate.BIGINT,
-          value);
+      // The type of 2147483648 depends on whether a minus sign is folded into it.
+      if (-value != Integer.MIN_VALUE) {
+        replaceLiteral(
+            start,
+            value == (int) value ? StatementTemplate.INTEGER : StatementTemplate.BIGINT,
+            value);
+      }
     }
     valueExpected = false;
   }
@@ -103,7 +106,7 @@ final class LiteralExtractor {
     if (position == 0) {
       return false;
     }
-    if (quote == '\'' && isReplaceable()) {
+    if (quote == '\'' && valueExpected) {
       String text = sql.substring(start + 1, position - 1).replace("''", "'");
       replaceLiteral(start, StatementTemplate.STRING, text);
     }
@@ -114,7 +117,9 @@ final class LiteralExtractor {
   private boolean readSymbol(char symbol) {
     position++;
     boolean binary = !valueExpected;
-    valueExpected = CHARACTERS_BEFORE_VALUE.indexOf(symbol) >= 0 && (symbol != '-' || binary);
+    // After ORDER BY a number may be a column position, so only row counts are replaced.
+    valueExpected =
+        !orderBySeen && CHARACTERS_BEFORE_VALUE.indexOf(symbol) >= 0 && (symbol != '-' || binary);
     return switch (symbol) {
       case '$' -> false;
       case '-' -> peek(0) != '-';
@@ -122,10 +127,6 @@ final class LiteralExtractor {
       case ';' -> sql.substring(position).isBlank();
       default -> true;
     };
-  }
-
-  private boolean isReplaceable() {
-    return valueExpected && !insideOrderBy;
   }
 
   private void replaceLiteral(int start, char typeCode, Object value) {

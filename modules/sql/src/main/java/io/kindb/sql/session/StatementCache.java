@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * the total length of the texts, and it evicts the least recently used.
  */
 final class StatementCache {
-  private static final int CAPACITY_CHARACTERS = 256 << 10;
+  private static final int CAPACITY_CHARACTERS = 128 << 10;
   private static final int MAX_SQL_LENGTH = CAPACITY_CHARACTERS / 16;
 
   /** {@code signature} distinguishes the ways in which one text declares its parameters. */

@@ -12,24 +12,28 @@ class StatementTemplateTest {
   void replacesLiteralsAndRecordsTheirTypes() {
     assertThat(
             StatementTemplate.extractTemplate(
-                "INSERT INTO t1 VALUES (-2147483648,2147483648,'it''s', 1.5);"))
+                "INSERT INTO t1 VALUES (-2147483648,2147483649,'it''s', 1.5);"))
         .isEqualTo(
             new StatementTemplate(
                 "INSERT INTO t1 VALUES ( $1 , $2 , $3 , 1.5);",
                 "ils",
-                List.of(-2147483648L, 2147483648L, "it's")));
+                List.of(-2147483648L, 2147483649L, "it's")));
   }
 
   @Test
   void keepsPositionsInOrderBy() {
-    assertThat(StatementTemplate.extractTemplate("select a, b from t order by 1, 2 limit 20").sql())
-        .isEqualTo("select a, b from t order by 1, 2 limit  $1 ");
+    assertThat(
+            StatementTemplate.extractTemplate(
+                    "select a, b from t order by (select 1 limit 5), 2 limit 20")
+                .sql())
+        .isEqualTo("select a, b from t order by (select 1 limit  $1 ), 2 limit  $2 ");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT a + 1 FROM t GROUP BY a + 1",
+        "SELECT -2147483648",
         "SELECT * FROM t WHERE a = E'\\'' AND b = 1",
         "SELECT * FROM t WHERE a = $$ = 1 $$",
         "SELECT * FROM t -- WHERE a = 1",

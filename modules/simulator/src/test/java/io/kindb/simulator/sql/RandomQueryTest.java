@@ -1,0 +1,67 @@
+package io.kindb.simulator.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.simulator.cluster.SimulatedCluster;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Checks the planner on random statements. {@code -Dqueries.seeds=N} sets the number of scripts,
+ * and {@code -Dpostgres.url} adds the comparison with PostgreSQL, as in {@link SqlScriptTest}.
+ */
+class RandomQueryTest {
+  private static final int STATEMENT_COUNT = 500;
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keysAndIndexesDoNotChangeResults(long seed) {
+    List<String> expected =
+        runStatements(
+            seed, createCluster(seed, SimulatedTarget.Protocol.EXTENDED), RandomScript.TABLES);
+    assertThat(expected).noneMatch(outcome -> outcome.startsWith("statement error"));
+    assertMatchesCluster(seed, expected);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  @EnabledIfSystemProperty(named = "postgres.url", matches = ".+")
+  void resultsEqualThoseOfPostgres(long seed) throws SQLException {
+    try (var postgres = new PostgresTarget(System.getProperty("postgres.url"))) {
+      assertMatchesCluster(seed, runStatements(seed, postgres, RandomScript.TABLES_WITH_KEYS));
+    }
+  }
+
+  private static void assertMatchesCluster(long seed, List<String> expected) {
+    List<String> actual =
+        runStatements(
+            seed,
+            createCluster(seed, SimulatedTarget.Protocol.SIMPLE),
+            RandomScript.TABLES_WITH_KEYS);
+    assertThat(actual)
+        .zipSatisfy(
+            expected, (outcome, expectedOutcome) -> assertThat(outcome).isEqualTo(expectedOutcome));
+  }
+
+  private static ScriptTarget createCluster(long seed, SimulatedTarget.Protocol protocol) {
+    return new SimulatedTarget(SimulatedCluster.start(seed, 1, 3), protocol);
+  }
+
+  /** Returns each statement with its outcome. */
+  private static List<String> runStatements(
+      long seed, ScriptTarget target, List<String> definitions) {
+    assertThat(SqlScript.runScript(RandomScript.formatScript(definitions), target))
+        .doesNotContain("error");
+    String script =
+        RandomScript.formatScript(new RandomScript(seed).generateStatements(STATEMENT_COUNT));
+    return List.of(SqlScript.runScript(script, target).split("\n\n"));
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("queries.seeds", 3));
+  }
+}

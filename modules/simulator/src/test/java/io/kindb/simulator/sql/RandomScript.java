@@ -1,0 +1,202 @@
+package io.kindb.simulator.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Generates a {@link SqlScript} of random statements over three small tables. Values come from a
+ * small range, so that conditions match often. Every result is determined by the SQL standard: a
+ * LIMIT follows an order over all output columns, and no write depends on the order of rows.
+ */
+final class RandomScript {
+  /** The tables without keys. Every statement must give the same result with and without them. */
+  static final List<String> TABLES =
+      List.of(
+          "CREATE TABLE a (id integer, k integer, x integer, y integer)",
+          "CREATE TABLE b (id bigint, k integer, x smallint, y integer)",
+          "CREATE TABLE c (id integer, k bigint, x integer, y integer)");
+
+  static final List<String> TABLES_WITH_KEYS =
+      List.of(
+          "CREATE TABLE a (id integer PRIMARY KEY, k integer UNIQUE, x integer, y integer)",
+          "CREATE TABLE b (id bigint PRIMARY KEY, k integer REFERENCES a, x smallint, y integer)",
+          "CREATE TABLE c (id integer, k bigint REFERENCES b, x integer, y integer, PRIMARY KEY (k, id))",
+          "CREATE INDEX ON a (x)",
+          "CREATE INDEX ON b (x, y)",
+          "CREATE INDEX ON c (k, y)");
+
+  private static final int VALUE_COUNT = 7;
+
+  private final RandomGenerator random;
+  private int aliasCount;
+
+  RandomScript(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  static String formatScript(List<String> statements) {
+    return statements.stream()
+        .map(sql -> "statement ok\n" + sql)
+        .collect(Collectors.joining("\n\n"));
+  }
+
+  /** Returns statements that fill the tables, followed by {@code count} queries and writes. */
+  List<String> generateStatements(int count) {
+    var statements = new ArrayList<String>();
+    statements.add(
+        generateInsert(
+            "a", VALUE_COUNT, id -> id + ", " + (id % 3 == 0 ? "NULL" : VALUE_COUNT - id)));
+    statements.add(generateInsert("b", VALUE_COUNT, id -> id + ", " + generateNullableValue()));
+    statements.add(
+        generateInsert(
+            "c", 3 * VALUE_COUNT, id -> id % VALUE_COUNT + ", " + (id / VALUE_COUNT + id % 2 * 3)));
+    for (int index = 0; index < count; index++) {
+      aliasCount = 0;
+      statements.add(random.nextInt(12) == 0 ? generateWrite() : generateQuery());
+    }
+    return statements;
+  }
+
+  private String generateInsert(String table, int rowCount, IntFunction<String> keyValues) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(
+            id ->
+                "(%s, %s, %s)"
+                    .formatted(
+                        keyValues.apply(id), generateNullableValue(), generateNullableValue()))
+        .collect(Collectors.joining(", ", "INSERT INTO " + table + " VALUES ", ""));
+  }
+
+  private String generateWrite() {
+    List<String> target = List.of("t");
+    return "UPDATE %s t SET %s = %s WHERE %s RETURNING *"
+        .formatted(
+            pick("a", "b", "c"),
+            pick("x", "y"),
+            generateOperand(target),
+            generateCondition(target, 1));
+  }
+
+  private String generateQuery() {
+    var aliases = new ArrayList<String>();
+    String source =
+        " FROM "
+            + generateSource(aliases, 1 + random.nextInt(4), 2)
+            + " WHERE "
+            + generateCondition(aliases, 2);
+    String first = generateColumn(aliases);
+    String second = generateColumn(aliases);
+    String direction = pick("", " DESC", " DESC", " NULLS FIRST");
+    return switch (random.nextInt(6)) {
+      case 0 ->
+          "SELECT %s, count(*), max(%s), count(DISTINCT %s)%s GROUP BY 1"
+              .formatted(first, second, second, source);
+      case 1 -> "SELECT %s, %s%s".formatted(first, generateScalarSubquery(aliases, 1), source);
+      case 2 ->
+          "SELECT %s%s %s SELECT x FROM c"
+              .formatted(first, source, pick("UNION", "EXCEPT ALL", "INTERSECT ALL"));
+      case 3 -> "SELECT %s, sum(%s) OVER (ORDER BY %s)%s".formatted(first, second, first, source);
+      default ->
+          "SELECT %s%s, %s%s ORDER BY 1%s, 2%s LIMIT %d OFFSET %d"
+              .formatted(
+                  pick("", "", "DISTINCT "),
+                  first,
+                  second,
+                  source,
+                  direction,
+                  pick(direction, direction, ""),
+                  random.nextInt(9),
+                  random.nextInt(2));
+    };
+  }
+
+  /** Returns a join of {@code itemCount} items, and adds their names to {@code aliases}. */
+  private String generateSource(List<String> aliases, int itemCount, int depth) {
+    if (itemCount == 1) {
+      String alias = "t" + aliasCount++;
+      aliases.add(alias);
+      return pick("a", "b", "c", "a", "b", "c", "(SELECT * FROM b WHERE y > 1)") + " " + alias;
+    }
+    var left = new ArrayList<String>();
+    var right = new ArrayList<String>();
+    int leftCount = 1 + random.nextInt(itemCount - 1);
+    String leftSource = generateSource(left, leftCount, depth);
+    String rightSource = generateSource(right, itemCount - leftCount, depth);
+    List<String> both = Stream.concat(left.stream(), right.stream()).toList();
+    aliases.addAll(both);
+    return "(%s %s JOIN %s ON %s = %s%s)"
+        .formatted(
+            leftSource,
+            pick("INNER", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL"),
+            rightSource,
+            generateColumn(left),
+            generateColumn(right),
+            random.nextInt(3) == 0 ? " AND " + generatePredicate(both, depth - 1) : "");
+  }
+
+  private String generateCondition(List<String> aliases, int depth) {
+    String first = generatePredicate(aliases, depth);
+    return switch (random.nextInt(6)) {
+      case 0 -> "true";
+      case 1 -> first + " AND " + generatePredicate(aliases, depth);
+      case 2 -> "(" + first + " OR " + generatePredicate(aliases, depth) + ")";
+      default -> first;
+    };
+  }
+
+  private String generatePredicate(List<String> aliases, int depth) {
+    String column = generateColumn(aliases);
+    return switch (random.nextInt(depth > 0 ? 10 : 7)) {
+      case 0, 1 -> column + " = " + generateOperand(aliases);
+      case 2, 3 -> column + pick(" < ", " <= ", " > ", " >= ", " <> ") + generateOperand(aliases);
+      case 4 -> column + pick(" IS NULL", " IS NOT NULL");
+      case 5 -> column + " IN (" + generateOperand(aliases) + ", " + generateNullableValue() + ")";
+      case 6 ->
+          "(%s = %s OR %s = %s)"
+              .formatted(column, generateOperand(aliases), column, generateOperand(aliases));
+      case 7 ->
+          column + pick(" IN ", " NOT IN ", " > ALL ") + generateSubquery("%s", aliases, depth);
+      case 8 -> pick("EXISTS ", "NOT EXISTS ") + generateSubquery("%s", aliases, depth);
+      default -> column + " = " + generateScalarSubquery(aliases, depth);
+    };
+  }
+
+  private String generateScalarSubquery(List<String> outerAliases, int depth) {
+    return generateSubquery(pick("min(%s)", "count(%s)"), outerAliases, depth);
+  }
+
+  private String generateSubquery(String outputFormat, List<String> outerAliases, int depth) {
+    var aliases = new ArrayList<String>();
+    String source = generateSource(aliases, 1 + random.nextInt(2), 0);
+    String output = outputFormat.formatted(generateColumn(aliases));
+    if (random.nextBoolean()) {
+      aliases.addAll(outerAliases);
+    }
+    return "(SELECT %s FROM %s WHERE %s)"
+        .formatted(output, source, generateCondition(aliases, depth - 1));
+  }
+
+  private String generateOperand(List<String> aliases) {
+    return random.nextInt(3) == 0
+        ? generateColumn(aliases)
+        : String.valueOf(random.nextInt(VALUE_COUNT));
+  }
+
+  private String generateColumn(List<String> aliases) {
+    return aliases.get(random.nextInt(aliases.size())) + "." + pick("id", "k", "x", "y");
+  }
+
+  private String generateNullableValue() {
+    return random.nextInt(5) == 0 ? "NULL" : String.valueOf(random.nextInt(VALUE_COUNT));
+  }
+
+  private String pick(String... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+}
