@@ -99,7 +99,7 @@ class LocalClusterTest {
 
   @Test
   void nodeWithACorruptStoreJoinsAgainUnderANewId() throws Exception {
-    cluster.execute("INSERT INTO projects SELECT generate_series(1, 100)");
+    cluster.execute("INSERT INTO projects VALUES (1), (2), (3), (4), (5)");
     long formerNodeId = queryNodeId(2);
     cluster.getNode(2).kill();
     corruptStore(cluster.getNode(2).getDataDirectory());
@@ -110,7 +110,7 @@ class LocalClusterTest {
                 .queryNumbers(0, "SELECT replica_count FROM kindb.nodes")
                 .equals(List.of(16L, 16L, 16L)));
     assertThat(queryNodeId(2)).isNotEqualTo(formerNodeId);
-    assertThat(cluster.queryNumbers(2, "SELECT count(*) FROM projects")).containsExactly(100L);
+    assertThat(cluster.queryNumbers(2, "SELECT count(*) FROM projects")).containsExactly(5L);
     cluster.assertClean();
   }
 

@@ -2,6 +2,7 @@ package io.kindb.txn;
 
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.protocol.PartitionRequest.ResolvedRange;
@@ -98,7 +99,7 @@ public final class Committer {
                 id,
                 age,
                 tag,
-                participantIds,
+                ParticipantLists.createList(participantIds, participant.partitionId()),
                 participant.conditions(),
                 participant.writes(),
                 resolved);

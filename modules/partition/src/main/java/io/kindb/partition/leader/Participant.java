@@ -3,6 +3,7 @@ package io.kindb.partition.leader;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
@@ -282,12 +283,13 @@ final class Participant {
 
   /** Recovery aborts a transaction whose votes are incomplete, so a large one gets more time. */
   private void scheduleRecovery(Attempt attempt) {
+    int participantCount = ParticipantLists.getParticipantCount(attempt.participantIds);
     attempt.deadlineMillis =
         leadership.getMonotonicMillis()
             + RECOVERY_DELAY_MILLIS
-            + RECOVERY_DELAY_MILLIS_PER_PARTICIPANT * attempt.participantIds.length
+            + RECOVERY_DELAY_MILLIS_PER_PARTICIPANT * participantCount
             + (long) attempt.pending.getMutation().writes().size()
-                * attempt.participantIds.length
+                * participantCount
                 / RECOVERY_WRITES_PER_MILLI;
   }
 

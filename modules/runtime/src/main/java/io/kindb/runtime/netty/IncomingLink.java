@@ -1,6 +1,7 @@
 package io.kindb.runtime.netty;
 
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.core.Connection;
 import io.kindb.runtime.core.Hello;
 import io.netty.channel.Channel;
@@ -42,6 +43,9 @@ final class IncomingLink extends TcpLink {
     }
     if (runtime.getNetwork().admitPeer(hello)) {
       moveToLoop(hello);
+    } else if (runtime.getNetwork().getLocalNodeId() == Network.NO_NODE) {
+      // The node is still starting or joining, which is not worth a warning in the peer's log.
+      getChannel().close();
     } else {
       sendHandshakeFrame(
           Handshake.createRefusal(

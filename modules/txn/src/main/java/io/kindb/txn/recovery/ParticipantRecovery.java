@@ -1,11 +1,13 @@
 package io.kindb.txn.recovery;
 
 import io.kindb.partition.leader.TransactionResolver;
+import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.UnreachableException;
 import io.kindb.txn.Gateway;
 import io.kindb.txn.PartitionRouter;
 import java.util.Arrays;
@@ -25,6 +27,9 @@ public final class ParticipantRecovery implements TransactionResolver {
 
   @Override
   public Promise<Unit> recoverTransaction(TransactionId id, int[] participantIds) {
+    if (ParticipantLists.isDelegating(participantIds)) {
+      return copyOutcomeFromPrimary(id, participantIds);
+    }
     var outcome = new Promise<Long>();
     List<Promise<PartitionResponse>> votes =
         sendToAll(participantIds, new PartitionRequest.RecoverVote(id));
@@ -48,8 +53,39 @@ public final class ParticipantRecovery implements TransactionResolver {
   @Override
   public Promise<Unit> deliverOutcome(
       TransactionId id, long commitTimestamp, int[] participantIds) {
+    if (ParticipantLists.isDelegating(participantIds)) {
+      return confirmPrimaryForgot(id, ParticipantLists.getPrimaryId(participantIds));
+    }
     return Promise.all(sendToAll(participantIds, new PartitionRequest.Resolve(id, commitTimestamp)))
         .map(_ -> Unit.VALUE);
+  }
+
+  /** Does nothing while the primary is prepared, because the primary then recovers by itself. */
+  private Promise<Unit> copyOutcomeFromPrimary(TransactionId id, int[] delegatingList) {
+    int[] ownId = {ParticipantLists.getOwnId(delegatingList)};
+    return router
+        .send(ParticipantLists.getPrimaryId(delegatingList), new PartitionRequest.RecoverVote(id))
+        .then(
+            response ->
+                switch (response) {
+                  case PartitionResponse.Committed committed ->
+                      deliverOutcome(id, committed.commitTimestamp(), ownId);
+                  case PartitionResponse.Aborted _, PartitionResponse.OutcomeUnknown _ ->
+                      deliverOutcome(id, PartitionRequest.Resolve.ABORT, ownId);
+                  default -> Promise.done();
+                });
+  }
+
+  /** The primary forgets a commit only after every participant has applied it. */
+  private Promise<Unit> confirmPrimaryForgot(TransactionId id, int primaryId) {
+    return router
+        .send(primaryId, new PartitionRequest.RecoverVote(id))
+        .then(
+            response ->
+                response instanceof PartitionResponse.OutcomeUnknown
+                    ? Promise.done()
+                    : Promise.failed(
+                        new UnreachableException("the primary still holds the outcome")));
   }
 
   private List<Promise<PartitionResponse>> sendToAll(int[] partitionIds, PartitionRequest request) {
