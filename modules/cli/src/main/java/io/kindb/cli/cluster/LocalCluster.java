@@ -94,7 +94,11 @@ public final class LocalCluster {
 
   /** Starts a node unless it is running, and returns when it accepts SQL. */
   public void startNode(int index) throws InterruptedException {
-    startNodes(List.of(getNodes().get(index)));
+    LocalNode node = getNodes().get(index);
+    startNodes(List.of(node));
+    if (node.isRemoved()) {
+      throw new CommandException("node %d was removed from the cluster; use 'kindb cluster add-node'", index);
+    }
   }
 
   public void stop() throws InterruptedException {

@@ -142,7 +142,7 @@ public final class LocalNode {
           "node %d did not %s within %d s. %s",
           index, description, START_TIMEOUT.toSeconds(), formatLogTail());
     }
-    if (!isRunning()) {
+    if (!isRunning() && !isRemoved()) {
       throw new CommandException("node %d stopped while starting. %s", index, formatLogTail());
     }
   }

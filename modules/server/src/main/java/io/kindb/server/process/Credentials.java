@@ -7,8 +7,6 @@ package io.kindb.server.process;
  * @param clusterSecret what nodes and administrative commands must prove to know
  */
 public record Credentials(String password, String clusterSecret) {
-  public static final Credentials NONE = new Credentials("", "");
-
   @Override
   public String toString() {
     return "Credentials[hidden]";

@@ -24,7 +24,7 @@ public final class NodeProcess {
   private final ServerOptions options;
   private final DataDirectory directory;
   private final CompletableFuture<Unit> shutdownRequest = new CompletableFuture<>();
-  private final CompletableFuture<Unit> termination = new CompletableFuture<>();
+  private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
 
   private NodeProcess(ServerOptions options, DataDirectory directory) {
     this.options = options;
@@ -62,8 +62,9 @@ public final class NodeProcess {
         storeValid = runServer();
       } while (!storeValid && !shutdownRequest.isDone());
       LOGGER.info("stopped");
+      exitStatus.complete(0);
     } finally {
-      termination.complete(Unit.VALUE);
+      exitStatus.complete(FATAL_ERROR_EXIT_STATUS);
     }
   }
 
@@ -96,9 +97,13 @@ public final class NodeProcess {
     return false;
   }
 
+  /** The shutdown hook. After a signal the JVM's own exit status would report a failure. */
   private void requestShutdown() {
+    if (exitStatus.isDone()) {
+      return;
+    }
     shutdownRequest.complete(Unit.VALUE);
-    termination.completeOnTimeout(Unit.VALUE, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    Runtime.getRuntime().halt(exitStatus.completeOnTimeout(FATAL_ERROR_EXIT_STATUS, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join());
   }
 
   /** Halts without cleanup, because the state in memory can no longer be trusted. */

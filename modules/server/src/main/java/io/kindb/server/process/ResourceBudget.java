@@ -15,6 +15,9 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
   /** Class metadata, compiled code, thread stacks, collector tables and network buffers. */
   private static final long FIXED_OVERHEAD_BYTES = 224L << 20;
 
+  /** The replicas' own state, the parser, and the writes that other gateways have prepared here. */
+  private static final long RESERVED_HEAP_BYTES = 128L << 20;
+
   private static final int MAX_DEFAULT_LOOP_COUNT = 16;
 
   public static long getMachineMemoryBytes() {
@@ -29,6 +32,11 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
   /** Returns the size of RocksDB's memtables and cache. The rest is left to the page cache. */
   long getStorageBytes() {
     return (memoryBytes - getHeapBytes() - FIXED_OVERHEAD_BYTES) * 2 / 3;
+  }
+
+  /** Returns the part of the heap that the node's caches and buffers take their shares of. */
+  long getBufferHeapBytes() {
+    return getHeapBytes() - RESERVED_HEAP_BYTES;
   }
 
   int getCompactionThreadCount() {

@@ -64,7 +64,7 @@ final class Server implements AutoCloseable {
               runtime,
               storage,
               new NodeOptions(
-                  options.control(), ReplicationOptions.DEFAULT, Runtime.getRuntime().maxMemory()));
+                  options.control(), ReplicationOptions.DEFAULT, budget.getBufferHeapBytes()));
     } catch (RuntimeException exception) {
       runtime.close();
       storage.close();
