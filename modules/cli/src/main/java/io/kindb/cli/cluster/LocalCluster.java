@@ -97,7 +97,8 @@ public final class LocalCluster {
     LocalNode node = getNodes().get(index);
     startNodes(List.of(node));
     if (node.isRemoved()) {
-      throw new CommandException("node %d was removed from the cluster; use 'kindb cluster add-node'", index);
+      throw new CommandException(
+          "node %d was removed from the cluster; use 'kindb cluster add-node'", index);
     }
   }
 

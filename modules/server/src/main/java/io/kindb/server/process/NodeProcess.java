@@ -103,7 +103,12 @@ public final class NodeProcess {
       return;
     }
     shutdownRequest.complete(Unit.VALUE);
-    Runtime.getRuntime().halt(exitStatus.completeOnTimeout(FATAL_ERROR_EXIT_STATUS, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).join());
+    Runtime.getRuntime()
+        .halt(
+            exitStatus
+                .completeOnTimeout(
+                    FATAL_ERROR_EXIT_STATUS, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join());
   }
 
   /** Halts without cleanup, because the state in memory can no longer be trusted. */

@@ -15,7 +15,10 @@ class ServerOptionsTest {
   @Test
   void addressOtherThanLoopbackNeedsBothSecrets() {
     for (Credentials credentials :
-        List.of(new Credentials("", ""), new Credentials("password", ""), new Credentials("", "secret"))) {
+        List.of(
+            new Credentials("", ""),
+            new Credentials("password", ""),
+            new Credentials("", "secret"))) {
       assertThatThrownBy(() -> createOptions("0.0.0.0", credentials).checkExposure())
           .hasMessageContaining("needs a client password");
       assertThatCode(createOptions("127.0.0.1", credentials)::checkExposure)
