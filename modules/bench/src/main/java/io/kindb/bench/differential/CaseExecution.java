@@ -51,9 +51,21 @@ final class CaseExecution implements AutoCloseable {
 
   void runStatement(TestStatement statement) throws SQLException {
     script.add(statement);
-    Difference.Effect reference = observeEffect(connections.reference(), statement, true);
-    Difference.Effect subject =
-        observeEffect(connections.subject(), statement, readsInsideTransactions);
+    Outcome expected = connections.reference().runStatement(statement);
+    Outcome actual = connections.subject().runStatement(statement);
+    // A wrong change by a statement without an effect shows at the next comparison.
+    boolean hasEffect =
+        !(expected instanceof Outcome.Failure || expected.equals(new Outcome.RowCount(0)));
+    boolean readsRows =
+        statement instanceof TestStatement.Control
+            || (statement.isWrite() && (hasEffect || !expected.matchesOutcome(actual)));
+    var reference =
+        new Difference.Effect(
+            expected, readsRows ? readContents(connections.reference(), true) : null);
+    var subject =
+        new Difference.Effect(
+            actual,
+            readsRows ? readContents(connections.subject(), readsInsideTransactions) : null);
     failedStatementCount += reference.hasFailed() ? 1 : 0;
     if (!reference.matchesEffect(subject)) {
       classifyDifference(
@@ -67,19 +79,15 @@ final class CaseExecution implements AutoCloseable {
     }
   }
 
-  private Difference.Effect observeEffect(
-      TestConnection connection, TestStatement statement, boolean readsInTransaction)
+  private @Nullable Contents readContents(TestConnection connection, boolean readsInTransaction)
       throws SQLException {
-    Outcome outcome = connection.runStatement(statement);
     boolean readable =
         switch (connection.getTransactionState()) {
           case IDLE -> true;
           case OPEN -> readsInTransaction;
           case FAILED -> false;
         };
-    boolean mayChangeRows = !(statement instanceof TestStatement.Query);
-    return new Difference.Effect(
-        outcome, readable && mayChangeRows ? connection.readContents(schema) : null);
+    return readable ? connection.readContents(schema) : null;
   }
 
   private void classifyDifference(Difference difference) throws SQLException {

@@ -39,7 +39,7 @@ final class CaseMinimizer {
     var script = new ArrayList<TestStatement>();
     for (TableSpec table : smallest.schema().tables()) {
       for (ResultRow row : difference.contentsBefore().getRows(table.name())) {
-        script.add(new TestStatement.Insert(row.formatInsert(table)));
+        script.add(row.createInsert(table));
       }
     }
     script.add(difference.statement());

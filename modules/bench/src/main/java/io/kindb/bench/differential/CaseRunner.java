@@ -19,8 +19,12 @@ record CaseRunner(Connections connections) {
     var generator = new StatementGenerator(choices, schema);
     CaseResult result;
     try (var execution = new CaseExecution(connections, schema, false)) {
-      for (int count = 0; count < statementCount && !execution.hasDiverged(); count++) {
-        execution.runStatement(execution.generateStatement(generator));
+      for (int count = 1; count <= statementCount && !execution.hasDiverged(); count++) {
+        // The last statement ends any transaction, and has the final contents compared.
+        execution.runStatement(
+            count == statementCount
+                ? new TestStatement.Control("COMMIT")
+                : execution.generateStatement(generator));
       }
       result = execution.getResult();
     }

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
 /** Tests a difference against the rules of {@link Explanation}, by experiments on the reference. */
@@ -22,8 +21,11 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
     if (isCascadeBeforeRestrict()) {
       return Optional.of(Explanation.CASCADE_BEFORE_RESTRICT);
     }
-    for (int seed = 0; seed < ORDER_COUNT; seed++) {
-      try (Experiment experiment = createExperiment(seed)) {
+    if (isViolationOfOneRow()) {
+      return Optional.of(Explanation.SEVERAL_VIOLATIONS);
+    }
+    for (int orderIndex = 0; orderIndex < ORDER_COUNT; orderIndex++) {
+      try (Experiment experiment = createExperiment(orderIndex)) {
         Optional<Explanation> explanation = runExperiment(experiment);
         if (explanation.isPresent()) {
           return explanation;
@@ -33,8 +35,8 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
     return Optional.empty();
   }
 
-  private Experiment createExperiment(int seed) throws SQLException {
-    return new Experiment(connection, schema, difference, new SplittableRandom(seed));
+  private Experiment createExperiment(int orderIndex) throws SQLException {
+    return new Experiment(connection, schema, difference, orderIndex);
   }
 
   private Optional<Explanation> runExperiment(Experiment experiment) throws SQLException {
@@ -65,6 +67,48 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
     return Optional.empty();
   }
 
+  /** Finds the violations that remain hidden because the first one cannot be dropped by itself. */
+  private boolean isViolationOfOneRow() throws SQLException {
+    if (!difference.reference().hasFailed() || !difference.subject().hasFailed()) {
+      return false;
+    }
+    try (Experiment experiment = createExperiment(0)) {
+      for (TestStatement statement : splitIntoRows(experiment)) {
+        if (experiment.runStatement(statement).matchesEffect(difference.subject())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Omits an INSERT refused with 23503, where a row may lack its parent only when it is alone. */
+  private List<? extends TestStatement> splitIntoRows(Experiment experiment) throws SQLException {
+    return switch (difference.statement()) {
+      case TestStatement.Insert(String target, List<String> tuples, String clauses)
+          when !difference.subject().getStatus().equals(FailureKind.FOREIGN_KEY_VIOLATION) ->
+          tuples.stream()
+              .map(tuple -> new TestStatement.Insert(target, List.of(tuple), clauses))
+              .toList();
+      case TestStatement.Update(String table, String assignments, String condition, _) ->
+          experiment.selectRows(table, condition).stream()
+              .map(
+                  row ->
+                      new TestStatement.Update(
+                          table, assignments, formatKeyCondition(schema.getTable(table), row), ""))
+              .toList();
+      default -> List.of();
+    };
+  }
+
+  private static String formatKeyCondition(TableSpec table, ResultRow row) {
+    List<ColumnSpec> key = table.getPrimaryKey();
+    return "("
+        + ColumnSpec.joinNames(key)
+        + ") = "
+        + row.projectColumns(table, key).formatTuple(key);
+  }
+
   private boolean isCascadeBeforeRestrict() throws SQLException {
     Contents after = difference.reference().contents();
     if (!(difference.statement() instanceof TestStatement.Delete delete)
@@ -74,7 +118,7 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
     }
     List<ResultRow> targetRows;
     try (Experiment experiment = createExperiment(0)) {
-      targetRows = experiment.selectTargetRows(delete);
+      targetRows = experiment.selectRows(delete.table(), delete.condition());
     }
     return schema.foreignKeys().stream()
         .filter(

@@ -3,8 +3,10 @@ package io.kindb.bench.differential;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
@@ -19,21 +21,25 @@ final class Experiment implements AutoCloseable {
   private final Difference difference;
   private final Set<String> deferredConstraints = new TreeSet<>();
 
-  /** Creates the tables, with rows and foreign keys in an order that {@code random} determines. */
-  Experiment(
-      TestConnection connection, SchemaSpec schema, Difference difference, RandomGenerator random)
+  /**
+   * Creates the tables, with rows and foreign keys in an order that {@code orderIndex} determines.
+   */
+  Experiment(TestConnection connection, SchemaSpec schema, Difference difference, int orderIndex)
       throws SQLException {
     this.connection = connection;
     this.schema = schema;
     this.difference = difference;
+    var random = new SplittableRandom(orderIndex);
     var script = new StringJoiner("; ");
     // An index scan would visit rows in key order, whatever their physical order.
     script.add(
         "SET search_path = pg_temp; SET enable_indexscan = off; SET enable_bitmapscan = off");
     for (TableSpec table : schema.tables()) {
       script.add(table.formatCreate());
-      for (ResultRow row : shuffleList(difference.contentsBefore().getRows(table.name()), random)) {
-        script.add(row.formatInsert(table));
+      List<ResultRow> rows = shuffleList(difference.contentsBefore().getRows(table.name()), random);
+      sortByKey(table, rows, orderIndex);
+      for (ResultRow row : rows) {
+        script.add(row.createInsert(table).sql());
       }
     }
     // NOT VALID, because inside a transaction the rows may violate a deferred constraint.
@@ -42,16 +48,35 @@ final class Experiment implements AutoCloseable {
     connection.executeSql(script.toString());
   }
 
+  /** The first orders ascend or descend by a key column, since a shuffle rarely gives those. */
+  private static void sortByKey(TableSpec table, List<ResultRow> rows, int orderIndex) {
+    List<ColumnSpec> keyColumns = table.keys().stream().flatMap(List::stream).toList();
+    if (orderIndex / 2 < keyColumns.size()) {
+      List<ColumnSpec> column = List.of(keyColumns.get(orderIndex / 2));
+      Comparator<String> numericOrder =
+          Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+      rows.sort(
+          Comparator.comparing(
+              row -> row.projectColumns(table, column).toString(),
+              orderIndex % 2 == 0 ? numericOrder : numericOrder.reversed()));
+    }
+  }
+
   private static <T> List<T> shuffleList(List<T> elements, RandomGenerator random) {
     var shuffled = new ArrayList<>(elements);
     Collections.shuffle(shuffled, random);
     return shuffled;
   }
 
-  /**
-   * Runs the statement, with constraints deferred as in its transaction, and undoes its effects.
-   */
   Difference.Effect runStatement() throws SQLException {
+    return runStatement(difference.statement());
+  }
+
+  /**
+   * Runs {@code statement}, with constraints deferred as in the transaction, and undoes its
+   * effects.
+   */
+  Difference.Effect runStatement(TestStatement statement) throws SQLException {
     connection.executeSql("BEGIN");
     difference.transaction().stream()
         .skip(1)
@@ -59,7 +84,7 @@ final class Experiment implements AutoCloseable {
         .forEach(connection::runStatement);
     String deferredNames = String.join(", ", deferredConstraints);
     setConstraints(deferredNames, "DEFERRED");
-    Outcome outcome = connection.runStatement(difference.statement());
+    Outcome outcome = connection.runStatement(statement);
     String checkedNames = difference.transaction().isEmpty() ? "ALL" : deferredNames;
     if (!(outcome instanceof Outcome.Failure)
         && setConstraints(checkedNames, "IMMEDIATE") instanceof Outcome.Failure failure) {
@@ -100,9 +125,8 @@ final class Experiment implements AutoCloseable {
     return !(connection.runStatement(new TestStatement.Control(sql)) instanceof Outcome.Failure);
   }
 
-  /** Returns the rows that the statement's own condition selects. */
-  List<ResultRow> selectTargetRows(TestStatement.Delete delete) throws SQLException {
-    return connection.queryRows("SELECT * FROM " + delete.table() + " WHERE " + delete.condition());
+  List<ResultRow> selectRows(String table, String condition) throws SQLException {
+    return connection.queryRows("SELECT * FROM " + table + " WHERE " + condition);
   }
 
   @Override

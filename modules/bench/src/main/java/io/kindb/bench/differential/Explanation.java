@@ -4,7 +4,8 @@ package io.kindb.bench.differential;
 public enum Explanation {
   /**
    * Both systems refuse the statement with different SQLSTATEs, and PostgreSQL raises the subject's
-   * SQLSTATE once the constraints that it reported first are dropped.
+   * SQLSTATE once the constraints that it reported first are dropped, or when the statement is
+   * limited to one of its rows.
    */
   SEVERAL_VIOLATIONS,
 

@@ -22,9 +22,12 @@ record ResultRow(List<@Nullable String> values) implements Comparable<ResultRow>
   }
 
   /** Returns the INSERT of this whole row of {@code table}. */
-  String formatInsert(TableSpec table) {
-    return "INSERT INTO %s VALUES (%s)"
-        .formatted(table.name(), String.join(", ", formatLiterals(table.columns())));
+  TestStatement createInsert(TableSpec table) {
+    return new TestStatement.Insert(table.name(), List.of(formatTuple(table.columns())), "");
+  }
+
+  String formatTuple(List<ColumnSpec> columns) {
+    return "(" + String.join(", ", formatLiterals(columns)) + ")";
   }
 
   @Override

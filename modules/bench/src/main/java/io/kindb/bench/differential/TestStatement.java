@@ -1,5 +1,7 @@
 package io.kindb.bench.differential;
 
+import java.util.List;
+
 /** A generated statement, with what the comparison must know about it. */
 sealed interface TestStatement {
   String sql();
@@ -13,9 +15,24 @@ sealed interface TestStatement {
    */
   record Query(String sql, boolean ordered) implements TestStatement {}
 
-  record Insert(String sql) implements TestStatement {}
+  /**
+   * @param target the table, with any column list
+   * @param clauses ON CONFLICT and RETURNING
+   */
+  record Insert(String target, List<String> tuples, String clauses) implements TestStatement {
+    @Override
+    public String sql() {
+      return "INSERT INTO " + target + " VALUES " + String.join(", ", tuples) + clauses;
+    }
+  }
 
-  record Update(String sql) implements TestStatement {}
+  record Update(String table, String assignments, String condition, String returning)
+      implements TestStatement {
+    @Override
+    public String sql() {
+      return "UPDATE " + table + " SET " + assignments + " WHERE " + condition + returning;
+    }
+  }
 
   record Delete(String table, String condition, String returning) implements TestStatement {
     @Override

@@ -17,32 +17,25 @@ record WriteGenerator(Choices choices, SchemaSpec schema, ValueGenerator values)
       rows.add(generateRow(table));
     }
     linkRows(table, rows);
-    String tuples =
+    List<String> tuples =
         rows.stream()
             .map(
                 row ->
                     table.columns().stream()
                         .map(row::get)
                         .collect(Collectors.joining(", ", "(", ")")))
-            .collect(Collectors.joining(", "));
+            .toList();
+    String target = table.name() + " (" + ColumnSpec.joinNames(table.columns()) + ")";
     return new TestStatement.Insert(
-        "INSERT INTO %s (%s) VALUES %s%s%s"
-            .formatted(
-                table.name(),
-                ColumnSpec.joinNames(table.columns()),
-                tuples,
-                generateOnConflict(table),
-                generateReturning()));
+        target, tuples, generateOnConflict(table) + generateReturning());
   }
 
   TestStatement generateUpdate(TableSpec table) {
     return new TestStatement.Update(
-        "UPDATE %s SET %s WHERE %s%s"
-            .formatted(
-                table.name(),
-                generateAssignments(table),
-                values.generateCondition(table, ""),
-                generateReturning()));
+        table.name(),
+        generateAssignments(table),
+        values.generateCondition(table, ""),
+        generateReturning());
   }
 
   TestStatement generateDelete(TableSpec table) {

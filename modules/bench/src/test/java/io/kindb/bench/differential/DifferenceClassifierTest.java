@@ -34,7 +34,7 @@ class DifferenceClassifierTest {
   @Test
   void anotherSqlStateIsExplainedOnlyIfItsConstraintIsViolatedToo() throws Exception {
     String rows = "INSERT INTO a VALUES (1)";
-    var insert = new TestStatement.Insert("INSERT INTO a VALUES (1), (NULL)");
+    var insert = new TestStatement.Insert("a", List.of("(1)", "(NULL)"), "");
 
     assertThat(classifyDifference(List.of(), rows, insert, createFailure("23502")))
         .contains(Explanation.SEVERAL_VIOLATIONS);
@@ -44,11 +44,22 @@ class DifferenceClassifierTest {
   @Test
   void shiftOfKeysDependsOnRowOrder() throws Exception {
     String rows = "INSERT INTO a VALUES (1), (2)";
-    var update = new TestStatement.Update("UPDATE a SET id = id + 1");
+    var update = new TestStatement.Update("a", "id = id + 1", "true", "");
 
     assertThat(classifyDifference(List.of(), rows, update, createSuccess(2, "2", "3")))
         .contains(Explanation.ROW_OR_TRIGGER_ORDER);
     assertThat(classifyDifference(List.of(), rows, update, createSuccess(2, "2", "4"))).isEmpty();
+  }
+
+  @Test
+  void updateMayReportTheViolationOfAnyOfItsRows() throws Exception {
+    var foreignKeys = List.of(createForeignKey("b", OWNER, "a", RESTRICT));
+    String rows = "INSERT INTO a VALUES (1), (2); INSERT INTO b VALUES (1, 2)";
+    var update = new TestStatement.Update("a", "id = 3", "true", "");
+
+    assertThat(classifyDifference(foreignKeys, rows, update, createFailure("23503")))
+        .contains(Explanation.SEVERAL_VIOLATIONS);
+    assertThat(classifyDifference(foreignKeys, rows, update, createFailure("23502"))).isEmpty();
   }
 
   @Test
