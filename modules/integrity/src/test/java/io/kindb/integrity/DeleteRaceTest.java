@@ -10,11 +10,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.ReferentialAction;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Scripted interleavings of deletes and writes, one for each rule of the ancestor check (I10). */
 class DeleteRaceTest extends IntegrityTestBase {
@@ -120,8 +123,9 @@ class DeleteRaceTest extends IntegrityTestBase {
     assertThat(await(delete)).isEqualTo(1);
   }
 
-  @Test
-  void rowThatAdoptsDanglingBlockerWaitsForCascade() {
+  @ParameterizedTest
+  @EnumSource(names = {"RESTRICT", "CASCADE"})
+  void danglingRowIsNotAdoptedIntoDoomedSubtree(ReferentialAction action) {
     var catalog = CatalogBuilder.createTracker();
     startTracker(
         catalog.addForeignKey(
@@ -134,11 +138,12 @@ class DeleteRaceTest extends IntegrityTestBase {
     client.execute(deleteRow("tasks", 111));
     cluster.installCatalog(
         catalog.addForeignKey(
-            "holds", "task_id", "tasks", RESTRICT, options -> options.validated = false));
+            "holds", "task_id", "tasks", action, options -> options.validated = false));
     deleteWithoutCascade("workspaces", 1);
     Promise<Integer> insert = client.start(insertRow("tasks", 111, 11));
     releaseCascadeFor(insert);
     client.awaitError(FOREIGN_KEY_VIOLATION, insert);
+    assertThat(selectAll("holds")).hasSize(1);
   }
 
   @Test

@@ -14,12 +14,24 @@ import java.util.function.Predicate;
 
 /** Records a gateway's requests, and holds back chosen ones to script an interleaving. */
 final class RequestGate {
-  private final List<PartitionRequest> sentRequests = new ArrayList<>();
+  private final List<PartitionRequest.Envelope> sentRequests = new ArrayList<>();
   private final List<Runnable> heldCalls = new ArrayList<>();
-  private Predicate<PartitionRequest> isHeld = _ -> false;
+  private Predicate<PartitionRequest.Envelope> isHeld = _ -> false;
 
   void holdRequests(Predicate<PartitionRequest> predicate) {
+    holdEnvelopes(envelope -> predicate.test(envelope.request()));
+  }
+
+  void holdEnvelopes(Predicate<PartitionRequest.Envelope> predicate) {
     isHeld = predicate;
+  }
+
+  /** Returns the first recorded request of {@code type}. */
+  PartitionRequest.Envelope findRequest(Class<?> type) {
+    return sentRequests.stream()
+        .filter(envelope -> type.isInstance(envelope.request()))
+        .findFirst()
+        .orElseThrow();
   }
 
   boolean hasHeldRequests() {
@@ -35,7 +47,9 @@ final class RequestGate {
   /** Returns the names of the requests since the last call. */
   List<String> takeRequestNames() {
     List<String> names =
-        sentRequests.stream().map(request -> request.getClass().getSimpleName()).toList();
+        sentRequests.stream()
+            .map(envelope -> envelope.request().getClass().getSimpleName())
+            .toList();
     sentRequests.clear();
     return names;
   }
@@ -60,8 +74,8 @@ final class RequestGate {
                     envelope,
                     (long) arguments[4])
                 .forwardTo(response);
-    sentRequests.add(envelope.request());
-    if (isHeld.test(envelope.request())) {
+    sentRequests.add(envelope);
+    if (isHeld.test(envelope)) {
       heldCalls.add(call);
     } else {
       call.run();

@@ -4,8 +4,6 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.Cancellation;
 import io.kindb.integrity.RowEvaluator;
-import io.kindb.integrity.buffer.WriteBuffer;
-import io.kindb.integrity.buffer.WriteQuota;
 import io.kindb.integrity.constraint.ConstraintErrors;
 import io.kindb.integrity.constraint.OrphanSearch;
 import io.kindb.integrity.constraint.WriteScope;
@@ -14,11 +12,8 @@ import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.RetrySchedule;
-import io.kindb.txn.read.KeyReader;
 import io.kindb.txn.read.Snapshot;
 import java.util.Iterator;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** Audits the whole database while it serves traffic. One event loop owns each instance. */
 public final class Auditor {
@@ -58,8 +53,10 @@ public final class Auditor {
 
   private Promise<Unit> checkTables(Schema schema, Cancellation cancellation, AuditTally tally) {
     var snapshot = new Snapshot(gateway);
-    WriteScope scope = createScope(schema, snapshot, cancellation);
-    var orphanSearch = new OrphanSearch(scope, createScope(schema, null, cancellation));
+    WriteScope scope = WriteScope.createReadOnly(gateway, schema, snapshot, errors, cancellation);
+    var orphanSearch =
+        new OrphanSearch(
+            scope, WriteScope.createReadOnly(gateway, schema, null, errors, cancellation));
     Iterator<TableSchema> tables =
         schema.getTables().stream()
             .filter(table -> schema.findTable(table.getTable().name()) == table)
@@ -77,15 +74,5 @@ public final class Auditor {
                                 .map(_ -> true)
                             : Promise.of(false)))
         .andFinally(snapshot::close);
-  }
-
-  private WriteScope createScope(
-      Schema schema, @Nullable Snapshot snapshot, Cancellation cancellation) {
-    return new WriteScope(
-        schema,
-        new WriteBuffer(new WriteQuota(new AtomicLong(), 0)),
-        new KeyReader(gateway, schema, snapshot, cancellation::throwIfCancelled),
-        errors,
-        gateway.loop().getRandom());
   }
 }

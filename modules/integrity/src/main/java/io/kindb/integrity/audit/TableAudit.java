@@ -10,7 +10,6 @@ import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.RowCursor;
 import io.kindb.integrity.ScanRange;
-import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.constraint.Edges;
 import io.kindb.integrity.constraint.OrphanSearch;
 import io.kindb.integrity.constraint.WriteScope;
@@ -63,7 +62,7 @@ final class TableAudit {
 
   /** The next page is fetched while the current one is checked. */
   private Promise<Unit> visitPages(ScanRange range, Function<List<Row>, Promise<Unit>> visitor) {
-    RowCursor cursor = new RowReader(scope.keys(), scope.buffer()).openCursor(range);
+    RowCursor cursor = scope.createRowReader().openCursor(range);
     var pages = new ArrayDeque<>(List.of(cursor.fetchRows()));
     return Promise.repeatWhile(
         () ->

@@ -12,9 +12,13 @@ import java.util.function.Predicate;
  *     taken, the statement is evaluated again instead of failing.
  */
 public record CheckRequest(
-    CheckMode mode, int startPosition, ConstraintTiming timing, Predicate<byte[]> assumedAbsent) {
+    CheckMode mode,
+    int startPosition,
+    ConstraintTiming timing,
+    Predicate<byte[]> assumedAbsent,
+    ChainMonitor chains) {
   CheckRequest withMode(CheckMode newMode) {
-    return new CheckRequest(newMode, startPosition, timing, assumedAbsent);
+    return new CheckRequest(newMode, startPosition, timing, assumedAbsent, chains);
   }
 
   boolean isCommit() {

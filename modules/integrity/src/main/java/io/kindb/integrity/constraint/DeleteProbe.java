@@ -116,8 +116,7 @@ final class DeleteProbe {
 
   /** Returns whether {@code row} still has to be searched. */
   private boolean markVisited(TableSchema table, Row row) {
-    if (!cyclicByTableId.computeIfAbsent(
-        table.getId(), id -> Edges.findAffectedTableIds(table).contains(id))) {
+    if (!cyclicByTableId.computeIfAbsent(table.getId(), _ -> Edges.isCyclic(table))) {
       return true;
     }
     if (visitedKeys.size() >= MAX_VISITED_KEY_COUNT) {

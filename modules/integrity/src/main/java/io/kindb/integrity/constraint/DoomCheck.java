@@ -87,6 +87,10 @@ final class DoomCheck {
             });
   }
 
+  Promise<Boolean> isDoomed(TableSchema table, Row row) {
+    return selectNotDoomed(table, List.of(row)).map(List::isEmpty);
+  }
+
   /** Returns those of {@code rows} that have no tombstone among their ancestors. */
   Promise<List<Row>> selectNotDoomed(TableSchema table, List<Row> rows) {
     AncestorGraph graph = createGraph();

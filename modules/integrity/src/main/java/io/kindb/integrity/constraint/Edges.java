@@ -71,6 +71,16 @@ public final class Edges {
     };
   }
 
+  /** Returns whether a delete from {@code table} can cascade back to it. */
+  static boolean isCyclic(TableSchema table) {
+    Set<Integer> affectedIds = findAffectedTableIds(table);
+    return table.getParentEdges().stream()
+        .anyMatch(
+            edge ->
+                edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+                    && affectedIds.contains(edge.getParent().getId()));
+  }
+
   /** Returns the ids of the tables whose rows a tombstone in {@code table} can delete or null. */
   static Set<Integer> findAffectedTableIds(TableSchema table) {
     var affectedIds = new HashSet<Integer>();

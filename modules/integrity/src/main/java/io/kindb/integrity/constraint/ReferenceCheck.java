@@ -95,10 +95,13 @@ final class ReferenceCheck {
       plan.shareEntryPrefix(
           Keys.getEntryPrefix(requireNonNull(edge.getReverseIndex().computeEntryKey(row))));
     }
-    boolean movesRow = delta.oldRow() != null || delta.change().rekeyed();
+    boolean checksSubtree =
+        delta.oldRow() != null
+            || delta.change().rekeyed()
+            || request.chains().isStrict(delta.table());
     boolean walk =
         request.isCommit()
-            && (edge.isBlockingForWriters() || (movesRow && edge.isCascadeForWriters()));
+            && (edge.isBlockingForWriters() || (checksSubtree && edge.isCascadeForWriters()));
     if (request.isOptimistic()
         && !walk
         && edge.getForeignKey().referencesPrimaryKey()

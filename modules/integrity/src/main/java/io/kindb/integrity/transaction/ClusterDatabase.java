@@ -6,6 +6,7 @@ import io.kindb.integrity.IsolationLevel;
 import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.Transaction;
+import io.kindb.integrity.constraint.ChainMonitor;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
@@ -18,19 +19,21 @@ import java.util.Optional;
 public final class ClusterDatabase implements Database {
   private final Gateway gateway;
   private final NodeResources resources;
+  private final ChainMonitor chains;
   private final SequenceGenerator sequences;
   private final AdvisoryLocks advisoryLocks;
 
   public ClusterDatabase(Gateway gateway, NodeResources resources) {
     this.gateway = gateway;
     this.resources = resources;
+    chains = new ChainMonitor(gateway, resources.getErrors());
     sequences = new SequenceGenerator(gateway, resources.getSequenceCache());
     advisoryLocks = new AdvisoryLocks(gateway);
   }
 
   @Override
   public <T> Promise<T> executeAutocommit(StatementSettings settings, StatementBody<T> body) {
-    var state = new TransactionState(gateway, resources, IsolationLevel.READ_COMMITTED);
+    var state = new TransactionState(gateway, resources, chains, IsolationLevel.READ_COMMITTED);
     return new StatementRun<>(state, StatementKind.AUTOCOMMIT, settings, body)
         .execute()
         .andFinally(state::close);
@@ -38,7 +41,7 @@ public final class ClusterDatabase implements Database {
 
   @Override
   public Transaction beginTransaction(IsolationLevel isolationLevel) {
-    return new TransactionBlock(new TransactionState(gateway, resources, isolationLevel));
+    return new TransactionBlock(new TransactionState(gateway, resources, chains, isolationLevel));
   }
 
   @Override

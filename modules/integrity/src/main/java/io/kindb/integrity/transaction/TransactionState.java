@@ -12,6 +12,7 @@ import io.kindb.integrity.IsolationLevel;
 import io.kindb.integrity.buffer.RowDelta;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.buffer.WriteBuffer;
+import io.kindb.integrity.constraint.ChainMonitor;
 import io.kindb.integrity.constraint.ConstraintErrors;
 import io.kindb.integrity.constraint.ConstraintTiming;
 import io.kindb.integrity.constraint.PendingCascades;
@@ -42,6 +43,7 @@ final class TransactionState {
 
   private final Gateway gateway;
   private final ConstraintErrors errors;
+  private final ChainMonitor chains;
   private final WriteBuffer buffer;
   private final @Nullable Snapshot repeatableSnapshot;
   private ConstraintTiming timing = ConstraintTiming.DECLARED;
@@ -53,7 +55,12 @@ final class TransactionState {
   private boolean usedConflictLookup;
   private boolean closed;
 
-  TransactionState(Gateway gateway, NodeResources resources, IsolationLevel isolationLevel) {
+  TransactionState(
+      Gateway gateway,
+      NodeResources resources,
+      ChainMonitor chains,
+      IsolationLevel isolationLevel) {
+    this.chains = chains;
     this.gateway = gateway;
     errors = resources.getErrors();
     buffer = resources.createWriteBuffer();
@@ -63,6 +70,10 @@ final class TransactionState {
 
   Gateway getGateway() {
     return gateway;
+  }
+
+  ChainMonitor getChains() {
+    return chains;
   }
 
   WriteBuffer getBuffer() {

@@ -1,5 +1,7 @@
 package io.kindb.integrity.transaction;
 
+import io.kindb.catalog.Row;
+import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** One attempt to buffer a statement's writes, check them and, if the transaction ends, commit. */
 final class WriteAttempt {
   private static final int NOT_APPLIED = -1;
+  private static final String INTEGRITY_VIOLATION_CLASS = "23";
 
   private final TransactionState state;
   private final StatementKind kind;
@@ -75,7 +78,8 @@ final class WriteAttempt {
               return check
                   .checkConstraints()
                   .then(unit -> kind.commits() ? commit(check) : Promise.of(unit));
-            });
+            })
+        .recover(this::confirmViolation);
   }
 
   boolean isVersionConfirmed() {
@@ -111,13 +115,49 @@ final class WriteAttempt {
     }
   }
 
+  /**
+   * A violation is found later than the rows were read. It counts only if those rows are still
+   * unchanged, since otherwise it may never have held for them.
+   */
+  private Promise<Unit> confirmViolation(RuntimeException failure) {
+    if (!(failure instanceof SqlException error
+            && error.getSqlState().getCode().startsWith(INTEGRITY_VIOLATION_CLASS))
+        || startPosition == NOT_APPLIED
+        || wasOptimistic()) {
+      return Promise.failed(failure);
+    }
+    int firstPosition = kind == StatementKind.COMMIT ? 0 : startPosition;
+    var replacedRows = new ArrayList<Row>();
+    for (RowDelta delta : scope.buffer().collectDeltas(scope.schema(), firstPosition)) {
+      Row base = delta.change().base();
+      if (base != null && scope.buffer().findChange(base.key(), firstPosition) == null) {
+        replacedRows.add(base);
+      }
+    }
+    return scope
+        .keys()
+        .getRows(replacedRows.stream().map(Row::key).toList())
+        .then(
+            storedRows -> {
+              for (int index = 0; index < storedRows.size(); index++) {
+                byte[] value = storedRows.get(index).value();
+                if (value == null
+                    || RowCodec.getVersion(value) != replacedRows.get(index).version()) {
+                  return Promise.failed(new RetryException(Reason.WRITE_CONFLICT));
+                }
+              }
+              return Promise.failed(failure);
+            });
+  }
+
   private CheckRequest createCheckRequest(BodyAttempt body, boolean optimistic) {
     CheckMode commitMode = optimistic ? CheckMode.OPTIMISTIC_COMMIT : CheckMode.VERIFIED_COMMIT;
     return new CheckRequest(
         kind.commits() ? commitMode : CheckMode.STATEMENT,
         kind == StatementKind.IN_BLOCK ? startPosition : 0,
         state.getTiming(),
-        kind == StatementKind.COMMIT ? _ -> state.hasUsedConflictLookup() : body::assumedAbsent);
+        kind == StatementKind.COMMIT ? _ -> state.hasUsedConflictLookup() : body::assumedAbsent,
+        state.getChains());
   }
 
   private Promise<Unit> commit(ConstraintChecker check) {
@@ -152,6 +192,7 @@ final class WriteAttempt {
     var cascadeRoots = new ArrayList<byte[]>(0);
     for (RowDelta delta : deltas) {
       intents.recordConsumed(delta.change().key());
+      state.getChains().recordCommit(scope.schema(), delta);
       if (result.mayCascade()
           && delta.change().kind().createsTombstone()
           && Edges.hasCascadeSteps(delta.table())) {
