@@ -57,8 +57,12 @@ final class TestCluster {
   }
 
   void start() {
+    start("512M");
+  }
+
+  void start(String memory) {
     runClusterCommand(
-        "start", "--port", basePort, "--partitions", 16, "--memory", "512M", "--loops", 2);
+        "start", "--port", basePort, "--partitions", 16, "--memory", memory, "--loops", 2);
   }
 
   void stop() {

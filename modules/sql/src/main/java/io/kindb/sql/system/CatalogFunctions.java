@@ -1,9 +1,11 @@
 package io.kindb.sql.system;
 
+import static io.kindb.sql.type.SqlType.BIGINT;
 import static io.kindb.sql.type.SqlType.BOOLEAN;
 import static io.kindb.sql.type.SqlType.INTEGER;
 import static io.kindb.sql.type.SqlType.NAME;
 import static io.kindb.sql.type.SqlType.OID;
+import static io.kindb.sql.type.SqlType.OIDVECTOR;
 import static io.kindb.sql.type.SqlType.REGCLASS;
 import static io.kindb.sql.type.SqlType.TEXT;
 
@@ -34,6 +36,7 @@ public final class CatalogFunctions {
     registerDefinitions(registry);
     registerProperties(registry);
     registerAbsentFeatures(registry);
+    registerSizes(registry);
   }
 
   private static void registerDefinitions(FunctionRegistry registry) {
@@ -87,6 +90,9 @@ public final class CatalogFunctions {
             Signature.of("shobj_description", TEXT, OID, NAME),
             Signature.of("col_description", TEXT, OID, INTEGER),
             Signature.of("pg_get_function_result", TEXT, OID),
+            Signature.of("pg_get_function_arguments", TEXT, OID),
+            Signature.of("pg_function_is_visible", BOOLEAN, OID),
+            Signature.of("oidvectortypes", TEXT, OIDVECTOR),
             Signature.of("pg_get_triggerdef", TEXT, OID, BOOLEAN),
             Signature.of("pg_get_statisticsobjdef_columns", TEXT, OID))) {
       registry.addImmutable(signature, _ -> null);
@@ -96,6 +102,26 @@ public final class CatalogFunctions {
     registry.addSetFunction(
         Signature.of("pg_partition_ancestors", REGCLASS, REGCLASS),
         _ -> Collections.emptyIterator());
+  }
+
+  /** No node knows a whole table's size, so it is NULL. */
+  private static void registerSizes(FunctionRegistry registry) {
+    registry.addImmutable(Signature.of("pg_table_size", BIGINT, REGCLASS), _ -> null);
+    registry.addImmutable(
+        Signature.of("pg_size_pretty", TEXT, BIGINT),
+        arguments -> formatSize(arguments.getLong(0)));
+  }
+
+  /** Uses the smallest unit in which the rounded size is below 10,240. */
+  private static String formatSize(long sizeBytes) {
+    List<String> units = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
+    double size = Math.abs((double) sizeBytes);
+    int unitIndex = 0;
+    while (Math.round(size) >= 10 * 1024 && unitIndex < units.size() - 1) {
+      size /= 1024;
+      unitIndex++;
+    }
+    return Long.signum(sizeBytes) * Math.round(size) + " " + units.get(unitIndex);
   }
 
   private static @Nullable String formatType(Arguments arguments) {

@@ -14,7 +14,7 @@ final class EmptyCatalogs {
           "pg_auth_members roleid member",
           "pg_description objoid classoid objsubid:int4 description:text",
           "pg_enum oid enumtypid enumsortorder:float4 enumlabel:name",
-          "pg_extension oid extname:name extnamespace extversion:text",
+          "pg_extension oid extname:name extowner extnamespace extversion:text",
           "pg_inherits inhrelid inhparent inhseqno:int4 inhdetachpending:bool",
           "pg_matviews schemaname:name matviewname:name definition:text",
           "pg_partitioned_table partrelid partstrat:char",

@@ -54,6 +54,8 @@ class CatalogFunctionsTest {
       to_regclass('missing') => NULL
       'int4[]'::regtype => integer[]
       2200::regnamespace => public
+          pg_size_pretty(10239) => 10239 bytes
+          pg_size_pretty(123456789) => 118 MB
       format_type(1043, 14) => character varying(10)
       format_type(1184, NULL) => timestamp with time zone
       pg_table_is_visible('children'::regclass) => t

@@ -1,0 +1,122 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.control.AdminRequest;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdvisoryLockTest {
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 4, 4);
+  private final SimulatedConnection holder = cluster.connect(3);
+  private final SimulatedConnection contender = cluster.connect(0);
+
+  @Test
+  void sessionLockLastsUntilLastUnlock() {
+    holder.query("SELECT pg_advisory_lock(-7), pg_advisory_lock(-7)");
+
+    assertThat(queryFlag(contender, "pg_advisory_unlock(-7)")).isFalse();
+    assertThat(queryFlag(holder, "pg_advisory_unlock(-7)")).isTrue();
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(-7)")).isFalse();
+    assertThat(queryFlag(holder, "pg_advisory_unlock(-7)")).isTrue();
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(-7)")).isTrue();
+  }
+
+  @Test
+  void keysWithEqualHashAreIndependent() {
+    holder.query("SELECT pg_advisory_lock(7)");
+
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(0, 7)")).isTrue();
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(7)")).isFalse();
+  }
+
+  @Test
+  void transactionLockOutlastsSchemaChangeAndEndsWithBlock() {
+    holder.query("BEGIN; SELECT pg_advisory_xact_lock(7); CREATE TABLE t (id int)");
+    assertThat(queryFlag(contender, "pg_try_advisory_xact_lock(7)")).isFalse();
+
+    holder.query("COMMIT");
+
+    assertThat(queryFlag(contender, "pg_try_advisory_xact_lock(7)")).isTrue();
+    assertThat(queryFlag(holder, "pg_try_advisory_xact_lock(7)")).isTrue();
+  }
+
+  @Test
+  void exactlyOneConcurrentAttemptSucceeds() {
+    List<Promise<SqlResult>> attempts =
+        IntStream.range(0, 12)
+            .mapToObj(
+                index ->
+                    cluster.connect(index % 4).execute("SELECT 1 WHERE pg_try_advisory_lock(7)"))
+            .toList();
+
+    cluster.getSimulation().runUntil(() -> attempts.stream().allMatch(Promise::isDone));
+
+    assertThat(
+            attempts.stream()
+                .mapToLong(attempt -> attempt.getValue().requireSuccess().getRowCount())
+                .sum())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void waiterAcquiresLockWhenHolderDisconnects() {
+    holder.query("SELECT pg_advisory_lock(7)");
+    Promise<SqlResult> waiter = contender.execute("SELECT pg_advisory_lock(7)");
+    cluster.getSimulation().runFor(2_000);
+    assertThat(waiter.isDone()).isFalse();
+
+    holder.close();
+    cluster.getSimulation().runUntil(waiter::isDone);
+
+    assertThat(waiter.getValue().requireSuccess().getRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void statementTimeoutEndsWait() {
+    holder.query("SELECT pg_advisory_lock(7)");
+    contender.query("SET statement_timeout = '1s'");
+
+    assertThat(contender.awaitResult("SELECT pg_advisory_lock(7)").getSqlState())
+        .isEqualTo(SqlState.QUERY_CANCELED);
+  }
+
+  @Test
+  void lockOfCrashedNodeLastsUntilItRestarts() {
+    holder.query("SELECT pg_advisory_lock(7), pg_advisory_lock(8)");
+    holder.query("SELECT pg_advisory_unlock(8)");
+    cluster.getSimulation().runFor(1_000);
+    cluster.crashNode(3);
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(7)")).isFalse();
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(8)")).isTrue();
+
+    cluster.startNode(3);
+    cluster.waitUntilReady();
+    cluster.getSimulation().runFor(2_000);
+
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(7)")).isTrue();
+  }
+
+  @Test
+  void lockOfCrashedNodeEndsWhenItIsRemoved() {
+    holder.query("SELECT pg_advisory_lock(7)");
+    int nodeId = cluster.getNodeId(3);
+    cluster.crashNode(3);
+    cluster.getSimulation().runFor(5_000);
+
+    cluster.getSimulation().await(cluster.callAdmin(new AdminRequest.Decommission(nodeId)));
+
+    assertThat(contender.awaitResult("SELECT pg_advisory_lock(7)").requireSuccess().getRowCount())
+        .isEqualTo(1);
+  }
+
+  private static boolean queryFlag(SimulatedConnection connection, String call) {
+    return Boolean.TRUE.equals(connection.query("SELECT " + call).getFirst().getFirst());
+  }
+}
