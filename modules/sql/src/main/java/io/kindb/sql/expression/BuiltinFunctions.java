@@ -20,6 +20,8 @@ public final class BuiltinFunctions {
       set_bit set_byte setseed sha512 sin stddev stddev_pop stddev_samp string_to_table tan to_char
       to_date to_json to_number to_timestamp to_tsquery to_tsvector trim_scale txid_current var_pop
       var_samp variance width_bucket
+      ->(json) ->>(json) #>(json) #>>(json) ~~(bytea) !~~(bytea) btrim(bytea) position(bytea)
+      substr(bytea) substring(bytea) string_agg(bytea) generate_series(numeric) log(numeric)
       """;
 
   private BuiltinFunctions() {}

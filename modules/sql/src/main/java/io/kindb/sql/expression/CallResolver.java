@@ -77,8 +77,8 @@ public final class CallResolver {
   private Signature chooseOverload(String name, List<Signature> signatures, List<SqlType> types) {
     List<Signature> best = OverloadResolver.findBestOverloads(signatures, types, isOperator(name));
     if (best.isEmpty()) {
-      throw registry.isUnsupported(name)
-          ? SqlException.createUnsupported("the function " + formatCall(name, types))
+      throw registry.isUnsupported(name, types)
+          ? SqlException.createUnsupported((isOperator(name) ? "the operator " : "the function ") + formatCall(name, types))
           : createUndefinedError(name, types);
     }
     if (best.size() > 1) {

@@ -37,9 +37,9 @@ final class MathFunctions {
         "exp",
         value ->
             Floats.checkRange(
-                DOUBLE, StrictMath.exp(value), Double.isInfinite(value), Double.isInfinite(value)));
-    addTranscendental(registry, "ln", value -> StrictMath.log(checkLogarithmArgument(value)));
-    addTranscendental(registry, "log", value -> StrictMath.log10(checkLogarithmArgument(value)));
+                DOUBLE, Math.exp(value), Double.isInfinite(value), Double.isInfinite(value)));
+    addTranscendental(registry, "ln", value -> Math.log(checkLogarithmArgument(value)));
+    addTranscendental(registry, "log", value -> Math.log10(checkLogarithmArgument(value)));
     registry.addImmutable(Signature.of("pi", DOUBLE), _ -> Math.PI);
     registry.addVolatile(
         Signature.of("random", DOUBLE),
@@ -109,7 +109,7 @@ final class MathFunctions {
     boolean hasInfiniteArgument = Double.isInfinite(base) || Double.isInfinite(exponent);
     return Floats.checkRange(
         DOUBLE,
-        StrictMath.pow(base, exponent),
+        Math.pow(base, exponent),
         hasInfiniteArgument,
         hasInfiniteArgument || base == 0);
   }

@@ -1,0 +1,77 @@
+package io.kindb.pgwire;
+
+import java.nio.charset.StandardCharsets;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+
+/** Exchanges raw messages with a connection's pipeline, without a socket. */
+final class ProtocolClient {
+  static final byte[] STARTUP = encodeUntyped(3 << 16, "user", "kindb", "");
+  static final byte[] BIND = encodeMessage('B', "", "", (short) 0, (short) 0, (short) 0);
+  static final byte[] EXECUTE = encodeMessage('E', "", 0);
+  static final byte[] SYNC = encodeMessage('S');
+
+  final EmbeddedChannel channel = new EmbeddedChannel();
+  ScriptedSession session;
+
+  ProtocolClient() {
+    this(new Admission(null, null, new SessionRegistry(1)));
+  }
+
+  ProtocolClient(Admission admission) {
+    StartupHandler.install(channel, ChannelLoops.createLoop(channel), admission, (_, client) -> session = new ScriptedSession(client));
+  }
+
+  static byte[] encodeParse(String sql) {
+    return encodeMessage('P', "", sql, (short) 0);
+  }
+
+  static byte[] encodeMessage(char type, Object... fields) {
+    return concatenate(new byte[] {(byte) type}, encodeUntyped(fields));
+  }
+
+  static byte[] encodeUntyped(Object... fields) {
+    ByteBuf message = Unpooled.buffer().writeInt(0);
+    for (Object field : fields) {
+      switch (field) {
+        case String text -> message.writeBytes(text.getBytes(StandardCharsets.UTF_8)).writeByte(0);
+        case Integer number -> message.writeInt(number);
+        case Short number -> message.writeShort(number);
+        default -> message.writeBytes((byte[]) field);
+      }
+    }
+    return ByteBufUtil.getBytes(message.setInt(0, message.readableBytes()));
+  }
+
+  static byte[] concatenate(byte[]... parts) {
+    return ByteBufUtil.getBytes(Unpooled.wrappedBuffer(parts));
+  }
+
+  /** Delivers the messages in one read, unless the connection has closed. */
+  void send(byte[]... messages) {
+    if (channel.isOpen()) {
+      channel.writeInbound(Unpooled.wrappedBuffer(concatenate(messages)));
+    }
+  }
+
+  String exchange(byte[]... messages) {
+    send(messages);
+    return receive();
+  }
+
+  /** Returns the type codes of the flushed responses, with each error's SQLSTATE in parentheses. */
+  String receive() {
+    var types = new StringBuilder();
+    for (ByteBuf flushed = channel.readOutbound(); flushed != null; flushed = channel.readOutbound()) {
+      while (flushed.isReadable()) {
+        char type = (char) flushed.readByte();
+        String body = flushed.isReadable() ? flushed.readString(flushed.readInt() - Integer.BYTES, StandardCharsets.ISO_8859_1) : "";
+        types.append(type).append(type == 'E' ? "(" + body.split("\0C")[1].substring(0, 5) + ")" : "");
+      }
+      flushed.release();
+    }
+    return types.toString();
+  }
+}

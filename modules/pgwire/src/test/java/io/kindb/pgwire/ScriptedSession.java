@@ -1,0 +1,159 @@
+package io.kindb.pgwire;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import io.kindb.sql.session.PortalDescription;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.session.ResultColumn;
+import io.kindb.sql.session.Session;
+import io.kindb.sql.session.SessionClient;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.session.StatementDescription;
+import io.kindb.sql.session.TransactionStatus;
+import io.kindb.runtime.Unit;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+
+/**
+ * A session with one statement and one portal, which records its operations. The statement {@code
+ * fail} fails, {@code wait} runs until it is canceled, {@code stream} sends rows without end, and
+ * {@code copy} reads COPY data. Any other returns one row of its parameters.
+ */
+final class ScriptedSession implements Session {
+  final List<String> operations = new ArrayList<>();
+  long streamedRowCount;
+  private final SessionClient client;
+  private Promise<Unit> waiting = Promise.done();
+  private String sql = "";
+  private List<Integer> typeOids = List.of();
+  private Object[] parameters = {};
+  private short[] resultFormats = {};
+
+  ScriptedSession(SessionClient client) {
+    this.client = client;
+    client.reportParameter("server_version", "15.0");
+  }
+
+  @Override
+  public Promise<Unit> executeQuery(String text) {
+    prepare("", text, new int[0]);
+    return runStatement();
+  }
+
+  @Override
+  public Promise<Unit> prepare(String statementName, String text, int[] parameterTypeOids) {
+    sql = text;
+    typeOids = Arrays.stream(parameterTypeOids).boxed().toList();
+    return Promise.done();
+  }
+
+  @Override
+  public StatementDescription describeStatement(String statementName) {
+    return new StatementDescription(typeOids, getColumns());
+  }
+
+  @Override
+  public void bind(String portalName, String statementName, Object[] values, short[] formats) {
+    parameters = values;
+    resultFormats = formats;
+  }
+
+  @Override
+  public PortalDescription describePortal(String portalName) {
+    return new PortalDescription(getColumns(), resultFormats);
+  }
+
+  @Override
+  public Promise<Boolean> execute(String portalName, int rowLimit, boolean syncFollows) {
+    operations.add(syncFollows ? "execute before sync" : "execute");
+    return rowLimit > 0 ? Promise.of(true) : runStatement().map(_ -> false);
+  }
+
+  @Override
+  public Promise<Unit> sync() {
+    operations.add("sync");
+    return Promise.done();
+  }
+
+  @Override
+  public void closeStatement(String statementName) {
+    operations.add("close statement");
+  }
+
+  @Override
+  public void closePortal(String portalName) {
+    operations.add("close portal");
+  }
+
+  @Override
+  public void abortTransaction() {
+    operations.add("abort");
+  }
+
+  @Override
+  public TransactionStatus getTransactionStatus() {
+    return TransactionStatus.IDLE;
+  }
+
+  @Override
+  public ZoneId getTimeZone() {
+    return ZoneOffset.UTC;
+  }
+
+  @Override
+  public void cancel() {
+    waiting.fail(new SqlException(SqlState.QUERY_CANCELED, "canceled"));
+  }
+
+  @Override
+  public void close() {
+    operations.add("close");
+    cancel();
+  }
+
+  private List<ResultColumn> getColumns() {
+    return typeOids.isEmpty() ? null : typeOids.stream().map(oid -> new ResultColumn("value", oid, -1, 0, 0)).toList();
+  }
+
+  private Promise<Unit> runStatement() {
+    Promise<Unit> result = switch (sql) {
+      case "fail" -> Promise.failed(new SqlException(SqlState.DIVISION_BY_ZERO, "failed"));
+      case "wait" -> { waiting = new Promise<>(); yield waiting; }
+      case "stream" -> streamRows();
+      case "copy" -> readCopyData();
+      default -> echoParameters();
+    };
+    return result.map(unit -> {
+      client.completeCommand("SELECT 1");
+      return unit;
+    });
+  }
+
+  private Promise<Unit> echoParameters() {
+    if (!typeOids.isEmpty()) {
+      client.beginRows(getColumns());
+      client.sendRow(parameters);
+    }
+    return Promise.done();
+  }
+
+  private Promise<Unit> streamRows() {
+    client.beginRows(List.of(new ResultColumn("value", SqlType.TEXT.getOid(), -1, 0, 0)));
+    return Promise.repeatWhile(() -> {
+      streamedRowCount++;
+      client.sendRow(new Object[] {"x".repeat(1000)});
+      return client.awaitWritable().map(_ -> true);
+    });
+  }
+
+  private Promise<Unit> readCopyData() {
+    client.beginCopyIn(1);
+    return Promise.repeatWhile(() -> client.readCopyData().map(chunk -> {
+      operations.add("copy " + chunk.length);
+      return chunk.length > 0;
+    }));
+  }
+}

@@ -1,0 +1,52 @@
+package io.kindb.pgwire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import static io.kindb.pgwire.ProtocolClient.STARTUP;
+import static io.kindb.pgwire.ProtocolClient.encodeMessage;
+import static io.kindb.pgwire.ProtocolClient.encodeUntyped;
+
+class StartupProtocolTest {
+  private static final byte[] SSL_REQUEST = encodeUntyped(80_877_103);
+
+  private final ProtocolClient client = new ProtocolClient();
+
+  @Test
+  void refusesEncryptionAndContinues() {
+    assertThat(client.exchange(encodeUntyped(80_877_104))).isEqualTo("N");
+    assertThat(client.exchange(SSL_REQUEST)).isEqualTo("N");
+    assertThat(client.exchange(STARTUP)).isEqualTo("RSKZ");
+  }
+
+  @Test
+  void rejectsPlaintextBehindSslRequest() {
+    assertThat(client.exchange(SSL_REQUEST, STARTUP)).isEqualTo("E(08P01)");
+  }
+
+  @Test
+  void negotiatesNewerMinorVersionDown() {
+    assertThat(client.exchange(encodeUntyped(3 << 16 | 2, "user", "kindb", "_pq_.option", "1", ""))).isEqualTo("vRSKZ");
+  }
+
+  @Test
+  void rejectsOtherMajorVersion() {
+    assertThat(client.exchange(encodeUntyped(2 << 16, ""))).isEqualTo("E(0A000)");
+  }
+
+  @Test
+  void runsNoQueryBeforeAuthentication() {
+    var unauthenticated = new ProtocolClient(new Admission(ScramVerifier.create("password"), null, new SessionRegistry(1)));
+    assertThat(unauthenticated.exchange(STARTUP, encodeMessage('Q', "select"))).isEqualTo("RE(08P01)");
+    assertThat(unauthenticated.session).isNull();
+  }
+
+  @Test
+  void limitsSessionsAndFreesSlotOnClose() {
+    var admission = new Admission(null, null, new SessionRegistry(1));
+    var first = new ProtocolClient(admission);
+    first.send(STARTUP);
+    assertThat(new ProtocolClient(admission).exchange(STARTUP)).isEqualTo("E(53300)");
+    first.send(encodeMessage('X'));
+    assertThat(new ProtocolClient(admission).exchange(STARTUP)).isEqualTo("RSKZ");
+  }
+}
