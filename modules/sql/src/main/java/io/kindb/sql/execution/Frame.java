@@ -1,4 +1,5 @@
 package io.kindb.sql.execution;
+import io.kindb.sql.expression.CandidateCache;
 
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Frame extends SessionEvaluation {
   static final @Nullable Object[] EMPTY_ROW = {};
+  private @Nullable CandidateCache candidateCache;
 
   /** By nesting depth, how many rows of a batch may wait for reads at the same time. */
   private static final int[] CONCURRENT_ROW_COUNTS = {64, 4, 1};
@@ -155,6 +157,9 @@ public final class Frame extends SessionEvaluation {
     execution.releaseMemory(byteCount);
     reservedBytes -= byteCount;
   }
+
+  @Override
+  public CandidateCache findCandidateCache() { if (candidateCache == null) { candidateCache = new CandidateCache(); } return candidateCache; }
 
   @Override
   public @Nullable Object getParameter(int index) {

@@ -1,4 +1,5 @@
 package io.kindb.sql.expression;
+import java.lang.reflect.InvocationHandler;
 
 import io.kindb.catalog.SqlException;
 import java.lang.reflect.Proxy;
@@ -14,7 +15,7 @@ final class ConstantFolder {
           Proxy.newProxyInstance(
               EvaluationContext.class.getClassLoader(),
               new Class<?>[] {EvaluationContext.class},
-              (_, method, _) -> {
+              (proxy, method, arguments) -> { if (method.isDefault()) { return InvocationHandler.invokeDefault(proxy, method, arguments); }
                 throw new IllegalStateException(
                     "an immutable expression called " + method.getName());
               });

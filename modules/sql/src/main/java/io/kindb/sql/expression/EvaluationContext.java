@@ -36,6 +36,9 @@ public interface EvaluationContext {
   /** Returns the value that SHOW would print, or null if the setting does not exist. */
   @Nullable String findSetting(String name);
 
-  /** Acts as SET, or as SET LOCAL if {@code isLocal}. */
+  /** Returns the cache of a statement that evaluates its expressions for many rows, or null. */
+default @Nullable CandidateCache findCandidateCache() { return null; }
+
+/** Acts as SET, or as SET LOCAL if {@code isLocal}. */
   void changeSetting(String name, String value, boolean isLocal);
 }

@@ -83,7 +83,7 @@ final class Restrictions {
         addComparison(conjunct, left, operator, right);
         addComparison(conjunct, right, operator.swapOperands(), left);
       }
-      case BoundInList(var operand, var candidates)
+      case BoundInList(var operand, var candidates, _)
           when candidates.stream().allMatch(this::isKeyValue) ->
           addEquality(conjunct, operand, new KeyValues.InList(candidates));
       case BoundArrayComparison(var operator, boolean requiresAll, var left, var array)

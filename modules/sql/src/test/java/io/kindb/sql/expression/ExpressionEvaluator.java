@@ -13,17 +13,13 @@ import java.time.ZoneId;
 final class ExpressionEvaluator {
   static final ZoneId ZONE = ZoneId.of("America/New_York");
   static final FunctionRegistry REGISTRY = BuiltinFunctions.createRegistry();
-  static final EvaluationContext CONTEXT =
-      (EvaluationContext)
-          Proxy.newProxyInstance(
-              EvaluationContext.class.getClassLoader(),
-              new Class<?>[] {EvaluationContext.class},
-              (_, method, _) -> {
-                assertThat(method.getName()).isEqualTo("getTimeZone");
-                return ZONE;
-              });
 
-  private ExpressionEvaluator() {}
+private ExpressionEvaluator() {}
+
+static EvaluationContext createContext(CandidateCache cache) {
+ return (EvaluationContext) Proxy.newProxyInstance(EvaluationContext.class.getClassLoader(), new Class<?>[] {EvaluationContext.class},
+  (_, method, _) -> switch (method.getName()) { case "getTimeZone" -> ZONE; case "findCandidateCache" -> cache; default -> throw new AssertionError("unexpected call of " + method); });
+}
 
   static ExpressionBinder createBinder() {
     return new ExpressionBinder(REGISTRY, ParameterTypes.createEmpty(), BindingScope.EMPTY);
@@ -38,7 +34,7 @@ final class ExpressionEvaluator {
   static String describeResult(String sql) {
     try {
       BoundExpression expression = bindExpression(sql);
-      return describeValue(expression.type(), expression.evaluate(new Object[0], CONTEXT));
+      return describeValue(expression.type(), expression.evaluate(new Object[0], createContext(null)));
     } catch (SqlException error) {
       return "error " + error.getSqlState().getCode();
     }
