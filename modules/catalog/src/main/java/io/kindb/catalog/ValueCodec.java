@@ -1,5 +1,4 @@
 package io.kindb.catalog;
-import java.util.regex.Pattern;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
@@ -7,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
+import java.util.regex.Pattern;
 
 /**
  * Encodes one non-null value of a {@link DataType}, for a key or for a row. The formats are part of
@@ -15,7 +15,8 @@ import java.util.UUID;
  * <p>Key encodings are prefix-free and sort like the SQL values under unsigned byte comparison.
  * Equal SQL values have equal key encodings, also across the integer widths and across {@code text}
  * and {@code varchar}. A key loses the scale of a numeric and the padding of a {@code char}, so it
- * is never decoded. A {@code jsonb} key ignores the scale of its numbers too, but sorts by its text, which is not the SQL order.
+ * is never decoded. A {@code jsonb} key ignores the scale of its numbers too, but sorts by its
+ * text, which is not the SQL order.
  *
  * <p>Value encodings are self-delimiting and lossless. They too are shared by the integer widths
  * and by {@code text} and {@code varchar}, so widening a column rewrites no row.
@@ -25,10 +26,11 @@ public final class ValueCodec {
   private static final int ZERO_MARKER = 2;
   private static final int POSITIVE_MARKER = 3;
 
-  private static final Pattern JSON_STRING_OR_FRACTION = Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"|(\\.\\d++)");
-private static final Pattern TRAILING_ZEROS = Pattern.compile("(?:\\.|(?<=[1-9]))0++$");
+  private static final Pattern JSON_STRING_OR_FRACTION =
+      Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"|(\\.\\d++)");
+  private static final Pattern TRAILING_ZEROS = Pattern.compile("(?:\\.|(?<=[1-9]))0++$");
 
-private ValueCodec() {}
+  private ValueCodec() {}
 
   /** Appends the order-preserving encoding of {@code value}. */
   public static void writeKey(ByteWriter writer, DataType type, Object value) {
@@ -39,7 +41,7 @@ private ValueCodec() {}
       case NUMERIC -> writeNumericKey(writer, (BigDecimal) value);
       case REAL, DOUBLE -> writeFloatKey(writer, (Double) value);
       case TEXT, VARCHAR -> writeStringKey(writer, (String) value);
- case JSONB -> writeStringKey(writer, stripFractionZeros((String) value));
+      case JSONB -> writeStringKey(writer, stripFractionZeros((String) value));
       case CHAR -> writeStringKey(writer, stripPadding((String) value));
       case BYTEA -> writeBytesKey(writer, (byte[]) value);
       case UUID -> writeUuid(writer, (UUID) value);
@@ -84,11 +86,17 @@ private ValueCodec() {}
   }
 
   /** Gives each number in normalized JSON text its minimal scale, so that 1.0 and 1 are one key. */
-private static String stripFractionZeros(String json) {
- return JSON_STRING_OR_FRACTION.matcher(json).replaceAll(match -> match.group(1) == null ? "$0" : TRAILING_ZEROS.matcher(match.group(1)).replaceFirst(""));
-}
+  private static String stripFractionZeros(String json) {
+    return JSON_STRING_OR_FRACTION
+        .matcher(json)
+        .replaceAll(
+            match ->
+                match.group(1) == null
+                    ? "$0"
+                    : TRAILING_ZEROS.matcher(match.group(1)).replaceFirst(""));
+  }
 
-/** Writes a sign marker, the decimal exponent and the digits, inverted for a negative value. */
+  /** Writes a sign marker, the decimal exponent and the digits, inverted for a negative value. */
   private static void writeNumericKey(ByteWriter writer, BigDecimal value) {
     if (value.signum() == 0) {
       writer.writeByte(ZERO_MARKER);

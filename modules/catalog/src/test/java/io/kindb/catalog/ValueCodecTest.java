@@ -45,7 +45,8 @@ class ValueCodecTest {
 
   @Test
   void equalValuesHaveEqualKeys() {
-assertThat(encodeKey(DataType.JSONB, "[10.00, 0.050, \"\\\"1.0\"]")).isEqualTo(encodeKey(DataType.TEXT, "[10, 0.05, \"\\\"1.0\"]"));
+    assertThat(encodeKey(DataType.JSONB, "[10.00, 0.050, \"\\\"1.0\"]"))
+        .isEqualTo(encodeKey(DataType.TEXT, "[10, 0.05, \"\\\"1.0\"]"));
     assertThat(encodeKey(DataType.SMALLINT, -7L)).isEqualTo(encodeKey(DataType.BIGINT, -7L));
     assertThat(encodeKey(DataType.VARCHAR, "a")).isEqualTo(encodeKey(DataType.TEXT, "a"));
     assertThat(encodeKey(DataType.CHAR, "a  ")).isEqualTo(encodeKey(DataType.CHAR, "a"));

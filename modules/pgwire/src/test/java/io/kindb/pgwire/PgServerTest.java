@@ -2,18 +2,15 @@ package io.kindb.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.math.BigDecimal;
-import java.nio.file.Files;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import java.util.UUID;
+
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.math.BigDecimal;
 import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.KeyStore;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -22,8 +19,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,7 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PgServerTest {
   private static final String PASSWORD = "pässword";
 
-  private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
   private PgServer server;
   private int port;
 
@@ -46,9 +48,19 @@ class PgServerTest {
   @ValueSource(strings = {"binaryTransfer=false", "prepareThreshold=-1"})
   void echoesParameters(String option) throws SQLException {
     startServer(null, null);
-    List<Object> values = List.of(7, Long.MIN_VALUE, "é😀", true, 1.5, new BigDecimal("-12.340"), new UUID(-1, 2), new byte[] {0, -1});
+    List<Object> values =
+        List.of(
+            7,
+            Long.MIN_VALUE,
+            "é😀",
+            true,
+            1.5,
+            new BigDecimal("-12.340"),
+            new UUID(-1, 2),
+            new byte[] {0, -1});
     try (Connection connection = connect("", option);
-        PreparedStatement statement = connection.prepareStatement("select " + "? ".repeat(values.size()))) {
+        PreparedStatement statement =
+            connection.prepareStatement("select " + "? ".repeat(values.size()))) {
       for (int index = 0; index < values.size(); index++) {
         statement.setObject(index + 1, values.get(index));
       }
@@ -70,13 +82,15 @@ class PgServerTest {
   @Test
   void refusesWildcardAddressWithoutPassword() {
     startServer(null, null);
-    assertThatThrownBy(() -> server.bind(InetAddress.ofLiteral("0.0.0.0"), 0)).hasMessageContaining("requires a client password");
+    assertThatThrownBy(() -> server.bind(InetAddress.ofLiteral("0.0.0.0"), 0))
+        .hasMessageContaining("requires a client password");
   }
 
   @Test
   void cancelsRunningStatement() throws SQLException {
     startServer(null, null);
-    try (Connection connection = connect("", ""); Statement statement = connection.createStatement()) {
+    try (Connection connection = connect("", "");
+        Statement statement = connection.createStatement()) {
       statement.setQueryTimeout(1);
       assertSqlState("57014", () -> statement.execute("wait"));
       assertThat(connection.isValid(0)).isTrue();
@@ -87,37 +101,71 @@ class PgServerTest {
   void servesVerifiedTls(@TempDir Path directory) throws Exception {
     PgServerOptions.TlsFiles files = generateCertificate(directory);
     startServer(PASSWORD, files);
-    try (Connection connection = connect(PASSWORD, "sslmode=verify-full&sslrootcert=" + files.certificateChain())) {
+    try (Connection connection =
+        connect(PASSWORD, "sslmode=verify-full&sslrootcert=" + files.certificateChain())) {
       assertThat(connection.isValid(0)).isTrue();
     }
   }
 
   private void startServer(String password, PgServerOptions.TlsFiles tlsFiles) {
-    server = new PgServer(group, NioServerSocketChannel.class, ChannelLoops::createLoop, _ -> (_, client) -> new ScriptedSession(client), new PgServerOptions(password, 10, tlsFiles));
+    server =
+        new PgServer(
+            group,
+            NioServerSocketChannel.class,
+            ChannelLoops::createLoop,
+            _ -> (_, client) -> new ScriptedSession(client),
+            new PgServerOptions(password, 10, tlsFiles));
     port = server.bind(InetAddress.ofLiteral("127.0.0.1"), 0).getPort();
   }
 
   private Connection connect(String password, String options) throws SQLException {
-    return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/kindb?" + options, "kindb", password);
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + port + "/kindb?" + options, "kindb", password);
   }
 
   private static void assertSqlState(String expectedCode, ThrowingCallable action) {
-    assertThatThrownBy(action).isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(expectedCode));
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(expectedCode));
   }
 
   private static PgServerOptions.TlsFiles generateCertificate(Path directory) throws Exception {
     Path storeFile = directory.resolve("server.p12");
     String storePassword = "changeit";
-    Process keytool = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "keytool").toString(), "-genkeypair", "-keyalg", "EC", "-alias", "server",
-        "-dname", "CN=kindb", "-ext", "SAN=ip:127.0.0.1", "-keystore", storeFile.toString(), "-storepass", storePassword).start();
+    Process keytool =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                "-genkeypair",
+                "-keyalg",
+                "EC",
+                "-alias",
+                "server",
+                "-dname",
+                "CN=kindb",
+                "-ext",
+                "SAN=ip:127.0.0.1",
+                "-keystore",
+                storeFile.toString(),
+                "-storepass",
+                storePassword)
+            .start();
     assertThat(keytool.waitFor()).isZero();
     KeyStore store = KeyStore.getInstance(storeFile.toFile(), storePassword.toCharArray());
     return new PgServerOptions.TlsFiles(
-        writePem(directory.resolve("server.crt"), "CERTIFICATE", store.getCertificate("server").getEncoded()),
-        writePem(directory.resolve("server.key"), "PRIVATE KEY", store.getKey("server", storePassword.toCharArray()).getEncoded()));
+        writePem(
+            directory.resolve("server.crt"),
+            "CERTIFICATE",
+            store.getCertificate("server").getEncoded()),
+        writePem(
+            directory.resolve("server.key"),
+            "PRIVATE KEY",
+            store.getKey("server", storePassword.toCharArray()).getEncoded()));
   }
 
   private static Path writePem(Path file, String label, byte[] content) throws Exception {
-    return Files.writeString(file, "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, Base64.getMimeEncoder().encodeToString(content), label));
+    return Files.writeString(
+        file,
+        "-----BEGIN %s-----\n%s\n-----END %s-----\n"
+            .formatted(label, Base64.getMimeEncoder().encodeToString(content), label));
   }
 }

@@ -1,10 +1,10 @@
 package io.kindb.pgwire;
 
-import java.nio.charset.StandardCharsets;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.charset.StandardCharsets;
 
 /** Exchanges raw messages with a connection's pipeline, without a socket. */
 final class ProtocolClient {
@@ -21,7 +21,11 @@ final class ProtocolClient {
   }
 
   ProtocolClient(Admission admission) {
-    StartupHandler.install(channel, ChannelLoops.createLoop(channel), admission, (_, client) -> session = new ScriptedSession(client));
+    StartupHandler.install(
+        channel,
+        ChannelLoops.createLoop(channel),
+        admission,
+        (_, client) -> session = new ScriptedSession(client));
   }
 
   static byte[] encodeParse(String sql) {
@@ -64,11 +68,18 @@ final class ProtocolClient {
   /** Returns the type codes of the flushed responses, with each error's SQLSTATE in parentheses. */
   String receive() {
     var types = new StringBuilder();
-    for (ByteBuf flushed = channel.readOutbound(); flushed != null; flushed = channel.readOutbound()) {
+    for (ByteBuf flushed = channel.readOutbound();
+        flushed != null;
+        flushed = channel.readOutbound()) {
       while (flushed.isReadable()) {
         char type = (char) flushed.readByte();
-        String body = flushed.isReadable() ? flushed.readString(flushed.readInt() - Integer.BYTES, StandardCharsets.ISO_8859_1) : "";
-        types.append(type).append(type == 'E' ? "(" + body.split("\0C")[1].substring(0, 5) + ")" : "");
+        String body =
+            flushed.isReadable()
+                ? flushed.readString(flushed.readInt() - Integer.BYTES, StandardCharsets.ISO_8859_1)
+                : "";
+        types
+            .append(type)
+            .append(type == 'E' ? "(" + body.split("\0C")[1].substring(0, 5) + ")" : "");
       }
       flushed.release();
     }

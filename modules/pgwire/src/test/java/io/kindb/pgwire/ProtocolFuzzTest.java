@@ -1,14 +1,14 @@
 package io.kindb.pgwire;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import io.kindb.sql.type.SqlType;
-import org.junit.jupiter.api.Test;
 import static io.kindb.pgwire.ProtocolClient.encodeMessage;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.sql.type.SqlType;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 
 /** Feeds mutated conversations to a connection. Each failure names its seed. */
 class ProtocolFuzzTest {
@@ -16,10 +16,18 @@ class ProtocolFuzzTest {
   private static final byte[] CONVERSATION =
       ProtocolClient.concatenate(
           ProtocolClient.STARTUP,
-          encodeMessage('P', "name", "select", (short) 2, SqlType.INTEGER.getOid(), SqlType.TEXT.getOid()),
-          encodeMessage('B', "", "name", (short) 1, (short) 1, (short) 2, 4, 7, -1, (short) 1, (short) 1),
-          encodeMessage('D', "P"), ProtocolClient.EXECUTE, encodeMessage('C', "Sname"), ProtocolClient.SYNC,
-          encodeMessage('Q', "copy"), encodeMessage('d', "data"), encodeMessage('c'), encodeMessage('Q', "select"));
+          encodeMessage(
+              'P', "name", "select", (short) 2, SqlType.INTEGER.getOid(), SqlType.TEXT.getOid()),
+          encodeMessage(
+              'B', "", "name", (short) 1, (short) 1, (short) 2, 4, 7, -1, (short) 1, (short) 1),
+          encodeMessage('D', "P"),
+          ProtocolClient.EXECUTE,
+          encodeMessage('C', "Sname"),
+          ProtocolClient.SYNC,
+          encodeMessage('Q', "copy"),
+          encodeMessage('d', "data"),
+          encodeMessage('c'),
+          encodeMessage('Q', "select"));
 
   @Test
   void answersUnmodifiedConversation() {
@@ -31,7 +39,9 @@ class ProtocolFuzzTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       var random = new Random(seed);
       byte[] input = mutateConversation(random);
-      assertThat(decodeMessageTypes(input, 1 + random.nextInt(9))).as("seed=%d", seed).isEqualTo(decodeMessageTypes(input, input.length));
+      assertThat(decodeMessageTypes(input, 1 + random.nextInt(9)))
+          .as("seed=%d", seed)
+          .isEqualTo(decodeMessageTypes(input, input.length));
     }
   }
 
@@ -42,7 +52,8 @@ class ProtocolFuzzTest {
       var client = new ProtocolClient();
       String responses = client.exchange(input);
       assertThat(responses).as("seed=%d", seed).doesNotContain("XX000");
-      if (!client.channel.isOpen() && !decodeMessageTypes(input, input.length).contains(FrontendMessage.Terminate.class)) {
+      if (!client.channel.isOpen()
+          && !decodeMessageTypes(input, input.length).contains(FrontendMessage.Terminate.class)) {
         assertThat(responses).as("seed=%d", seed).endsWith(")");
       }
       client.channel.finishAndReleaseAll();
@@ -53,7 +64,8 @@ class ProtocolFuzzTest {
     byte[] bytes = CONVERSATION.clone();
     for (int editCount = 1 + random.nextInt(3); editCount > 0; editCount--) {
       int index = random.nextInt(bytes.length);
-      bytes[index] = (byte) (random.nextBoolean() ? random.nextInt() : bytes[index] + random.nextInt(-2, 3));
+      bytes[index] =
+          (byte) (random.nextBoolean() ? random.nextInt() : bytes[index] + random.nextInt(-2, 3));
     }
     return bytes;
   }
@@ -61,9 +73,11 @@ class ProtocolFuzzTest {
   private static List<Class<?>> decodeMessageTypes(byte[] input, int packetSize) {
     var channel = new EmbeddedChannel(new FrontendDecoder());
     for (int offset = 0; offset < input.length; offset += packetSize) {
-      channel.writeInbound(Unpooled.copiedBuffer(input, offset, Math.min(packetSize, input.length - offset)));
+      channel.writeInbound(
+          Unpooled.copiedBuffer(input, offset, Math.min(packetSize, input.length - offset)));
     }
-    List<Class<?>> types = channel.inboundMessages().stream().<Class<?>>map(Object::getClass).toList();
+    List<Class<?>> types =
+        channel.inboundMessages().stream().<Class<?>>map(Object::getClass).toList();
     channel.finishAndReleaseAll();
     return types;
   }

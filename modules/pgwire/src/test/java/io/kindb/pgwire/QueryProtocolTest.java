@@ -1,18 +1,18 @@
 package io.kindb.pgwire;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.BeforeEach;
-import io.kindb.sql.type.SqlType;
-import org.junit.jupiter.api.Test;
 import static io.kindb.pgwire.ProtocolClient.BIND;
 import static io.kindb.pgwire.ProtocolClient.EXECUTE;
 import static io.kindb.pgwire.ProtocolClient.STARTUP;
 import static io.kindb.pgwire.ProtocolClient.SYNC;
 import static io.kindb.pgwire.ProtocolClient.encodeMessage;
 import static io.kindb.pgwire.ProtocolClient.encodeParse;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.sql.type.SqlType;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class QueryProtocolTest {
   private final ProtocolClient client = new ProtocolClient();
@@ -27,7 +27,8 @@ class QueryProtocolTest {
     client.send(encodeParse("select"), BIND, EXECUTE, BIND, EXECUTE, SYNC, BIND, EXECUTE, SYNC);
     assertThat(client.channel.outboundMessages()).hasSize(1);
     assertThat(client.receive()).isEqualTo("12C2CZ2CZ");
-    assertThat(client.session.operations).containsExactly("execute", "execute before sync", "sync", "execute before sync", "sync");
+    assertThat(client.session.operations)
+        .containsExactly("execute", "execute before sync", "sync", "execute before sync", "sync");
   }
 
   @Test
@@ -39,12 +40,24 @@ class QueryProtocolTest {
 
   @Test
   void suspendsPortalAndAnswersFlush() {
-    assertThat(client.exchange(encodeParse("select"), BIND, encodeMessage('E', "", 1), encodeMessage('H'))).isEqualTo("12s");
+    assertThat(
+            client.exchange(
+                encodeParse("select"), BIND, encodeMessage('E', "", 1), encodeMessage('H')))
+        .isEqualTo("12s");
   }
 
   @Test
   void skipsToSyncAfterError() {
-    assertThat(client.exchange(encodeParse("fail"), BIND, EXECUTE, BIND, encodeMessage('Q', "select"), SYNC, encodeMessage('Q', "select"))).isEqualTo("12E(22012)ZCZ");
+    assertThat(
+            client.exchange(
+                encodeParse("fail"),
+                BIND,
+                EXECUTE,
+                BIND,
+                encodeMessage('Q', "select"),
+                SYNC,
+                encodeMessage('Q', "select")))
+        .isEqualTo("12E(22012)ZCZ");
   }
 
   @Test
@@ -58,8 +71,13 @@ class QueryProtocolTest {
 
   @Test
   void survivesInvalidEncodingAndOversizedMessage() {
-    assertThat(client.exchange(encodeMessage('Q', new byte[] {(byte) 0xFF, 0}))).isEqualTo("E(22021)Z");
-    assertThat(client.exchange(encodeMessage('Q', new byte[FrontendDecoder.MAX_MESSAGE_BYTES]), encodeMessage('Q', "select"))).isEqualTo("E(54000)ZCZ");
+    assertThat(client.exchange(encodeMessage('Q', new byte[] {(byte) 0xFF, 0})))
+        .isEqualTo("E(22021)Z");
+    assertThat(
+            client.exchange(
+                encodeMessage('Q', new byte[FrontendDecoder.MAX_MESSAGE_BYTES]),
+                encodeMessage('Q', "select")))
+        .isEqualTo("E(54000)ZCZ");
   }
 
   @Test
@@ -71,13 +89,23 @@ class QueryProtocolTest {
   @Test
   void ignoresSyncDuringCopy() {
     assertThat(client.exchange(encodeParse("copy"), BIND, EXECUTE, SYNC)).isEqualTo("12G");
-    assertThat(client.exchange(encodeMessage('d', new byte[3]), encodeMessage('d'), encodeMessage('c'), SYNC)).isEqualTo("CZ");
-    assertThat(client.session.operations).containsExactly("execute before sync", "copy 3", "copy 0", "sync");
+    assertThat(
+            client.exchange(
+                encodeMessage('d', new byte[3]), encodeMessage('d'), encodeMessage('c'), SYNC))
+        .isEqualTo("CZ");
+    assertThat(client.session.operations)
+        .containsExactly("execute before sync", "copy 3", "copy 0", "sync");
   }
 
   @Test
   void discardsCopyDataAfterFailure() {
-    assertThat(client.exchange(encodeMessage('Q', "copy"), encodeMessage('f', "reason"), encodeMessage('d', new byte[3]), encodeMessage('c'))).isEqualTo("GE(57014)Z");
+    assertThat(
+            client.exchange(
+                encodeMessage('Q', "copy"),
+                encodeMessage('f', "reason"),
+                encodeMessage('d', new byte[3]),
+                encodeMessage('c')))
+        .isEqualTo("GE(57014)Z");
     assertThat(client.exchange(encodeMessage('Q', "select"))).isEqualTo("CZ");
   }
 
@@ -93,12 +121,16 @@ class QueryProtocolTest {
 
   @Test
   void stopsStreamingWhileClientDoesNotRead() {
-    client.channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
-      @Override
-      public void flush(ChannelHandlerContext context) {
-        // Written bytes stay in the channel, as when the socket's buffer is full.
-      }
-    });
+    client
+        .channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {
+                // Written bytes stay in the channel, as when the socket's buffer is full.
+              }
+            });
     client.send(encodeMessage('Q', "stream"));
     assertThat(client.session.streamedRowCount).isBetween(32L, 128L);
     client.channel.finishAndReleaseAll();

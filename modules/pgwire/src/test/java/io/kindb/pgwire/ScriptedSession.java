@@ -1,21 +1,21 @@
 package io.kindb.pgwire;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import io.kindb.sql.session.PortalDescription;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.session.PortalDescription;
 import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.session.Session;
 import io.kindb.sql.session.SessionClient;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
-import io.kindb.sql.type.SqlType;
 import io.kindb.sql.session.StatementDescription;
 import io.kindb.sql.session.TransactionStatus;
-import io.kindb.runtime.Unit;
+import io.kindb.sql.type.SqlType;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * A session with one statement and one portal, which records its operations. The statement {@code
@@ -115,21 +115,28 @@ final class ScriptedSession implements Session {
   }
 
   private List<ResultColumn> getColumns() {
-    return typeOids.isEmpty() ? null : typeOids.stream().map(oid -> new ResultColumn("value", oid, -1, 0, 0)).toList();
+    return typeOids.isEmpty()
+        ? null
+        : typeOids.stream().map(oid -> new ResultColumn("value", oid, -1, 0, 0)).toList();
   }
 
   private Promise<Unit> runStatement() {
-    Promise<Unit> result = switch (sql) {
-      case "fail" -> Promise.failed(new SqlException(SqlState.DIVISION_BY_ZERO, "failed"));
-      case "wait" -> { waiting = new Promise<>(); yield waiting; }
-      case "stream" -> streamRows();
-      case "copy" -> readCopyData();
-      default -> echoParameters();
-    };
-    return result.map(unit -> {
-      client.completeCommand("SELECT 1");
-      return unit;
-    });
+    Promise<Unit> result =
+        switch (sql) {
+          case "fail" -> Promise.failed(new SqlException(SqlState.DIVISION_BY_ZERO, "failed"));
+          case "wait" -> {
+            waiting = new Promise<>();
+            yield waiting;
+          }
+          case "stream" -> streamRows();
+          case "copy" -> readCopyData();
+          default -> echoParameters();
+        };
+    return result.map(
+        unit -> {
+          client.completeCommand("SELECT 1");
+          return unit;
+        });
   }
 
   private Promise<Unit> echoParameters() {
@@ -142,18 +149,24 @@ final class ScriptedSession implements Session {
 
   private Promise<Unit> streamRows() {
     client.beginRows(List.of(new ResultColumn("value", SqlType.TEXT.getOid(), -1, 0, 0)));
-    return Promise.repeatWhile(() -> {
-      streamedRowCount++;
-      client.sendRow(new Object[] {"x".repeat(1000)});
-      return client.awaitWritable().map(_ -> true);
-    });
+    return Promise.repeatWhile(
+        () -> {
+          streamedRowCount++;
+          client.sendRow(new Object[] {"x".repeat(1000)});
+          return client.awaitWritable().map(_ -> true);
+        });
   }
 
   private Promise<Unit> readCopyData() {
     client.beginCopyIn(1);
-    return Promise.repeatWhile(() -> client.readCopyData().map(chunk -> {
-      operations.add("copy " + chunk.length);
-      return chunk.length > 0;
-    }));
+    return Promise.repeatWhile(
+        () ->
+            client
+                .readCopyData()
+                .map(
+                    chunk -> {
+                      operations.add("copy " + chunk.length);
+                      return chunk.length > 0;
+                    }));
   }
 }

@@ -1,10 +1,11 @@
 package io.kindb.pgwire;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
 import static io.kindb.pgwire.ProtocolClient.STARTUP;
 import static io.kindb.pgwire.ProtocolClient.encodeMessage;
 import static io.kindb.pgwire.ProtocolClient.encodeUntyped;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class StartupProtocolTest {
   private static final byte[] SSL_REQUEST = encodeUntyped(80_877_103);
@@ -25,7 +26,8 @@ class StartupProtocolTest {
 
   @Test
   void negotiatesNewerMinorVersionDown() {
-    assertThat(client.exchange(encodeUntyped(3 << 16 | 2, "user", "kindb", "_pq_.option", "1", ""))).isEqualTo("vRSKZ");
+    assertThat(client.exchange(encodeUntyped(3 << 16 | 2, "user", "kindb", "_pq_.option", "1", "")))
+        .isEqualTo("vRSKZ");
   }
 
   @Test
@@ -35,8 +37,11 @@ class StartupProtocolTest {
 
   @Test
   void runsNoQueryBeforeAuthentication() {
-    var unauthenticated = new ProtocolClient(new Admission(ScramVerifier.create("password"), null, new SessionRegistry(1)));
-    assertThat(unauthenticated.exchange(STARTUP, encodeMessage('Q', "select"))).isEqualTo("RE(08P01)");
+    var unauthenticated =
+        new ProtocolClient(
+            new Admission(ScramVerifier.create("password"), null, new SessionRegistry(1)));
+    assertThat(unauthenticated.exchange(STARTUP, encodeMessage('Q', "select")))
+        .isEqualTo("RE(08P01)");
     assertThat(unauthenticated.session).isNull();
   }
 

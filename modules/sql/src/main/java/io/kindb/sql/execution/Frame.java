@@ -1,5 +1,4 @@
 package io.kindb.sql.execution;
-import io.kindb.sql.expression.CandidateCache;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.kindb.integrity.RowAccess;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.CandidateCache;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -159,7 +159,12 @@ public final class Frame extends SessionEvaluation {
   }
 
   @Override
-  public CandidateCache findCandidateCache() { if (candidateCache == null) { candidateCache = new CandidateCache(); } return candidateCache; }
+  public CandidateCache findCandidateCache() {
+    if (candidateCache == null) {
+      candidateCache = new CandidateCache();
+    }
+    return candidateCache;
+  }
 
   @Override
   public @Nullable Object getParameter(int index) {

@@ -23,13 +23,17 @@ public record BoundArrayComparison(
       return null;
     }
     // "<> ALL" is the negation of "= ANY".
-boolean testsMembership = operator == (requiresAll ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL);
-CandidateCache cache = (testsMembership && elements.size() >= CandidateCache.MIN_CANDIDATE_COUNT) ? context.findCandidateCache() : null;
-if (cache != null && value != null) {
- Boolean isMember = cache.testMembership(this, left.type(), value, elements, () -> elements);
- return isMember == null ? null : (Boolean) (isMember != requiresAll);
-}
-return ThreeValuedLogic.combine(
+    boolean testsMembership =
+        operator == (requiresAll ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL);
+    CandidateCache cache =
+        (testsMembership && elements.size() >= CandidateCache.MIN_CANDIDATE_COUNT)
+            ? context.findCandidateCache()
+            : null;
+    if (cache != null && value != null) {
+      Boolean isMember = cache.testMembership(this, left.type(), value, elements, () -> elements);
+      return isMember == null ? null : (Boolean) (isMember != requiresAll);
+    }
+    return ThreeValuedLogic.combine(
         !requiresAll, elements, element -> operator.apply(left.type(), value, element));
   }
 

@@ -1,17 +1,24 @@
 package io.kindb.sql.expression;
 
+import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.kindb.sql.type.SqlType;
+
 /**
  * {@code operand IN (candidates)}. The types agree as in a {@link BoundComparison}.
  *
  * @param isHashable true if the list is long and has the same values throughout a statement
  */
-public record BoundInList(BoundExpression operand, List<BoundExpression> candidates, boolean isHashable) implements BoundExpression {
+public record BoundInList(
+    BoundExpression operand, List<BoundExpression> candidates, boolean isHashable)
+    implements BoundExpression {
   public BoundInList(BoundExpression operand, List<BoundExpression> candidates) {
-    this(operand, candidates, candidates.size() >= CandidateCache.MIN_CANDIDATE_COUNT && candidates.stream().allMatch(BoundInList::isFixed));
+    this(
+        operand,
+        candidates,
+        candidates.size() >= CandidateCache.MIN_CANDIDATE_COUNT
+            && candidates.stream().allMatch(BoundInList::isFixed));
   }
 
   @Override
@@ -24,9 +31,19 @@ public record BoundInList(BoundExpression operand, List<BoundExpression> candida
     Object value = operand.evaluate(row, context);
     CandidateCache cache = isHashable ? context.findCandidateCache() : null;
     if (cache != null && value != null) {
-      return cache.testMembership(this, operand.type(), value, candidates, () -> candidates.stream().map(candidate -> candidate.evaluate(row, context)).toList());
+      return cache.testMembership(
+          this,
+          operand.type(),
+          value,
+          candidates,
+          () -> candidates.stream().map(candidate -> candidate.evaluate(row, context)).toList());
     }
-    return ThreeValuedLogic.combine(true, candidates, candidate -> ComparisonOperator.EQUAL.apply(operand.type(), value, candidate.evaluate(row, context)));
+    return ThreeValuedLogic.combine(
+        true,
+        candidates,
+        candidate ->
+            ComparisonOperator.EQUAL.apply(
+                operand.type(), value, candidate.evaluate(row, context)));
   }
 
   @Override
@@ -38,10 +55,15 @@ public record BoundInList(BoundExpression operand, List<BoundExpression> candida
 
   @Override
   public BoundExpression withOperands(List<BoundExpression> newOperands) {
-    return new BoundInList(newOperands.getFirst(), List.copyOf(newOperands.subList(1, newOperands.size())));
+    return new BoundInList(
+        newOperands.getFirst(), List.copyOf(newOperands.subList(1, newOperands.size())));
   }
 
   private static boolean isFixed(BoundExpression candidate) {
-    return !candidate.containsMatch(node -> !(node instanceof BoundConstant || node instanceof BoundParameter || node instanceof BoundCast));
+    return !candidate.containsMatch(
+        node ->
+            !(node instanceof BoundConstant
+                || node instanceof BoundParameter
+                || node instanceof BoundCast));
   }
 }

@@ -78,7 +78,8 @@ public final class CallResolver {
     List<Signature> best = OverloadResolver.findBestOverloads(signatures, types, isOperator(name));
     if (best.isEmpty()) {
       throw registry.isUnsupported(name, types)
-          ? SqlException.createUnsupported((isOperator(name) ? "the operator " : "the function ") + formatCall(name, types))
+          ? SqlException.createUnsupported(
+              (isOperator(name) ? "the operator " : "the function ") + formatCall(name, types))
           : createUndefinedError(name, types);
     }
     if (best.size() > 1) {

@@ -1,7 +1,7 @@
 package io.kindb.sql.expression;
-import java.lang.reflect.InvocationHandler;
 
 import io.kindb.catalog.SqlException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,10 @@ final class ConstantFolder {
           Proxy.newProxyInstance(
               EvaluationContext.class.getClassLoader(),
               new Class<?>[] {EvaluationContext.class},
-              (proxy, method, arguments) -> { if (method.isDefault()) { return InvocationHandler.invokeDefault(proxy, method, arguments); }
+              (proxy, method, arguments) -> {
+                if (method.isDefault()) {
+                  return InvocationHandler.invokeDefault(proxy, method, arguments);
+                }
                 throw new IllegalStateException(
                     "an immutable expression called " + method.getName());
               });

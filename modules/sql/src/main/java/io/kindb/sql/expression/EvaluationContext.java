@@ -37,8 +37,10 @@ public interface EvaluationContext {
   @Nullable String findSetting(String name);
 
   /** Returns the cache of a statement that evaluates its expressions for many rows, or null. */
-default @Nullable CandidateCache findCandidateCache() { return null; }
+  default @Nullable CandidateCache findCandidateCache() {
+    return null;
+  }
 
-/** Acts as SET, or as SET LOCAL if {@code isLocal}. */
+  /** Acts as SET, or as SET LOCAL if {@code isLocal}. */
   void changeSetting(String name, String value, boolean isLocal);
 }

@@ -23,7 +23,10 @@ public final class FunctionRegistry {
   private final Map<String, List<SetFunction>> setFunctions = new HashMap<>();
   private final Set<String> unsupportedNames = new HashSet<>();
 
-  /** Makes a call of these PostgreSQL functions fail with 0A000 if no overload matches. An entry {@code name(type)} covers only the calls that have an argument of that type. */
+  /**
+   * Makes a call of these PostgreSQL functions fail with 0A000 if no overload matches. An entry
+   * {@code name(type)} covers only the calls that have an argument of that type.
+   */
   public void markUnsupported(List<String> names) {
     unsupportedNames.addAll(names);
   }
@@ -68,7 +71,10 @@ public final class FunctionRegistry {
     return setFunctions.containsKey(name);
   }
 
-  boolean isUnsupported(String name, List<SqlType> argumentTypes) { return unsupportedNames.contains(name) || argumentTypes.stream().anyMatch(type -> unsupportedNames.contains(name + "(" + type.getInternalName() + ")"));
+  boolean isUnsupported(String name, List<SqlType> argumentTypes) {
+    return unsupportedNames.contains(name)
+        || argumentTypes.stream()
+            .anyMatch(type -> unsupportedNames.contains(name + "(" + type.getInternalName() + ")"));
   }
 
   List<ScalarFunction> getScalarFunctions(String name) {

@@ -108,10 +108,7 @@ final class MathFunctions {
     }
     boolean hasInfiniteArgument = Double.isInfinite(base) || Double.isInfinite(exponent);
     return Floats.checkRange(
-        DOUBLE,
-        Math.pow(base, exponent),
-        hasInfiniteArgument,
-        hasInfiniteArgument || base == 0);
+        DOUBLE, Math.pow(base, exponent), hasInfiniteArgument, hasInfiniteArgument || base == 0);
   }
 
   private static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {

@@ -1,5 +1,4 @@
 package io.kindb.sql.expression;
-import java.util.Arrays;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -86,18 +86,27 @@ class ExpressionBinderTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"id IN (%s)", "id IN (%s, NULL)", "id = ANY ('{%s}')", "id <> ALL ('{%s}')", "id <> ALL ('{%s,NULL}')"})
-void hashedSearchAgreesWithLinearSearch(String template) {
- BoundExpression predicate = bind(template.replace("%s", "2,".repeat(CandidateCache.MIN_CANDIDATE_COUNT) + "4"));
- EvaluationContext cachingContext = ExpressionEvaluator.createContext(new CandidateCache());
- for (Long id : Arrays.asList(1L, 2L, 4L, null)) {
-  Object[] row = {id};
-  assertThat(predicate.evaluate(row, cachingContext)).isEqualTo(predicate.evaluate(row, ExpressionEvaluator.createContext(null)));
- }
-}
+  @ValueSource(
+      strings = {
+        "id IN (%s)",
+        "id IN (%s, NULL)",
+        "id = ANY ('{%s}')",
+        "id <> ALL ('{%s}')",
+        "id <> ALL ('{%s,NULL}')"
+      })
+  void hashedSearchAgreesWithLinearSearch(String template) {
+    BoundExpression predicate =
+        bind(template.replace("%s", "2,".repeat(CandidateCache.MIN_CANDIDATE_COUNT) + "4"));
+    EvaluationContext cachingContext = ExpressionEvaluator.createContext(new CandidateCache());
+    for (Long id : Arrays.asList(1L, 2L, 4L, null)) {
+      Object[] row = {id};
+      assertThat(predicate.evaluate(row, cachingContext))
+          .isEqualTo(predicate.evaluate(row, ExpressionEvaluator.createContext(null)));
+    }
+  }
 
-@Test
-void rejectsDeepExpression() {
+  @Test
+  void rejectsDeepExpression() {
     Expression node = Expression.Literal.TRUE;
     for (int depth = 0; depth < 100_000; depth++) {
       node = new Expression.Not(node);

@@ -1,7 +1,5 @@
 package io.kindb.sql.expression;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
@@ -14,12 +12,20 @@ final class ExpressionEvaluator {
   static final ZoneId ZONE = ZoneId.of("America/New_York");
   static final FunctionRegistry REGISTRY = BuiltinFunctions.createRegistry();
 
-private ExpressionEvaluator() {}
+  private ExpressionEvaluator() {}
 
-static EvaluationContext createContext(CandidateCache cache) {
- return (EvaluationContext) Proxy.newProxyInstance(EvaluationContext.class.getClassLoader(), new Class<?>[] {EvaluationContext.class},
-  (_, method, _) -> switch (method.getName()) { case "getTimeZone" -> ZONE; case "findCandidateCache" -> cache; default -> throw new AssertionError("unexpected call of " + method); });
-}
+  static EvaluationContext createContext(CandidateCache cache) {
+    return (EvaluationContext)
+        Proxy.newProxyInstance(
+            EvaluationContext.class.getClassLoader(),
+            new Class<?>[] {EvaluationContext.class},
+            (_, method, _) ->
+                switch (method.getName()) {
+                  case "getTimeZone" -> ZONE;
+                  case "findCandidateCache" -> cache;
+                  default -> throw new AssertionError("unexpected call of " + method);
+                });
+  }
 
   static ExpressionBinder createBinder() {
     return new ExpressionBinder(REGISTRY, ParameterTypes.createEmpty(), BindingScope.EMPTY);
@@ -34,7 +40,8 @@ static EvaluationContext createContext(CandidateCache cache) {
   static String describeResult(String sql) {
     try {
       BoundExpression expression = bindExpression(sql);
-      return describeValue(expression.type(), expression.evaluate(new Object[0], createContext(null)));
+      return describeValue(
+          expression.type(), expression.evaluate(new Object[0], createContext(null)));
     } catch (SqlException error) {
       return "error " + error.getSqlState().getCode();
     }
