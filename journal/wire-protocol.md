@@ -24,3 +24,8 @@ The alternatives below were rejected by reasoning, and were not built.
 12,000 connections to one node of a three-node cluster, opened one after another by a Python client in 5.5 s, each then
 answered `SELECT 1`. The node's live heap grew from 57.7 MB to 86.0 MB: 2.4 kB a connection, session included (one run).
 This layer's CPU time per request was not measured.
+
+## What the fuzz test found
+
+A failure while encoding RowDescription left half a message in the buffer, and the error followed it, which corrupts the
+stream. Only DataRow had been guarded. The buffer now sends nothing beyond the last complete message, whatever its type.

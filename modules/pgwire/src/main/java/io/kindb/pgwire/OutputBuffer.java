@@ -15,7 +15,9 @@ final class OutputBuffer {
 
   private final Channel channel;
   private @Nullable ByteBuf buffer;
-  private int lengthIndex;
+
+  /** The end of the last complete message. Bytes after it are never sent. */
+  private int completedLength;
 
   OutputBuffer(Channel channel) {
     this.channel = channel;
@@ -27,26 +29,22 @@ final class OutputBuffer {
     message.writeByte(0);
   }
 
-  /** Starts a message, and returns the buffer for its body. */
+  /** Starts a message, in place of any that a failure left incomplete. Returns its buffer. */
   ByteBuf beginMessage(char type) {
     if (buffer == null) {
       buffer = channel.alloc().ioBuffer(INITIAL_CAPACITY);
     }
-    lengthIndex = buffer.writeByte(type).writerIndex();
-    return buffer.writeInt(0);
+    return buffer.writerIndex(completedLength).writeByte(type).writeInt(0);
   }
 
   /** Completes the message whose body has been written to {@code message}. */
   void endMessage(ByteBuf message) {
-    message.setInt(lengthIndex, message.writerIndex() - lengthIndex);
-    if (message.readableBytes() >= FLUSH_THRESHOLD_BYTES) {
+    int lengthIndex = completedLength + 1;
+    completedLength = message.writerIndex();
+    message.setInt(lengthIndex, completedLength - lengthIndex);
+    if (completedLength >= FLUSH_THRESHOLD_BYTES) {
       flush();
     }
-  }
-
-  /** Removes the incomplete message that {@link #beginMessage} started. */
-  void discardMessage(ByteBuf message) {
-    message.writerIndex(lengthIndex - 1);
   }
 
   /** Hands the buffer to the channel, which releases it even if it is closed. */
@@ -54,7 +52,9 @@ final class OutputBuffer {
   void flush() {
     ByteBuf pending = buffer;
     if (pending != null) {
+      pending.writerIndex(completedLength);
       buffer = null;
+      completedLength = 0;
       channel.writeAndFlush(pending, channel.voidPromise());
     }
   }

@@ -31,13 +31,8 @@ final class RowEncoder {
   /** Writes a whole row, or nothing if a value cannot be encoded. */
   void writeRow(OutputBuffer output, @Nullable Object[] values) {
     ByteBuf message = output.beginMessage('D').writeShort(codecs.length);
-    try {
-      for (int index = 0; index < codecs.length; index++) {
-        writeValue(message, index, values[index]);
-      }
-    } catch (RuntimeException failure) {
-      output.discardMessage(message);
-      throw failure;
+    for (int index = 0; index < codecs.length; index++) {
+      writeValue(message, index, values[index]);
     }
     output.endMessage(message);
   }
