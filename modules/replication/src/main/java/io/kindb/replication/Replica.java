@@ -21,8 +21,8 @@ public interface Replica {
   /**
    * Appends {@code command} and returns its index. Legal only between {@link
    * StateMachine#onLeadershipGained} and {@link StateMachine#onLeadershipLost}. Either the command
-   * is applied at that index or leadership is lost first. It never calls the state machine
-   * directly.
+   * is applied at that index or leadership is lost first. The array must not be modified
+   * afterwards. It never calls the state machine directly.
    */
   long propose(byte[] command);
 

@@ -9,10 +9,11 @@ import io.kindb.simulator.runtime.SimulatedNetwork;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** How fast groups recover from a failed node, and that they stay calm otherwise. */
+/** How fast groups recover from a failed node, and that they hold no election otherwise. */
 final class FailoverTest {
   private static final int GROUP_COUNT = 64;
 
@@ -105,6 +106,17 @@ final class FailoverTest {
     }
     // Each loop waits once for the paused follower, and then prefers the other.
     assertThat(simulation.getNowMillis() - startMillis).isLessThan(3 * 32 + 2 * GROUP_COUNT);
+  }
+
+  @Test
+  void leaderWithAStalledDiskHandsOverAndIsNotChosenAgain() {
+    first.machine.setMaxBlockingLatencyMicros(3_600_000_000L);
+    cluster.write(0, 0);
+    simulation.runUntil(() -> second.isLeading(0) || third.isLeading(0), 4_000);
+    simulation.runFor(500);
+    TestNode leader = cluster.findLeader(0);
+    leader.getHost(0).reconfigureGroup(0, List.of(1, 2, 3), 1);
+    assertThat(simulation.tryRunUntil(() -> !leader.isLeading(0), 5_000)).isFalse();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.SimulatedNetwork;
+import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
@@ -20,16 +21,20 @@ final class FaultScenario {
   private record Target(List<Integer> voters, int leaderNodeId) {}
 
   private static final int NODE_COUNT = 6;
+  private static final int RESTORED_NODE_ID = 1;
   private static final int GROUP_COUNT = 6;
   private static final int FAULT_STEP_COUNT = 3_000;
 
   private final TestCluster cluster;
+  private final boolean isDiskRestored;
   private final Simulation simulation;
   private final RandomGenerator random;
   private final List<Target> initialTargets = new ArrayList<>();
   private final List<Target> targets = new ArrayList<>();
 
-  FaultScenario(long seed) {
+  /** With {@code isDiskRestored}, one node restarts once from an earlier copy of its disk. */
+  FaultScenario(long seed, boolean isDiskRestored) {
+    this.isDiskRestored = isDiskRestored;
     cluster = new TestCluster(seed, NODE_COUNT, TestCluster.SMALL);
     simulation = cluster.simulation;
     random = simulation.getRandom();
@@ -44,6 +49,9 @@ final class FaultScenario {
   long run() {
     int faultInterval = random.nextInt(10, 150);
     int moveInterval = random.nextInt(10, 200);
+    if (isDiskRestored) {
+      simulation.schedule(random.nextInt(10_000), this::scheduleRestore);
+    }
     for (int step = 0; step < FAULT_STEP_COUNT; step++) {
       runClient(drawNode(), random.nextInt(GROUP_COUNT));
       runController(drawNode(), random.nextInt(GROUP_COUNT));
@@ -59,7 +67,10 @@ final class FaultScenario {
     awaitTargets();
     cluster.writeToAllGroups();
     cluster.awaitConvergence();
-    cluster.nodes.forEach(node -> assertThat(node.invalidStore).isNull());
+    assertThat(cluster.nodes)
+        .allMatch(
+            node ->
+                node.invalidStore == null || (isDiskRestored && node.nodeId == RESTORED_NODE_ID));
     return simulation.getTraceHash();
   }
 
@@ -99,7 +110,7 @@ final class FaultScenario {
       case 3 -> {
         node.machine.crash();
         node.machine.setLoopCount(random.nextInt(1, 4));
-        node.start();
+        startStoppedNodes();
       }
       case 4 -> pauseBriefly(node);
       case 5 -> network.block(node.machine, drawNode().machine);
@@ -119,6 +130,18 @@ final class FaultScenario {
     }
   }
 
+  private void scheduleRestore() {
+    TestNode node = cluster.getNode(RESTORED_NODE_ID);
+    SimulatedNode.DiskImage image = node.machine.copyDisk();
+    simulation.schedule(
+        random.nextInt(random.nextBoolean() ? 10 : 2_000),
+        () -> {
+          node.machine.crash();
+          node.machine.restoreDisk(image);
+          node.start();
+        });
+  }
+
   private void pauseBriefly(TestNode node) {
     if (node.isActive()) {
       SimulatedProcess process = node.machine.getProcess();
@@ -134,7 +157,9 @@ final class FaultScenario {
   }
 
   private void startStoppedNodes() {
-    cluster.nodes.stream().filter(node -> !node.machine.isRunning()).forEach(TestNode::start);
+    cluster.nodes.stream()
+        .filter(node -> !node.machine.isRunning() && node.invalidStore == null)
+        .forEach(TestNode::start);
   }
 
   private void endFaults() {
@@ -147,6 +172,7 @@ final class FaultScenario {
 
   private void awaitTargets() {
     for (int round = 0; round < 300; round++) {
+      targets.replaceAll(target -> hasInvalidVoter(target) ? drawTarget() : target);
       for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
         for (TestNode node : cluster.nodes) {
           runController(node, groupId);
@@ -160,6 +186,10 @@ final class FaultScenario {
     throw new AssertionError("targets=" + targets + " not reached:\n" + cluster.describeReplicas());
   }
 
+  private boolean hasInvalidVoter(Target target) {
+    return target.voters.stream().anyMatch(id -> cluster.getNode(id).invalidStore != null);
+  }
+
   private boolean hasReachedTarget(int groupId) {
     Target target = targets.get(groupId);
     TestNode leader = cluster.getNode(target.leaderNodeId);
@@ -167,13 +197,16 @@ final class FaultScenario {
         && leader.getStatus(groupId).configuration().voters().equals(target.voters)
         && cluster.nodes.stream()
             .allMatch(
-                node -> target.voters.contains(node.nodeId) == (node.getStatus(groupId) != null));
+                node ->
+                    target.voters.contains(node.nodeId)
+                        == (node.isActive() && node.getStatus(groupId) != null));
   }
 
   private Target drawTarget() {
     var nodeIds = new ArrayList<>(IntStream.rangeClosed(1, NODE_COUNT).boxed().toList());
     Collections.shuffle(nodeIds, random);
-    int voterCount = random.nextInt(3) == 0 ? random.nextInt(1, 6) : 3;
+    int minVoterCount = isDiskRestored ? 3 : 1;
+    int voterCount = random.nextInt(3) == 0 ? random.nextInt(minVoterCount, 6) : 3;
     return new Target(nodeIds.stream().limit(voterCount).sorted().toList(), nodeIds.getFirst());
   }
 

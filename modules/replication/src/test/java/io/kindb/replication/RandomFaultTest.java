@@ -19,11 +19,17 @@ final class RandomFaultTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
   void keepsOneHistoryAndRecovers(long seed) {
-    new FaultScenario(seed).run();
+    new FaultScenario(seed, /* isDiskRestored= */ false).run();
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void losesNothingWhenOneDiskIsRestoredFromACopy(long seed) {
+    new FaultScenario(seed, /* isDiskRestored= */ true).run();
   }
 
   @Test
   void repeatsTheSameTraceForOneSeed() {
-    assertThat(new FaultScenario(7).run()).isEqualTo(new FaultScenario(7).run());
+    assertThat(new FaultScenario(7, true).run()).isEqualTo(new FaultScenario(7, true).run());
   }
 }

@@ -49,6 +49,7 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   /** The leadership for which the state machine has had {@code onLeadershipGained}. */
   private @Nullable Leader servingLeader;
 
+  private boolean isTickNeeded;
   private boolean isClosed;
 
   /** Creates the state machine and replays the committed entries, blocking to read them. */
@@ -198,8 +199,10 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   }
 
   void tick() {
-    raft.tick();
-    processChanges();
+    if (isTickNeeded) {
+      raft.tick();
+      processChanges();
+    }
   }
 
   void checkConfirmations() {
@@ -235,7 +238,8 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
     }
     requests.completeTarget(leader != null);
     followConfiguration();
-    if (!isClosed && (raft.needsTick() || requests.hasTarget())) {
+    isTickNeeded = !isClosed && (raft.needsTick() || (leader != null && requests.hasTarget()));
+    if (isTickNeeded) {
       services.scheduler.tickQueue.add(this);
     }
   }
@@ -252,7 +256,9 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
       servingLeader = leader;
       stateMachine.onLeadershipGained();
     }
-    requests.completeConfirmations(leader.getConfirmer().getConfirmedRound(), true);
+    if (requests.hasConfirmations()) {
+      requests.completeConfirmations(leader.getConfirmer().getConfirmedRound(), true);
+    }
   }
 
   private void stopServing() {

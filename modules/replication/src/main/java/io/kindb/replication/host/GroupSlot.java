@@ -50,7 +50,7 @@ final class GroupSlot {
     return replica;
   }
 
-  /** Resumes from the durable state, and blocks to repeat an unfinished installation or erasure. */
+  /** Resumes from the durable state, and repeats an unfinished installation or erasure. */
   void recover(RecoveredReplica recovered) {
     ReplicaImage image = recovered.getImage();
     if (recovered.isCheckpointed()) {
@@ -59,11 +59,7 @@ final class GroupSlot {
     }
     switch (image.phase()) {
       case ACTIVE -> startReplica(recovered, 0);
-      case INSTALLING -> {
-        services.snapshotLoader.loadNow(groupId, image.snapshotFileId());
-        savedSequence = -1;
-        startReplica(recovered, 0);
-      }
+      case INSTALLING -> resumeInstallation(recovered);
       case ERASING -> eraseKeys(image);
       case REMOVED -> inactiveImage = image;
     }
@@ -83,7 +79,7 @@ final class GroupSlot {
   void handleMessage(int sourceNodeId, RaftMessage message) {
     if (replica != null) {
       replica.handleMessage(sourceNodeId, message);
-    } else if (message.isLeaderRequest() && isRemoved()) {
+    } else if (message.needsAbsenceReport() && isRemoved()) {
       long term = Math.max(message.term(), requireNonNull(inactiveImage).term());
       services.links.send(sourceNodeId, groupId, new RaftMessage.ReplicaAbsent(term));
     }
@@ -114,13 +110,7 @@ final class GroupSlot {
             header.state(),
             List.of(),
             fileId);
-    deactivate(
-        image,
-        () ->
-            services
-                .snapshotLoader
-                .loadInBackground(groupId, fileId)
-                .onComplete((_, failure) -> finishInstallation(image, failure)));
+    deactivate(image, () -> loadSnapshot(image));
   }
 
   void removeReplica(EntryId removalId) {
@@ -169,6 +159,25 @@ final class GroupSlot {
     closeReplica();
     journal.appendImage(image);
     services.walWriter.runWhenDurable(storageChange);
+  }
+
+  /** An image cannot describe the entries that followed it, so a slot with some must start now. */
+  private void resumeInstallation(RecoveredReplica recovered) {
+    ReplicaImage image = recovered.getImage();
+    if (recovered.getSequence() == image.sequence()) {
+      inactiveImage = image;
+      loadSnapshot(image);
+    } else {
+      services.snapshotLoader.loadNow(groupId, image.snapshotFileId());
+      startReplica(recovered, 0);
+    }
+  }
+
+  private void loadSnapshot(ReplicaImage image) {
+    services
+        .snapshotLoader
+        .loadInBackground(groupId, image.snapshotFileId())
+        .onComplete((_, failure) -> finishInstallation(image, failure));
   }
 
   private void finishInstallation(ReplicaImage image, @Nullable RuntimeException failure) {

@@ -16,23 +16,26 @@ final class LeaderRequests {
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(2);
   private @Nullable Target target;
   private boolean isTargetReached;
+  private boolean hasConfirmations;
 
   /** Callers that share a round share a promise. */
   Promise<Boolean> addConfirmation(long round) {
     if (confirmations.isEmpty() || confirmations.getLast().round != round) {
       confirmations.add(new Confirmation(round, new Promise<>()));
+      hasConfirmations = true;
     }
     return confirmations.getLast().promise;
   }
 
   boolean hasConfirmations() {
-    return !confirmations.isEmpty();
+    return hasConfirmations;
   }
 
   void completeConfirmations(long maxRound, boolean isConfirmed) {
     while (!confirmations.isEmpty() && confirmations.getFirst().round <= maxRound) {
       confirmations.removeFirst().promise.complete(isConfirmed);
     }
+    hasConfirmations = !confirmations.isEmpty();
   }
 
   Promise<Boolean> setTarget(List<Integer> voters, int preferredLeaderNodeId) {

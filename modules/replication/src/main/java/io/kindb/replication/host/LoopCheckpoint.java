@@ -1,9 +1,10 @@
 package io.kindb.replication.host;
 
+import io.kindb.replication.raft.LogEntry;
 import io.kindb.replication.raft.RaftLog;
 import io.kindb.replication.snapshot.SnapshotFile;
 import io.kindb.runtime.Promise;
-import java.util.Iterator;
+import java.util.ArrayDeque;
 import java.util.List;
 
 /**
@@ -16,16 +17,23 @@ final class LoopCheckpoint {
 
   private static final int IMAGES_PER_TURN = 16;
 
+  // An image includes the uncommitted entries. Copying very large ones would stall the loop, so the
+  // checkpoint waits for them to commit, unless that takes so long that the WAL must be released.
+  private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
+  private static final long DEFERRAL_MILLIS = 100;
+  private static final int MAX_DEFERRAL_COUNT = 300;
+
   private final LoopServices services;
-  private final Iterator<GroupSlot> remainingSlots;
+  private final ArrayDeque<GroupSlot> remainingSlots;
   private final List<SnapshotFile> obsoleteFiles;
   private final long walStartPosition;
   private final Promise<Result> result = new Promise<>();
+  private int deferralCount;
   private long oldestNeededPosition = Long.MAX_VALUE;
 
   private LoopCheckpoint(SlotTable slots, long walStartPosition) {
     services = slots.services;
-    remainingSlots = slots.listSlots().iterator();
+    remainingSlots = new ArrayDeque<>(slots.listSlots());
     obsoleteFiles = services.snapshotLoader.takeLoadedFiles();
     this.walStartPosition = walStartPosition;
   }
@@ -41,20 +49,31 @@ final class LoopCheckpoint {
     if (services.isStopped) {
       return;
     }
-    for (int savedCount = 0; savedCount < IMAGES_PER_TURN && remainingSlots.hasNext(); ) {
-      GroupSlot slot = remainingSlots.next();
-      savedCount += slot.saveImage() ? 1 : 0;
-      GroupReplica replica = slot.getReplica();
+    for (int savedCount = 0; savedCount < IMAGES_PER_TURN && !remainingSlots.isEmpty(); ) {
+      GroupReplica replica = remainingSlots.getFirst().getReplica();
+      if (replica != null
+          && hasLargeUncommittedLog(replica.getLog())
+          && deferralCount++ < MAX_DEFERRAL_COUNT) {
+        services.loop.schedule(DEFERRAL_MILLIS, this::saveSomeSlots);
+        return;
+      }
+      savedCount += remainingSlots.remove().saveImage() ? 1 : 0;
       if (replica != null) {
         compactLog(replica.getLog());
       }
     }
-    if (remainingSlots.hasNext()) {
+    if (!remainingSlots.isEmpty()) {
       services.loop.executeNextTurn(this::saveSomeSlots);
     } else {
       services.session.submit();
       result.complete(new Result(oldestNeededPosition, obsoleteFiles));
     }
+  }
+
+  private static boolean hasLargeUncommittedLog(RaftLog log) {
+    List<LogEntry> entries = log.getCachedEntries(log.getCommitIndex() + 1, MAX_UNCOMMITTED_BYTES);
+    return entries.stream().mapToLong(entry -> entry.payload().length).sum()
+        >= MAX_UNCOMMITTED_BYTES;
   }
 
   private void compactLog(RaftLog log) {

@@ -56,7 +56,7 @@ final class ReplicaEffects implements RaftContext {
 
   @Override
   public boolean isDiskBacklogged() {
-    return services.node.wal().isBacklogged();
+    return services.walWriter.isBacklogged();
   }
 
   @Override

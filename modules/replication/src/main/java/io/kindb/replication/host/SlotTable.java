@@ -51,7 +51,7 @@ final class SlotTable implements PeerLinks.Listener, SnapshotReceiver.Target {
     GroupSlot slot = slots.get(groupId);
     if (slot != null) {
       slot.handleMessage(sourceNodeId, message);
-    } else if (message.isLeaderRequest()) {
+    } else if (message.needsAbsenceReport()) {
       services.links.send(sourceNodeId, groupId, new RaftMessage.ReplicaAbsent(message.term()));
     }
   }

@@ -9,78 +9,102 @@ import io.kindb.runtime.UnreachableException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
 
 /**
- * Carries a large message in fragments, one at a time, so that it neither overflows the connection
- * nor holds up the heartbeats behind it.
+ * Carries a message with a head of moderate size and a body of any size. The body goes in
+ * fragments, one at a time, so that it neither overflows the connection nor holds up the heartbeats
+ * behind it.
  */
 final class BulkTransfer {
-  record Fragment(long transferId, int offset, int totalLength, byte[] bytes) {}
+  /** Receives each complete message. */
+  interface Receiver {
+    void receive(int sourceNodeId, byte[] head, byte[] body);
+  }
+
+  /** {@code head} is empty in all fragments but the last. */
+  record Fragment(long transferId, int offset, int bodyLength, byte[] bytes, byte[] head) {}
 
   private static final Service<Fragment, Boolean> SERVICE =
       new Service<>(3, RecordCodec.create(Fragment.class), RecordCodec.create(Boolean.class));
   private static final int FRAGMENT_BYTES = 512 << 10;
-  private static final long TIMEOUT_MILLIS = 2_000;
+  private static final long TIMEOUT_MILLIS = 3_000;
 
   private static final class Assembly {
-    final byte[] bytes;
+    final byte[] body;
     int length;
 
-    Assembly(int totalLength) {
-      bytes = new byte[totalLength];
+    Assembly(int bodyLength) {
+      body = new byte[bodyLength];
     }
   }
 
+  private record Message(long transferId, int nodeId, int shard, byte[] head, byte[] body) {}
+
   private final EventLoop loop;
-  private final BiConsumer<Integer, byte[]> receiver;
+  private final Receiver receiver;
   private final Map<Long, Assembly> assemblies = new HashMap<>();
 
-  /** {@code receiver} gets the source node id and the content of each complete message. */
-  BulkTransfer(EventLoop loop, BiConsumer<Integer, byte[]> receiver) {
+  BulkTransfer(EventLoop loop, Receiver receiver) {
     this.loop = loop;
     this.receiver = receiver;
   }
 
   void start() {
-    loop.getMessenger().serve(SERVICE, (nodeId, fragment) -> Promise.of(receive(nodeId, fragment)));
+    loop.getMessenger().serve(SERVICE, this::handleFragment);
   }
 
-  Promise<Unit> send(int nodeId, int shard, byte[] message) {
-    return sendFrom(nodeId, shard, message, loop.getRandom().nextLong(), 0);
+  Promise<Unit> send(int nodeId, int shard, byte[] head, byte[] body) {
+    return sendFrom(new Message(loop.getRandom().nextLong(), nodeId, shard, head, body), 0);
   }
 
-  private Promise<Unit> sendFrom(
-      int nodeId, int shard, byte[] message, long transferId, int offset) {
-    int end = Math.min(message.length, offset + FRAGMENT_BYTES);
+  private Promise<Unit> sendFrom(Message message, int offset) {
+    int end = Math.min(message.body.length, offset + FRAGMENT_BYTES);
+    boolean isLast = end == message.body.length;
     var fragment =
-        new Fragment(transferId, offset, message.length, Arrays.copyOfRange(message, offset, end));
+        new Fragment(
+            message.transferId,
+            offset,
+            message.body.length,
+            Arrays.copyOfRange(message.body, offset, end),
+            isLast ? message.head : new byte[0]);
     return loop.getMessenger()
-        .call(SERVICE, nodeId, shard, fragment, TIMEOUT_MILLIS)
+        .call(SERVICE, message.nodeId, message.shard, fragment, TIMEOUT_MILLIS)
         .then(
             isAccepted -> {
               if (!isAccepted) {
-                throw new UnreachableException("nodeId=" + nodeId + " abandoned a transfer");
+                throw new UnreachableException("nodeId=" + message.nodeId + " ended a transfer");
               }
-              return end == message.length
-                  ? Promise.done()
-                  : sendFrom(nodeId, shard, message, transferId, end);
+              return isLast ? Promise.done() : sendFrom(message, end);
             });
   }
 
-  private boolean receive(int nodeId, Fragment fragment) {
-    if (fragment.offset == 0) {
-      assemblies.computeIfAbsent(fragment.transferId, _ -> new Assembly(fragment.totalLength));
+  private Promise<Boolean> handleFragment(int nodeId, Fragment fragment) {
+    if (fragment.bytes.length == fragment.bodyLength) {
+      receiver.receive(nodeId, fragment.head, fragment.bytes);
+      return Promise.of(true);
     }
+    if (fragment.offset > 0 || assemblies.containsKey(fragment.transferId)) {
+      return Promise.of(addFragment(nodeId, fragment));
+    }
+    // Zeroing a very large array would stall the loop.
+    return loop.executeBlocking(() -> new Assembly(fragment.bodyLength))
+        .map(
+            assembly -> {
+              assemblies.putIfAbsent(fragment.transferId, assembly);
+              return addFragment(nodeId, fragment);
+            });
+  }
+
+  private boolean addFragment(int nodeId, Fragment fragment) {
     Assembly assembly = assemblies.get(fragment.transferId);
     if (assembly == null || fragment.offset != assembly.length) {
       return assembly != null && fragment.offset < assembly.length;
     }
-    System.arraycopy(fragment.bytes, 0, assembly.bytes, fragment.offset, fragment.bytes.length);
+    System.arraycopy(fragment.bytes, 0, assembly.body, fragment.offset, fragment.bytes.length);
     assembly.length += fragment.bytes.length;
-    if (assembly.length == assembly.bytes.length) {
+    if (assembly.length == assembly.body.length) {
       assemblies.remove(fragment.transferId);
-      receiver.accept(nodeId, assembly.bytes);
+      receiver.receive(nodeId, fragment.head, assembly.body);
     } else {
       expireIfStalled(fragment.transferId, assembly.length);
     }

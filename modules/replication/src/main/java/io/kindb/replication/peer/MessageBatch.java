@@ -1,5 +1,6 @@
 package io.kindb.replication.peer;
 
+import io.kindb.replication.raft.LogEntry;
 import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.raft.RaftMessageCodec;
 import io.kindb.runtime.ByteReader;
@@ -30,6 +31,25 @@ public final class MessageBatch {
 
   public boolean isEmpty() {
     return messages.isEmpty();
+  }
+
+  /**
+   * Replaces the payload of the last entry of the last message, an append, and returns the old one.
+   */
+  byte[] swapLastPayload(byte[] payload) {
+    var append = (RaftMessage.Append) messages.removeLast();
+    var entries = new ArrayList<>(append.entries());
+    LogEntry last = entries.removeLast();
+    entries.add(new LogEntry(last.term(), last.kind(), payload));
+    messages.add(
+        new RaftMessage.Append(
+            append.term(),
+            append.previousIndex(),
+            append.previousTerm(),
+            entries,
+            append.commitIndex(),
+            append.replicatedIndex()));
+    return last.payload();
   }
 
   private static final class BatchCodec implements Codec<MessageBatch> {

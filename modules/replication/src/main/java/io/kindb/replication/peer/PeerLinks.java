@@ -38,9 +38,7 @@ public final class PeerLinks {
     this.loop = loop;
     this.monitor = monitor;
     this.listener = listener;
-    bulkTransfer =
-        new BulkTransfer(
-            loop, (nodeId, bytes) -> handleBatch(nodeId, MessageBatch.CODEC.decode(bytes)));
+    bulkTransfer = new BulkTransfer(loop, this::handleBulkBatch);
   }
 
   /** Starts to receive. Called on the loop. */
@@ -100,13 +98,14 @@ public final class PeerLinks {
   }
 
   /**
-   * Sends a batch of any size, in fragments that let other traffic pass. All its groups must have
-   * {@code shard} on a peer that is up. Completes when the peer has handled it.
+   * Sends a batch of appends whose last entry may have any size, without copying that entry whole.
+   * All its groups must have {@code shard} on a peer that is up. Completes when the peer has
+   * handled it.
    */
   public Promise<Unit> sendInBulk(int nodeId, int shard, MessageBatch batch) {
     liveLinks.get(nodeId).addressBatch(batch, monitor.getLocalMark());
-    return loop.executeBlocking(() -> MessageBatch.CODEC.encode(batch))
-        .then(bytes -> bulkTransfer.send(nodeId, shard, bytes));
+    byte[] lastPayload = batch.swapLastPayload(new byte[0]);
+    return bulkTransfer.send(nodeId, shard, MessageBatch.CODEC.encode(batch), lastPayload);
   }
 
   /** Prefers a peer that has not been slow lately, then one that gets a packet anyway. */
@@ -152,6 +151,12 @@ public final class PeerLinks {
     if (liveLinks.remove(nodeId) != null) {
       listener.handlePeerDown(nodeId);
     }
+  }
+
+  private void handleBulkBatch(int nodeId, byte[] encodedBatch, byte[] lastPayload) {
+    MessageBatch batch = MessageBatch.CODEC.decode(encodedBatch);
+    batch.swapLastPayload(lastPayload);
+    handleBatch(nodeId, batch);
   }
 
   private void handleBatch(int nodeId, MessageBatch batch) {

@@ -173,7 +173,9 @@ public final class PeerMonitor {
     if (Objects.equals(boot, peer.publishedBoot) && (!hasFailed || peer.isFailurePublished)) {
       return;
     }
-    LOGGER.debug("nodeId={} is {}", nodeId, boot == null ? "down" : "up");
+    if (peer.publishedBoot != null || peer.isFailurePublished) {
+      LOGGER.info("the link to nodeId={} is {}", nodeId, boot == null ? "down" : "up");
+    }
     peer.publishedBoot = boot;
     peer.isFailurePublished = boot == null;
     loopLinks.forEach(links -> links.postChange(nodeId, boot));

@@ -30,14 +30,14 @@ final class Follower {
   }
 
   void handleAppend(Append append) {
-    List<LogEntry> entries = append.entries();
-    if (!entries.isEmpty() && state.context.isDiskBacklogged()) {
+    if (state.context.isDiskBacklogged()) {
       return;
     }
     if (!log.matchesEntry(append.previousTerm(), append.previousIndex())) {
       rejectAppend(append);
       return;
     }
+    List<LogEntry> entries = append.entries();
     long index = append.previousIndex();
     for (int i = 0; i < entries.size(); i++) {
       LogEntry entry = entries.get(i);

@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  * A replica's leadership of one term.
  *
  * <p>Entries go to the followers while the local disk is still writing them. The leader counts its
- * own copy only when its self-addressed acknowledgement arrives, like any other member's.
+ * own copy only when its self-addressed acknowledgement arrives, like any other member's. A leader
+ * whose disk stalls, or that is not a voter, hands the group over.
  */
 public final class Leader {
   private static final int TRANSFER_TIMEOUT_TICKS = 10;
+  private static final int DISK_STALL_TICKS = 60;
   private static final int MAX_TRANSFER_LAG = 256;
 
   private final RaftState state;
@@ -31,6 +33,7 @@ public final class Leader {
   private long flushedIndex;
   private @Nullable MemberProgress transferTarget;
   private int transferTicks;
+  private int unsyncedTicks;
 
   Leader(RaftState state) {
     this.state = state;
@@ -137,6 +140,7 @@ public final class Leader {
       peer.sendEntries();
     } else if (nodeId == state.localNodeId) {
       members.local.matchIndex = matchIndex;
+      unsyncedTicks = 0;
     }
     advanceCommitIndex();
     advanceReplicatedIndex();
@@ -155,7 +159,10 @@ public final class Leader {
         return true;
       }
     }
-    return !isServing() || !members.local.isVoter || log.hasUncommittedConfiguration();
+    return members.local.matchIndex < flushedIndex
+        || !isServing()
+        || !members.local.isVoter
+        || log.hasUncommittedConfiguration();
   }
 
   void tick() {
@@ -167,7 +174,9 @@ public final class Leader {
       servingIndex = log.getLastIndex();
     }
     continueTransfer();
-    if (!members.local.isVoter) {
+    boolean isDiskStalled =
+        members.local.matchIndex < flushedIndex && ++unsyncedTicks > DISK_STALL_TICKS;
+    if (isDiskStalled || !members.local.isVoter) {
       transferLeadershipToAny(log.getLatestConfiguration().voters());
     }
   }
@@ -192,10 +201,11 @@ public final class Leader {
       index = members.local.matchIndex;
     }
     if (index >= termStartIndex && index > log.getCommitIndex()) {
-      boolean wasReconfiguring = log.hasUncommittedConfiguration();
+      long configurationIndex = log.getCommittedConfiguration().index();
       log.advanceCommitIndex(index);
-      if (wasReconfiguring) {
+      if (log.getCommittedConfiguration().index() != configurationIndex) {
         members.updateFromLog();
+        members.probeLearners();
       }
     }
   }

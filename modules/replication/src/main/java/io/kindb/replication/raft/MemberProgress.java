@@ -33,6 +33,9 @@ final class MemberProgress {
   long requestedRound;
   long confirmedRound;
 
+  /** The first confirmation round since the member asked for a log report, or zero. */
+  long restoreRound;
+
   private final RaftState state;
   private final RaftLog log;
   private Mode mode = Mode.PIPELINING;
@@ -41,6 +44,7 @@ final class MemberProgress {
   private long sentCommitIndex;
   private long sentReplicatedIndex;
   private int stalledTicks;
+  private int unansweredProbeCount;
   private int absentCount;
 
   // Bytes in flight are released in two parts: those up to olderEndIndex, and the rest.
@@ -59,9 +63,12 @@ final class MemberProgress {
     return state.isReachable(nodeId);
   }
 
-  /** Returns whether the member is reachable and lacks at most {@code maxLag} committed entries. */
+  /**
+   * Returns whether the member is responsive and lacks at most {@code maxLag} committed entries.
+   */
   boolean isCaughtUp(long maxLag) {
     return mode != Mode.PROBING
+        && unansweredProbeCount <= 1
         && matchIndex >= log.getCommittedConfiguration().index()
         && matchIndex + maxLag >= log.getCommitIndex()
         && isReachable();
@@ -101,6 +108,7 @@ final class MemberProgress {
       resetToProbing();
     }
     stalledTicks = 0;
+    unansweredProbeCount++;
     state.context.send(nodeId, createAppend(List.of()));
   }
 
@@ -114,6 +122,7 @@ final class MemberProgress {
   }
 
   void handleAccepted(long index) {
+    unansweredProbeCount = 0;
     if (index > matchIndex) {
       matchIndex = index;
       stalledTicks = 0;
@@ -156,6 +165,7 @@ final class MemberProgress {
   /** Assumes nothing about the member's log any more, and cancels a catch-up. */
   void forgetLog() {
     matchIndex = 0;
+    restoreRound = 0;
     resetToProbing();
   }
 

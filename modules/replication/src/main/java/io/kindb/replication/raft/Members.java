@@ -58,6 +58,15 @@ final class Members {
     quorumSize = configuration.voters().size() / 2 + 1;
   }
 
+  /** Probes the learners, which can be sent a snapshot once their addition is committed. */
+  void probeLearners() {
+    for (MemberProgress peer : peers) {
+      if (!peer.isVoter) {
+        peer.sendProbe();
+      }
+    }
+  }
+
   /** Returns the greatest number that {@code value} reaches on a majority of the voters. */
   long computeQuorumValue(ToLongFunction<MemberProgress> value) {
     long best = selectQuorumValue(value, value.applyAsLong(local), 0);

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The replica has a {@link Leader}, or a {@link Follower} of a reachable leader, or neither, in
  * which case its {@link Election} runs. It leaves a leader when it sees a higher term, when the
- * leader's node becomes unreachable, or when that node itself asks for a leader. A leader steps
- * down when it sees a higher term or cannot reach a majority.
+ * leader's node becomes unreachable, or when that node itself asks for a leader or has no replica.
+ * A leader steps down when it sees a higher term or cannot reach a majority.
  */
 public final class RaftGroup {
   private final RaftState state;
@@ -40,7 +40,7 @@ public final class RaftGroup {
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private @Nullable EntryId removalId;
-  private long checkedConfigurationIndex;
+  private @Nullable Configuration checkedConfiguration;
 
   /** The durable state of a replica, and whether its store was restored from a copy. */
   public record InitialState(RaftLog log, long term, int votedForNodeId, boolean isRestored) {}
@@ -110,12 +110,13 @@ public final class RaftGroup {
   }
 
   /** Returns a committed entry as of which this replica is proven not to be a member, if any. */
+  @SuppressWarnings("ReferenceEquality") // The log replaces a configuration when it changes.
   public @Nullable EntryId getRemovalId() {
     Configuration configuration = log.getCommittedConfiguration();
-    if (configuration.index() != checkedConfigurationIndex
+    if (configuration != checkedConfiguration
         && leader == null
         && !log.hasUncommittedConfiguration()) {
-      checkedConfigurationIndex = configuration.index();
+      checkedConfiguration = configuration;
       if (!configuration.isMember(state.localNodeId)) {
         removalId = log.getEntryId(log.getCommitIndex());
       }
@@ -135,7 +136,7 @@ public final class RaftGroup {
       }
     } else if (follower != null) {
       follower.tick();
-    } else if (restoreGuard.isAwaitingReports()) {
+    } else if (state.isSuspended) {
       restoreGuard.tick();
     } else {
       election.tick();
@@ -168,7 +169,7 @@ public final class RaftGroup {
       state.saveVote(message.term(), Network.NO_NODE);
       abandonLeader();
     }
-    if (message.term() == state.getTerm() && !restoreGuard.isAwaitingReports()) {
+    if (message.term() == state.getTerm() && !state.isSuspended) {
       handleCurrentMessage(sourceNodeId, message);
     } else {
       handleInAnyTerm(sourceNodeId, message);
@@ -192,6 +193,7 @@ public final class RaftGroup {
           followLeader(source).advanceCommitIndex(notice.commitIndex(), notice.replicatedIndex());
       case ConfirmRequest request ->
           state.context.send(source, new ConfirmResponse(request.term(), request.round()));
+      case ReplicaAbsent _ when isFollowing(source) -> abandonLeader();
       case ConfirmResponse _, AppendRejected _, ReplicaAbsent _ -> handleResponse(source, message);
       case VoteRequest request -> handleVoteRequest(source, request);
       case VoteGranted granted -> {
@@ -232,13 +234,14 @@ public final class RaftGroup {
     switch (message) {
       case MembershipQuery _ -> informPeer(source);
       case RemovalNotice notice -> handleRemovalNotice(notice.committedId());
-      case LogQuery _ ->
-          state.context.send(source, new LogReport(state.getTerm(), log.getLastEntryId()));
-      case LogReport report -> restoreGuard.handleReport(source, report.lastEntryId());
+      case LogQuery _ -> reportLog(source);
+      case LogReport report -> restoreGuard.handleReport(source, report);
       case Append _, ConfirmRequest _, TimeoutNow _, VoteRequest _, LeaderQuery _ -> {
         if (message.term() < state.getTerm()) {
           state.context.send(source, new StaleTerm(state.getTerm()));
           informPeer(source);
+        } else if (message instanceof Append) {
+          restoreGuard.sendQuery(source);
         }
       }
       case AppendAccepted _,
@@ -251,13 +254,23 @@ public final class RaftGroup {
     }
   }
 
+  private void reportLog(int nodeId) {
+    MemberProgress peer = findPeer(nodeId);
+    boolean isConfirmed =
+        leader != null && peer != null && leader.getConfirmer().confirmForRestoredPeer(peer);
+    state.context.send(nodeId, new LogReport(state.getTerm(), log.getLastEntryId(), isConfirmed));
+  }
+
   private void handleVoteRequest(int source, VoteRequest request) {
     if (!request.isPreVote()) {
       election.handleVoteRequest(source, request.lastEntryId());
       return;
     }
     handleLeaderlessPeer(source);
-    if (leader == null && follower == null) {
+    if (follower != null) {
+      // The leader's replica may have been removed while its node stayed up.
+      state.context.send(follower.getLeaderNodeId(), new LeaderQuery(state.getTerm()));
+    } else if (leader == null) {
       election.handlePreVoteRequest(source, request.lastEntryId());
     }
   }

@@ -4,7 +4,10 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.replication.Configuration;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -20,12 +23,19 @@ public final class RaftLog {
   /** The WAL position of an entry that was restored from a checkpoint. Below every real one. */
   public static final long NO_POSITION = -1;
 
+  private static final int MIN_CAPACITY = 4;
+
   // Entries of one term form a run. The first run includes compactedIndex.
   private final LongArrayList runStartIndexes = new LongArrayList(1);
   private final LongArrayList runTerms = new LongArrayList(1);
-  private final LongArrayList walPositions = new LongArrayList();
-  private final ArrayList<LogEntry> cachedEntries = new ArrayList<>();
+
   private final ArrayList<Configuration> uncommittedConfigurations = new ArrayList<>();
+
+  // Plain arrays, because with thousands of groups each further indirection is a cache miss.
+  private long[] walPositions = new long[MIN_CAPACITY];
+  private LogEntry[] cachedEntries = new LogEntry[MIN_CAPACITY];
+  private int cachedCount;
+
   private Configuration committedConfiguration;
   private Configuration latestConfiguration;
   private long compactedIndex;
@@ -64,7 +74,7 @@ public final class RaftLog {
   }
 
   public long getFirstCachedIndex() {
-    return lastIndex + 1 - cachedEntries.size();
+    return lastIndex + 1 - cachedCount;
   }
 
   public Configuration getCommittedConfiguration() {
@@ -126,17 +136,17 @@ public final class RaftLog {
   }
 
   public long getWalPosition(long index) {
-    return walPositions.getLong((int) (index - compactedIndex - 1));
+    return walPositions[(int) (index - compactedIndex - 1)];
   }
 
   public LogEntry getCachedEntry(long index) {
-    return cachedEntries.get((int) (index - getFirstCachedIndex()));
+    return cachedEntries[(int) (index - getFirstCachedIndex())];
   }
 
   /** Returns the cached entries from {@code firstIndex} until they reach {@code maxBytes}. */
   public List<LogEntry> getCachedEntries(long firstIndex, long maxBytes) {
     if (firstIndex == lastIndex) {
-      return List.of(cachedEntries.getLast());
+      return List.of(getCachedEntry(lastIndex));
     }
     var entries = new ArrayList<LogEntry>();
     long sizeBytes = 0;
@@ -159,8 +169,11 @@ public final class RaftLog {
       runStartIndexes.add(index);
       runTerms.add(lastTerm);
     }
-    walPositions.add(walPosition);
-    cachedEntries.add(entry);
+    int offset = (int) (index - compactedIndex - 1);
+    walPositions = LongArrays.grow(walPositions, offset + 1);
+    walPositions[offset] = walPosition;
+    cachedEntries = ObjectArrays.grow(cachedEntries, cachedCount + 1);
+    cachedEntries[cachedCount++] = entry;
     if (entry.kind() == LogEntry.Kind.CONFIGURATION) {
       latestConfiguration = Configuration.CODEC.decode(entry.payload());
       uncommittedConfigurations.add(latestConfiguration);
@@ -174,8 +187,7 @@ public final class RaftLog {
         index,
         commitIndex,
         lastIndex);
-    cachedEntries.subList((int) (index - getFirstCachedIndex()), cachedEntries.size()).clear();
-    walPositions.size((int) (index - compactedIndex - 1));
+    shrinkCache((int) (index - getFirstCachedIndex()));
     while (runStartIndexes.topLong() >= index) {
       runStartIndexes.popLong();
       runTerms.popLong();
@@ -200,8 +212,9 @@ public final class RaftLog {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public boolean hasUncommittedConfiguration() {
-    return latestConfiguration.index() != committedConfiguration.index();
+    return latestConfiguration != committedConfiguration;
   }
 
   void advanceReplicatedIndex(long index) {
@@ -227,9 +240,10 @@ public final class RaftLog {
       return;
     }
     dropCachedEntriesBefore(newCompactedIndex + 1);
-    walPositions.removeElements(0, (int) (newCompactedIndex - compactedIndex));
-    walPositions.trim();
-    cachedEntries.trimToSize();
+    int firstOffset = (int) (newCompactedIndex - compactedIndex);
+    int endOffset = (int) (lastIndex - compactedIndex);
+    walPositions = Arrays.copyOfRange(walPositions, firstOffset, endOffset + MIN_CAPACITY);
+    cachedEntries = Arrays.copyOf(cachedEntries, cachedCount + MIN_CAPACITY);
     compactedIndex = newCompactedIndex;
     while (runTerms.size() > 1 && runStartIndexes.getLong(1) <= compactedIndex) {
       runStartIndexes.removeLong(0);
@@ -248,10 +262,14 @@ public final class RaftLog {
 
   private void dropCachedEntriesBefore(long index) {
     int entryCount = (int) (index - getFirstCachedIndex());
-    if (entryCount == cachedEntries.size()) {
-      cachedEntries.clear();
-    } else if (entryCount > 0) {
-      cachedEntries.subList(0, entryCount).clear();
+    if (entryCount > 0) {
+      System.arraycopy(cachedEntries, entryCount, cachedEntries, 0, cachedCount - entryCount);
+      shrinkCache(cachedCount - entryCount);
     }
+  }
+
+  private void shrinkCache(int newCount) {
+    Arrays.fill(cachedEntries, newCount, cachedCount, null);
+    cachedCount = newCount;
   }
 }

@@ -7,9 +7,12 @@ public sealed interface RaftMessage {
   /** Returns the sender's current term. A pre-vote is about the term after it. */
   long term();
 
-  /** Returns whether a leader sent this and waits for an effect. */
-  default boolean isLeaderRequest() {
-    return this instanceof Append || this instanceof ConfirmRequest || this instanceof TimeoutNow;
+  /** Returns whether a node without a replica answers this with {@link ReplicaAbsent}. */
+  default boolean needsAbsenceReport() {
+    return this instanceof Append
+        || this instanceof ConfirmRequest
+        || this instanceof TimeoutNow
+        || this instanceof LeaderQuery;
   }
 
   record VoteRequest(long term, boolean isPreVote, EntryId lastEntryId) implements RaftMessage {}
@@ -55,11 +58,15 @@ public sealed interface RaftMessage {
   /** Answers a request from an earlier term. */
   record StaleTerm(long term) implements RaftMessage {}
 
-  /** Answers a leader's request on a node that has no replica of the group. */
+  /** The sender has no replica of the group. */
   record ReplicaAbsent(long term) implements RaftMessage {}
 
   /** Sent by a replica whose store was restored from a copy. */
   record LogQuery(long term) implements RaftMessage {}
 
-  record LogReport(long term, EntryId lastEntryId) implements RaftMessage {}
+  /**
+   * {@code isConfirmedLeader}: a majority has confirmed the sender since the recipient's restart.
+   */
+  record LogReport(long term, EntryId lastEntryId, boolean isConfirmedLeader)
+      implements RaftMessage {}
 }

@@ -73,8 +73,10 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
       case StaleTerm(long term) -> writeHeader(writer, STALE_TERM, term);
       case ReplicaAbsent(long term) -> writeHeader(writer, REPLICA_ABSENT, term);
       case LogQuery(long term) -> writeHeader(writer, LOG_QUERY, term);
-      case LogReport(long term, EntryId lastEntryId) ->
-          lastEntryId.write(writeHeader(writer, LOG_REPORT, term));
+      case LogReport(long term, EntryId lastEntryId, boolean isConfirmedLeader) -> {
+        lastEntryId.write(writeHeader(writer, LOG_REPORT, term));
+        writer.writeBoolean(isConfirmedLeader);
+      }
     }
   }
 
@@ -98,7 +100,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
       case STALE_TERM -> new StaleTerm(term);
       case REPLICA_ABSENT -> new ReplicaAbsent(term);
       case LOG_QUERY -> new LogQuery(term);
-      case LOG_REPORT -> new LogReport(term, EntryId.read(reader));
+      case LOG_REPORT -> new LogReport(term, EntryId.read(reader), reader.readBoolean());
       default -> throw new IllegalArgumentException("unknown Raft message tag=" + tag);
     };
   }

@@ -12,6 +12,10 @@ final class RaftState {
   final int localNodeId;
   final RaftContext context;
   final RaftLog log;
+
+  /** Whether the {@link RestoreGuard} keeps the replica out of the protocol. */
+  boolean isSuspended;
+
   private long term;
   private int votedForNodeId;
 

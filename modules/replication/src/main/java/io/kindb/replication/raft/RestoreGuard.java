@@ -13,6 +13,9 @@ import java.util.TreeSet;
  * <p>Every term and entry that the replica helped to decide is known to some other member of each
  * majority. The replica therefore takes no part until a majority that excludes it has reported its
  * terms and logs. After that it supports only candidates whose log covers all the reports.
+ *
+ * <p>The copy's voters may have been replaced since. The report of a leader that a majority without
+ * this replica has just confirmed is therefore enough too.
  */
 final class RestoreGuard {
   private static final int QUERY_INTERVAL_TICKS = 4;
@@ -20,23 +23,18 @@ final class RestoreGuard {
   private final RaftState state;
   private final Set<Integer> reportingNodeIds = new TreeSet<>();
   private EntryId requiredEntryId = new EntryId(0, 0);
-  private boolean isAwaitingReports;
   private int tickCount;
 
   RestoreGuard(RaftState state, boolean isRestored) {
     this.state = state;
-    isAwaitingReports = isRestored && !hasEnoughReports();
-  }
-
-  boolean isAwaitingReports() {
-    return isAwaitingReports;
+    state.isSuspended = isRestored && !hasEnoughReports();
   }
 
   /**
    * Returns whether a log that ends at {@code lastEntryId} has all that may have been forgotten.
    */
   boolean isSatisfiedBy(EntryId lastEntryId) {
-    return !isAwaitingReports && lastEntryId.compareTo(requiredEntryId) >= 0;
+    return !state.isSuspended && lastEntryId.compareTo(requiredEntryId) >= 0;
   }
 
   void tick() {
@@ -45,14 +43,20 @@ final class RestoreGuard {
     }
   }
 
-  void handleReport(int nodeId, EntryId lastEntryId) {
-    if (!isAwaitingReports || !getVoters().contains(nodeId)) {
+  void sendQuery(int nodeId) {
+    state.context.send(nodeId, new RaftMessage.LogQuery(state.getTerm()));
+  }
+
+  void handleReport(int nodeId, RaftMessage.LogReport report) {
+    if (!state.isSuspended) {
       return;
     }
-    reportingNodeIds.add(nodeId);
-    requiredEntryId = Collections.max(List.of(requiredEntryId, lastEntryId));
-    isAwaitingReports = !hasEnoughReports();
-    if (!isAwaitingReports && state.getVotedForNodeId() == Network.NO_NODE) {
+    if (getVoters().contains(nodeId)) {
+      reportingNodeIds.add(nodeId);
+    }
+    requiredEntryId = Collections.max(List.of(requiredEntryId, report.lastEntryId()));
+    state.isSuspended = !report.isConfirmedLeader() && !hasEnoughReports();
+    if (!state.isSuspended && state.getVotedForNodeId() == Network.NO_NODE) {
       // The replica may have voted in this term already.
       state.saveVote(state.getTerm(), state.localNodeId);
     }

@@ -1,6 +1,9 @@
 package io.kindb.replication.wal;
 
 import io.kindb.runtime.Bytes;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * The layout of frames and records.
@@ -31,13 +34,17 @@ final class FrameFormat {
   }
 
   /** Fills in the header that precedes the records in {@code frame}. */
-  void writeHeader(byte[] frame, int frameLength, long position) {
-    int bodyLength = frameLength - HEADER_BYTES;
-    Bytes.setLong(frame, 0, position);
-    frame[VERSION_OFFSET] = VERSION;
-    Bytes.setInt(frame, BODY_LENGTH_OFFSET, bodyLength);
-    Bytes.setInt(frame, BODY_CHECKSUM_OFFSET, Checksums.compute(frame, HEADER_BYTES, bodyLength));
-    Bytes.setInt(frame, HEADER_CHECKSUM_OFFSET, computeHeaderChecksum(frame, 0));
+  void writeHeader(PendingFrame frame) {
+    List<ByteBuffer> parts = frame.listParts();
+    parts.getFirst().position(HEADER_BYTES);
+    var bodyChecksum = new CRC32C();
+    parts.forEach(bodyChecksum::update);
+    byte[] header = frame.buffer.getBuffer();
+    Bytes.setLong(header, 0, frame.position);
+    header[VERSION_OFFSET] = VERSION;
+    Bytes.setInt(header, BODY_LENGTH_OFFSET, frame.getSizeBytes() - HEADER_BYTES);
+    Bytes.setInt(header, BODY_CHECKSUM_OFFSET, (int) bodyChecksum.getValue());
+    Bytes.setInt(header, HEADER_CHECKSUM_OFFSET, computeHeaderChecksum(header, 0));
   }
 
   /** Returns the position of the frame at {@code offset}, or -1 if no valid header is there. */

@@ -5,6 +5,7 @@ import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Disk;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
@@ -77,10 +78,14 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   /** Writes and syncs a frame. One that is larger than a segment gets a file of its own. */
-  void writeFrame(long position, byte[] frame, int length) {
-    Map.Entry<Long, Segment> current = selectSegment(position, length);
+  void writeFrame(PendingFrame frame) {
+    Map.Entry<Long, Segment> current = selectSegment(frame.position, frame.getSizeBytes());
     Disk.DiskFile file = current.getValue().file;
-    file.write(position - current.getKey(), frame, 0, length);
+    long offset = frame.position - current.getKey();
+    for (ByteBuffer part : frame.listParts()) {
+      file.write(offset, part.array(), part.arrayOffset() + part.position(), part.remaining());
+      offset += part.remaining();
+    }
     file.sync();
   }
 

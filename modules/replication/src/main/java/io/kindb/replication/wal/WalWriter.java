@@ -11,6 +11,8 @@ import java.util.zip.CRC32C;
 public final class WalWriter {
   private record Waiter(long position, Runnable action) {}
 
+  private static final int MAX_WAITER_COUNT = 100_000;
+
   private final WriteAheadLog wal;
   private final EventLoop loop;
   private final ByteWriter prefix = new ByteWriter();
@@ -19,6 +21,7 @@ public final class WalWriter {
   private long lastPosition = -1;
   private long durablePosition;
   private boolean isSyncScheduled;
+  private boolean isRetryScheduled;
 
   public WalWriter(WriteAheadLog wal, EventLoop loop) {
     this.wal = wal;
@@ -41,19 +44,21 @@ public final class WalWriter {
     Bytes.setInt(prefix.getBuffer(), 0, prefixLength + payload.length);
     Bytes.setInt(prefix.getBuffer(), Integer.BYTES, (int) checksum.getValue());
     lastPosition = wal.appendRecord(this, prefix, payload);
-    if (!isSyncScheduled) {
-      isSyncScheduled = true;
-      loop.executeAtEndOfTurn(this::startSync);
-    }
+    scheduleSync();
     return lastPosition;
   }
 
   /** Runs {@code action} in a later task, once all of this loop's records so far are durable. */
   public void runWhenDurable(Runnable action) {
     if (waiters.isEmpty() && lastPosition < durablePosition) {
-      notifyDurable();
+      notifySynced();
     }
     waiters.add(new Waiter(lastPosition, action));
+  }
+
+  /** Returns whether so much waits for the disk that callers must stop adding to it. */
+  public boolean isBacklogged() {
+    return waiters.size() > MAX_WAITER_COUNT || wal.isBacklogged();
   }
 
   /** Returns a position below which all records are durable and can be read. */
@@ -61,25 +66,44 @@ public final class WalWriter {
     return durablePosition;
   }
 
-  /** Called on any thread after a frame with records of this loop has been synced. */
-  void notifyDurable() {
-    loop.execute(this::runWaiters);
+  /** Called on any thread after a sync that concerns this loop. */
+  void notifySynced() {
+    loop.execute(this::handleSynced);
+  }
+
+  private void scheduleSync() {
+    if (!isSyncScheduled) {
+      isSyncScheduled = true;
+      loop.executeAtEndOfTurn(this::startSync);
+    }
   }
 
   private void startSync() {
     isSyncScheduled = false;
-    if (wal.claimSync()) {
-      loop.executeBlocking(this::syncPendingFrames).onValue(_ -> {});
+    long delayNanos = wal.claimSync(loop.getMonotonicNanos());
+    if (delayNanos == 0) {
+      loop.executeBlocking(this::syncPendingFrame).onValue(_ -> handleSynced());
+    } else if (delayNanos != WriteAheadLog.NO_SYNC_NEEDED && !isRetryScheduled) {
+      isRetryScheduled = true;
+      loop.schedule(Math.ceilDiv(delayNanos, 1_000_000), this::retrySync);
     }
   }
 
-  private Unit syncPendingFrames() {
-    wal.syncPendingFrames();
+  private void retrySync() {
+    isRetryScheduled = false;
+    handleSynced();
+  }
+
+  private Unit syncPendingFrame() {
+    wal.syncPendingFrame(this);
     return Unit.VALUE;
   }
 
-  private void runWaiters() {
+  private void handleSynced() {
     durablePosition = wal.getDurablePosition();
+    if (lastPosition >= durablePosition) {
+      scheduleSync();
+    }
     while (!waiters.isEmpty() && waiters.getFirst().position < durablePosition) {
       waiters.removeFirst().action.run();
     }

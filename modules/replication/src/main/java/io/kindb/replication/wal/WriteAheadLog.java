@@ -4,17 +4,19 @@ import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Disk;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The shared log with group commit. Thread-safe.
  *
- * <p>Loops copy records into the pending frame through their {@link WalWriter}. One worker at a
- * time writes and syncs frames until none is pending, so a frame holds whatever all loops appended
- * during the previous sync. After a failed write or sync, the durable position never advances
- * again.
+ * <p>Loops add records to the pending frame through their {@link WalWriter}, and one of them at a
+ * time has a worker write and sync it. After a failed write or sync, the durable position never
+ * advances again.
+ *
+ * <p>A sync costs as much CPU as dozens of records. The more records a frame held, the longer the
+ * next one therefore collects, up to a limit. A lone client is never delayed. See
+ * journal/wal-group-commit.md.
  */
 public final class WriteAheadLog implements AutoCloseable {
   /** Receives the records that recovery finds, in order. */
@@ -22,17 +24,22 @@ public final class WriteAheadLog implements AutoCloseable {
     void visitRecord(long position, ByteReader content);
   }
 
-  private record Frame(long position, ByteWriter bytes, List<WalWriter> writers) {}
+  static final long NO_SYNC_NEEDED = -1;
+
+  private static final long SYNC_INTERVAL_NANOS_PER_RECORD = 20_000;
+  private static final long MIN_SYNC_INTERVAL_NANOS = 1_000_000;
+  private static final long MAX_SYNC_INTERVAL_NANOS = 2_000_000;
 
   private static final int BUFFER_BYTES = 16 << 10;
   private static final int MAX_REUSED_BUFFER_BYTES = 4 << 20;
   private static final long MAX_BACKLOG_BYTES = 32 << 20;
-  private static final byte[] BLANK_HEADER = new byte[FrameFormat.HEADER_BYTES];
 
   private final SegmentFiles segments;
   private final FrameFormat format;
-  private Frame pendingFrame;
+  private PendingFrame pendingFrame;
   private ByteWriter spareBuffer = new ByteWriter(BUFFER_BYTES);
+  private long lastSyncNanos;
+  private long syncIntervalNanos;
   private boolean isSyncing;
   private volatile boolean isBacklogged;
   private volatile long durablePosition;
@@ -41,7 +48,7 @@ public final class WriteAheadLog implements AutoCloseable {
     this.segments = segments;
     this.format = format;
     durablePosition = endPosition;
-    pendingFrame = createFrame(endPosition, new ByteWriter(BUFFER_BYTES));
+    pendingFrame = new PendingFrame(endPosition, new ByteWriter(BUFFER_BYTES));
   }
 
   /**
@@ -73,7 +80,7 @@ public final class WriteAheadLog implements AutoCloseable {
     return segments.getStartPosition();
   }
 
-  public boolean isBacklogged() {
+  boolean isBacklogged() {
     return isBacklogged;
   }
 
@@ -98,55 +105,67 @@ public final class WriteAheadLog implements AutoCloseable {
 
   /** Adds a record that consists of {@code prefix} and {@code payload}. Returns its position. */
   synchronized long appendRecord(WalWriter writer, ByteWriter prefix, byte[] payload) {
-    ByteWriter bytes = pendingFrame.bytes;
-    long position = pendingFrame.position + bytes.getSize();
-    bytes.writeRaw(prefix.getBuffer(), 0, prefix.getSize());
-    bytes.writeRaw(payload);
-    if (!pendingFrame.writers.contains(writer)) {
-      pendingFrame.writers.add(writer);
-    }
-    if (bytes.getSize() > MAX_BACKLOG_BYTES) {
+    long position = pendingFrame.addRecord(prefix, payload);
+    pendingFrame.addWriter(writer);
+    if (pendingFrame.getSizeBytes() > MAX_BACKLOG_BYTES) {
       isBacklogged = true;
     }
     return position;
   }
 
-  /** Returns true if the caller must run {@link #syncPendingFrames} because no worker does. */
-  synchronized boolean claimSync() {
-    boolean isClaimed = !isSyncing && !pendingFrame.writers.isEmpty();
-    isSyncing |= isClaimed;
-    return isClaimed;
+  /**
+   * Tries to make the caller the one that syncs the pending frame.
+   *
+   * @return zero if the caller must run {@link #syncPendingFrame}; the nanoseconds after which to
+   *     try again; or {@link #NO_SYNC_NEEDED} if nothing is pending or a running sync will notify
+   *     the caller
+   */
+  synchronized long claimSync(long nowNanos) {
+    if (isSyncing || pendingFrame.getRecordCount() == 0) {
+      return NO_SYNC_NEEDED;
+    }
+    if (nowNanos - lastSyncNanos < syncIntervalNanos) {
+      return syncIntervalNanos - (nowNanos - lastSyncNanos);
+    }
+    isSyncing = true;
+    lastSyncNanos = nowNanos;
+    return 0;
   }
 
-  /** Blocks until no frame is pending. */
-  void syncPendingFrames() {
-    for (Frame frame = takeFrame(null); frame != null; frame = takeFrame(frame.bytes)) {
-      int length = frame.bytes.getSize();
-      format.writeHeader(frame.bytes.getBuffer(), length, frame.position);
-      segments.writeFrame(frame.position, frame.bytes.getBuffer(), length);
-      durablePosition = frame.position + length;
-      frame.writers.forEach(WalWriter::notifyDurable);
+  /** Blocks to write and sync one frame, then notifies the loops that have anything to do. */
+  void syncPendingFrame(WalWriter caller) {
+    PendingFrame frame = takeFrame();
+    format.writeHeader(frame);
+    segments.writeFrame(frame);
+    durablePosition = frame.position + frame.getSizeBytes();
+    for (WalWriter writer : finishSync(frame)) {
+      if (!writer.equals(caller)) {
+        writer.notifySynced();
+      }
     }
   }
 
-  private synchronized @Nullable Frame takeFrame(@Nullable ByteWriter writtenBuffer) {
-    if (writtenBuffer != null) {
-      boolean isReusable = writtenBuffer.getBuffer().length <= MAX_REUSED_BUFFER_BYTES;
-      spareBuffer = isReusable ? writtenBuffer : new ByteWriter(BUFFER_BYTES);
-    }
-    Frame frame = pendingFrame;
-    if (frame.writers.isEmpty()) {
-      isSyncing = false;
-      return null;
-    }
-    pendingFrame = createFrame(frame.position + frame.bytes.getSize(), spareBuffer);
+  private synchronized PendingFrame takeFrame() {
+    PendingFrame frame = pendingFrame;
+    long intervalNanos = (pendingFrame.getRecordCount() - 1) * SYNC_INTERVAL_NANOS_PER_RECORD;
+    syncIntervalNanos =
+        intervalNanos < MIN_SYNC_INTERVAL_NANOS
+            ? 0
+            : Math.min(intervalNanos, MAX_SYNC_INTERVAL_NANOS);
+    pendingFrame = new PendingFrame(frame.position + frame.getSizeBytes(), spareBuffer);
     isBacklogged = false;
     return frame;
   }
 
-  private static Frame createFrame(long position, ByteWriter buffer) {
-    buffer.truncate(0);
-    buffer.writeRaw(BLANK_HEADER);
-    return new Frame(position, buffer, new ArrayList<>());
+  /**
+   * Returns the writers of {@code frame}, and those of the next frame, which one of them must
+   * claim.
+   */
+  private synchronized List<WalWriter> finishSync(PendingFrame frame) {
+    boolean isReusable = frame.buffer.getBuffer().length <= MAX_REUSED_BUFFER_BYTES;
+    spareBuffer = isReusable ? frame.buffer : new ByteWriter(BUFFER_BYTES);
+    isSyncing = false;
+    pendingFrame.writers.forEach(frame::addWriter);
+    return frame.writers;
   }
 }

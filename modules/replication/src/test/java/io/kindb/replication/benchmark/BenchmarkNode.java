@@ -8,6 +8,7 @@ import io.kindb.replication.StateMachine;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.runtime.netty.FileSystemDisk;
 import io.kindb.runtime.netty.NettyRuntime;
 import io.kindb.runtime.netty.RuntimeOptions;
@@ -86,6 +87,19 @@ final class BenchmarkNode implements AutoCloseable {
     }
   }
 
+  /** Commits {@code command} in a group that loop 0 leads. */
+  void writeCommand(byte[] command) {
+    callHost(
+        0,
+        _ -> {
+          var applied = new Promise<Unit>();
+          CountingStateMachine leader = leadersByLoop.getFirst().getFirst();
+          leader.replica.propose(command);
+          leader.completions.add(() -> applied.complete(Unit.VALUE));
+          return applied;
+        });
+  }
+
   StorageSession getSession(int groupId) {
     return storage.getSession(runtime.getEventLoop(groupId));
   }
@@ -112,7 +126,8 @@ final class BenchmarkNode implements AutoCloseable {
   }
 
   private static void halt(Throwable failure) {
-    throw new AssertionError("the node failed", failure);
+    System.err.println("a node failed: " + failure);
+    Runtime.getRuntime().halt(1);
   }
 
   private final class CountingStateMachine implements StateMachine {

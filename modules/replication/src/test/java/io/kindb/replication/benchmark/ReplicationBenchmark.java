@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
  * <p>Arguments: an empty directory, a base port, the loop count, the group count, then phases:
  * {@code write=N} and {@code read=N} keep N operations in flight, {@code rate=N} starts N writes a
  * second, {@code move=N} moves a group of N keys, {@code moves=N} moves N empty groups, {@code
- * idle=0} does nothing, and {@code restart=N} stops node N for two seconds.
+ * large=N} commits N MiB at once, {@code idle=0} does nothing, and {@code restart=N} stops node N
+ * for two seconds.
  */
 public final class ReplicationBenchmark {
   private static final long PHASE_MILLIS = 4_000;
@@ -59,6 +60,7 @@ public final class ReplicationBenchmark {
       case "idle" -> runLoad(label, (_, _) -> {});
       case "move" -> moveFilledGroup(label, count);
       case "moves" -> measure(label, () -> IntStream.range(0, count).forEach(_ -> moveNextGroup()));
+      case "large" -> measure(label, () -> nodes.getFirst().writeCommand(new byte[count << 20]));
       case "restart" -> restartNode(count);
       default -> throw new IllegalArgumentException("unknown phase " + label);
     }

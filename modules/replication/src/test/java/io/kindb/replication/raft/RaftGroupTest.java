@@ -127,6 +127,16 @@ final class RaftGroupTest {
   }
 
   @Test
+  void followerLeavesALeaderWhoseReplicaWasRemoved() {
+    var replica = new ScriptedReplica(1, 2, 3);
+    replica.receiveEntries(4, 2, 1);
+    replica.group.handleMessage(2, new RaftMessage.VoteRequest(2, true, new EntryId(1, 1)));
+    assertThat(replica.takeMessages(4)).containsExactly(new RaftMessage.LeaderQuery(2));
+    replica.group.handleMessage(4, new RaftMessage.ReplicaAbsent(2));
+    assertThat(replica.group.getLeaderNodeId()).isZero();
+  }
+
+  @Test
   void confirmationAsksOnePeerAndIgnoresAnswersToEarlierRounds() {
     var replica = new ScriptedReplica(1, 2, 3);
     Leader leader = replica.campaign(2);
