@@ -1,10 +1,12 @@
 package io.kindb.replication.raft;
 
+import io.kindb.replication.Configuration;
 import io.kindb.replication.raft.RaftMessage.Append;
 import io.kindb.replication.raft.RaftMessage.AppendAccepted;
 import io.kindb.replication.raft.RaftMessage.AppendRejected;
 import io.kindb.replication.raft.RaftMessage.LeaderQuery;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts the log of one leader in one term. Learners use it too. */
 final class Follower {
@@ -18,6 +20,8 @@ final class Follower {
   private long matchIndex;
 
   private int stalledTicks;
+  private @Nullable Configuration checkedConfiguration;
+  private boolean isLeaderVoter;
 
   Follower(RaftState state, int leaderNodeId) {
     this.state = state;
@@ -60,8 +64,14 @@ final class Follower {
     log.advanceReplicatedIndex(replicatedIndex);
   }
 
+  /** A leader that is not a voter may delete its replica with no successor, so it is polled. */
+  @SuppressWarnings("ReferenceEquality") // The log replaces a configuration when it changes.
   boolean needsTick() {
-    return log.getCommitIndex() < log.getLastIndex();
+    if (checkedConfiguration != log.getLatestConfiguration()) {
+      checkedConfiguration = log.getLatestConfiguration();
+      isLeaderVoter = checkedConfiguration.isVoter(leaderNodeId);
+    }
+    return log.getCommitIndex() < log.getLastIndex() || !isLeaderVoter;
   }
 
   /** Asks for the commit index when the notice that should have carried it is overdue. */

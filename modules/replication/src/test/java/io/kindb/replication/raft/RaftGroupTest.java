@@ -130,10 +130,23 @@ final class RaftGroupTest {
   void followerLeavesALeaderWhoseReplicaWasRemoved() {
     var replica = new ScriptedReplica(1, 2, 3);
     replica.receiveEntries(4, 2, 1);
+    assertThat(replica.group.needsTick()).isTrue();
     replica.group.handleMessage(2, new RaftMessage.VoteRequest(2, true, new EntryId(1, 1)));
     assertThat(replica.takeMessages(4)).containsExactly(new RaftMessage.LeaderQuery(2));
     replica.group.handleMessage(4, new RaftMessage.ReplicaAbsent(2));
     assertThat(replica.group.getLeaderNodeId()).isZero();
+  }
+
+  @Test
+  void followerAsksForALostCommitIndexAndThenNeedsNoTicks() {
+    var replica = new ScriptedReplica(1, 2, 3);
+    replica.receiveEntries(2, 2, 1, createCommand(2));
+    for (int i = 0; i < 6; i++) {
+      replica.group.tick();
+    }
+    assertThat(replica.takeMessages(2)).containsExactly(new RaftMessage.LeaderQuery(2));
+    replica.receiveEntries(2, 2, 2);
+    assertThat(replica.group.needsTick()).isFalse();
   }
 
   @Test

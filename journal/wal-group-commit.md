@@ -1,0 +1,49 @@
+# The cost of a replicated entry
+
+The target was 2 to 3 microseconds of CPU per entry and replica at 4,096 groups. **It is missed: 4.5 to
+7.** All figures are from `ReplicationBenchmark` on a shared machine whose load average moved between
+10 and 60; runs of the same code differed by up to half. CPU is the sum over three replicas.
+
+## Cache misses
+
+The first version took 18 to 20 microseconds per entry when saturated. I expected codecs and
+allocation. The profile showed time spread over the first field access of each object: a group is
+some twenty small objects, and each entry meets a different group. With 48 groups the final code
+takes 3.8 microseconds, so about three quarters of the cost is memory latency.
+
+| Version, run back to back | Microseconds per entry |
+|---|---|
+| First | 19.9, 17.9 |
+| One frame per worker task, with spaced syncs | 18.7, 16.3 |
+| Also: plain arrays in the log, flags moved to objects that are touched anyway, no visit at a tick for a group that has become idle | 14.1, 14.0 |
+
+The last three changes were not measured separately. Not tried: one flat object per group, or a pass
+over each batch that touches its groups first so that the misses overlap.
+
+## The fixed cost of a sync
+
+At 30,000 entries a second an entry cost 68 microseconds. `perf` put 43% in the kernel, with
+`fdatasync` at 14% and `send` at 11%. A sync takes about 0.3 ms, so each covers few records, and each
+sets off wake-ups and acknowledgements. I tried starting the next sync 50 microseconds per record of
+the previous frame later (two loops a node, alternating runs):
+
+| Load | Back to back | Spaced |
+|---|---|---|
+| 60,000/s, CPU per entry | 49, 46 | 42, 43 |
+| 30,000/s, CPU per entry | 100, 84 | 80, 63 |
+| 24 writes in flight, entries/s | 35,000, 29,000 | **15,000, 15,000** |
+
+It saves 5 to 25% under open-loop load and halves a small closed loop, which is what an application with
+a connection pool is. A comparison on the whole database was swamped by other jobs (10,700 and 3,000
+requests/s for the same setting). The choice is cautious: 20 microseconds per record, and only after a
+frame of more than 50 records, which a few dozen clients cannot produce. That setting was not measured
+against no spacing, and should be on a quiet machine.
+
+## Commands of 200 MB
+
+They passed in the simulator, where copying takes no time, and caused an election on the real runtime.
+My first guess was the copies into the WAL buffer and into the messages. Removing them (payloads by
+reference, fragments cut from the payload) did not stop the election. The
+profile showed the cause: the entry itself triggered a checkpoint, which copied the still uncommitted
+entry into the group's image several times, on the event loop. The checkpoint now waits for such an
+entry, and the command commits in 3.2 to 3.6 s.
