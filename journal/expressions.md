@@ -40,3 +40,4 @@ differed:
 - `a = ANY (array)` searched linearly. With 30,000 rows and 30,000 elements it took 6.2 s, where `NOT IN (subquery)` took
   0.14 s (one run each, on a busy machine). Lists of 32 or more are now hashed once per statement. The set cannot live in
   the plan, because the candidates are usually parameters.
+  The same query then took 0.29 s and 0.15 s in two runs.
