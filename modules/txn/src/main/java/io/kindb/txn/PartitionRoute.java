@@ -7,8 +7,10 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,7 @@ final class PartitionRoute {
   static final PartitionRequest PING = new PartitionRequest.AwaitRows(List.of(), false, 0);
 
   private static final long CALL_TIMEOUT_MILLIS = 3_000;
-  private static final long PING_TIMEOUT_MILLIS = 300;
+  private static final long PING_REPEAT_MILLIS = 300;
   private static final long SILENCE_MILLIS = 200;
   private static final long MIN_PING_INTERVAL_MILLIS = 5;
   private static final long MAX_PING_INTERVAL_MILLIS = 50;
@@ -41,6 +43,7 @@ final class PartitionRoute {
     int nodeId;
 
     long callMillis;
+    int callCount;
     int redirectCount;
 
     Delivery(PartitionRequest.Envelope envelope, long deadlineMillis) {
@@ -53,7 +56,10 @@ final class PartitionRoute {
   private final ClusterView cluster;
   private final int partitionId;
   private final Set<Delivery> deliveries = new LinkedHashSet<>();
-  private final List<Integer> pingedNodeIds = new ArrayList<>(0);
+
+  /** When each node was sent the latest ping that it has not answered. */
+  private final Map<Integer, Long> pingMillisByNodeId = new HashMap<>();
+
   private int leaderNodeId;
   private boolean leaderMissing;
   private long nextPingMillis = Long.MIN_VALUE;
@@ -110,7 +116,11 @@ final class PartitionRoute {
     for (Delivery delivery : expired) {
       deliveries.remove(delivery);
       delivery.result.fail(
-          new UnreachableException("partition %d has no reachable leader".formatted(partitionId)));
+          new UnreachableException(
+              "partition %d %s"
+                  .formatted(
+                      partitionId,
+                      leaderMissing ? "has no reachable leader" : "did not answer in time")));
     }
     if (silent) {
       pingReplicas();
@@ -121,7 +131,9 @@ final class PartitionRoute {
     int nodeId = leaderNodeId;
     delivery.nodeId = nodeId;
     delivery.callMillis = loop.getMonotonicMillis();
-    call(nodeId, delivery.envelope, CALL_TIMEOUT_MILLIS)
+    // A later call waits longer, so that a slow request is not repeated until its deadline.
+    long timeoutMillis = delivery.callCount++ == 0 ? CALL_TIMEOUT_MILLIS : 2 * CALL_TIMEOUT_MILLIS;
+    call(nodeId, delivery.envelope, timeoutMillis)
         .onComplete((response, _) -> handleResponse(delivery, nodeId, response));
   }
 
@@ -171,18 +183,23 @@ final class PartitionRoute {
     }
   }
 
-  /** A suggestion is followed because the leader may be a node that the placement lacks. */
+  /**
+   * An unanswered ping is repeated but stays open, since an overloaded leader answers late. A
+   * suggestion is followed because the leader may be a node that the placement lacks.
+   */
   private void pingNode(int nodeId, boolean followsSuggestion) {
+    long nowMillis = loop.getMonotonicMillis();
+    Long pingMillis = pingMillisByNodeId.get(nodeId);
     if (nodeId == Network.NO_NODE
         || (nodeId == leaderNodeId && !leaderMissing)
-        || pingedNodeIds.contains(nodeId)) {
+        || (pingMillis != null && nowMillis - pingMillis < PING_REPEAT_MILLIS)) {
       return;
     }
-    pingedNodeIds.add(nodeId);
-    call(nodeId, new PartitionRequest.Envelope(partitionId, PING), PING_TIMEOUT_MILLIS)
+    pingMillisByNodeId.put(nodeId, nowMillis);
+    call(nodeId, new PartitionRequest.Envelope(partitionId, PING), CALL_TIMEOUT_MILLIS)
         .onComplete(
             (response, _) -> {
-              pingedNodeIds.remove(Integer.valueOf(nodeId));
+              pingMillisByNodeId.remove(nodeId, nowMillis);
               if (response != null && !(response instanceof PartitionResponse.NotLeader)) {
                 adoptLeader(nodeId);
               } else if (followsSuggestion) {

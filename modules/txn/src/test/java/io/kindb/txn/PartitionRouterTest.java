@@ -56,6 +56,21 @@ class PartitionRouterTest {
   }
 
   @Test
+  void overloadedLeaderIsNotLostAfterCallTimesOut() {
+    cluster.pingDelayMillis = 1_000;
+    cluster.leaderScript =
+        _ ->
+            cluster
+                .getNode(1)
+                .getProcess()
+                .getEventLoop(0)
+                .sleep(4_000)
+                .map(_ -> PartitionResponse.DONE);
+    assertThat(cluster.simulation.await(router.send(1, REQUEST))).isEqualTo(PartitionResponse.DONE);
+    assertThat(cluster.received).hasSize(2);
+  }
+
+  @Test
   void requestsAreSentOnceAfterElection() {
     cluster.getNode(1).kill();
     List<Promise<PartitionResponse>> responses =

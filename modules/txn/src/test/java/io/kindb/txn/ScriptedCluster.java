@@ -24,6 +24,7 @@ final class ScriptedCluster implements ClusterView {
   final List<Received> received = new ArrayList<>();
   final Gateway gateway;
   int leaderNodeId = 1;
+  long pingDelayMillis;
   Function<Received, Promise<PartitionResponse>> leaderScript =
       _ -> Promise.of(PartitionResponse.DONE);
 
@@ -82,6 +83,12 @@ final class ScriptedCluster implements ClusterView {
     if (nodeId != leaderNodeId) {
       return Promise.of(new PartitionResponse.NotLeader(leaderNodeId));
     }
-    return ping ? Promise.of(PartitionResponse.DONE) : leaderScript.apply(request);
+    return ping
+        ? getNode(nodeId)
+            .getProcess()
+            .getEventLoop(0)
+            .sleep(pingDelayMillis)
+            .map(_ -> PartitionResponse.DONE)
+        : leaderScript.apply(request);
   }
 }
