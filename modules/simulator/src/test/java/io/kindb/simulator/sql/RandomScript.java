@@ -93,7 +93,7 @@ final class RandomScript {
     String first = generateColumn(aliases);
     String second = generateColumn(aliases);
     String direction = pick("", " DESC", " DESC", " NULLS FIRST");
-    return switch (random.nextInt(6)) {
+    return switch (random.nextInt(8)) {
       case 0 ->
           "SELECT %s, count(*), max(%s), count(DISTINCT %s)%s GROUP BY 1"
               .formatted(first, second, second, source);
@@ -102,6 +102,7 @@ final class RandomScript {
           "SELECT %s%s %s SELECT x FROM c"
               .formatted(first, source, pick("UNION", "EXCEPT ALL", "INTERSECT ALL"));
       case 3 -> "SELECT %s, sum(%s) OVER (ORDER BY %s)%s".formatted(first, second, first, source);
+      case 4 -> "SELECT min(%s), max(%s)%s".formatted(first, second, source);
       default ->
           "SELECT %s%s, %s%s ORDER BY 1%s, 2%s LIMIT %d OFFSET %d"
               .formatted(

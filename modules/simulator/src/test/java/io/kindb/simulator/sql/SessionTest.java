@@ -126,15 +126,19 @@ class SessionTest {
   }
 
   @Test
-  void copyErrorNamesLineAndColumn() {
-    client.clearResults("1\ta\n2\tlong\n");
+  void copyErrorNamesFirstBadLineAndColumn() {
+    assertCopyFails("1\ta\n2\tlong\n", "line 2, column note: \"long\"");
+    assertCopyFails("1\ta\n\\N\tb\nx\tc\n", "line 2: \"\\N\tb\"");
+  }
+
+  private void assertCopyFails(String data, String context) {
+    client.clearResults(data);
     assertThatThrownBy(() -> simulation.await(session.executeQuery("COPY t FROM STDIN")))
         .isInstanceOfSatisfying(
             SqlException.class,
             error ->
                 assertThat(error.getFields())
-                    .containsEntry(
-                        SqlException.Field.CONTEXT, "COPY t, line 2, column note: \"long\""));
+                    .containsEntry(SqlException.Field.CONTEXT, "COPY t, " + context));
   }
 
   @Test
@@ -143,6 +147,20 @@ class SessionTest {
     for (int attempt = 0; attempt < 3; attempt++) {
       assertFails(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> client.executeQuery(sort));
     }
+  }
+
+  @Test
+  void largeComputedValuesStreamOrAreRefused() {
+    String values = "repeat('x', 100000 + n)";
+    assertThat(
+            client.executeQuery(
+                "SELECT count(v) FROM (SELECT "
+                    + values
+                    + " AS v FROM generate_series(1, 300) n) s"))
+        .containsExactly(List.of("300"));
+    assertFails(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        () -> client.executeQuery("SELECT max(" + values + ") FROM generate_series(1, 300) n"));
   }
 
   @Test

@@ -8,10 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes COPY FROM data into rows of text fields. Its errors, and those passed to {@link
- * #addColumnContext} and {@link #addLineNumber}, name the line as PostgreSQL's do.
+ * #addColumnContext} and {@link #addLineContext}, name the line as PostgreSQL's do.
  */
 public final class CopyDecoder {
   private static final int MAX_QUOTED_LENGTH = 100;
+
+  /** The position of a line in the input. */
+  public record Line(long number, int start, int end) {}
 
   private final CopyFormat format;
   private final String tableName;
@@ -41,19 +44,25 @@ public final class CopyDecoder {
       try {
         if (!headerPending) {
           splitLine();
-          checkFieldCount();
+          checkNoExtraField();
           return true;
         }
         readHeader();
       } catch (SqlException exception) {
-        throw addLineContext(exception);
+        throw addLineContext(exception, getLine());
       }
     }
     return false;
   }
 
-  /** Returns a field of the current row; null denotes SQL NULL. */
+  /** Returns a field of the current row, or null for SQL NULL. Throws if the line lacks it. */
   public @Nullable String getField(int columnIndex) {
+    if (columnIndex >= fields.size()) {
+      throw addLineContext(
+          LineScanner.createFormatError(
+              "missing data for column \"" + columnNames.get(columnIndex) + "\""),
+          getLine());
+    }
     String text = fields.get(columnIndex);
     if (text == null) {
       return format.forceNotNull().get(columnIndex) ? format.nullText() : null;
@@ -66,27 +75,25 @@ public final class CopyDecoder {
     String text = getField(columnIndex);
     String quoted = text == null ? "null input" : quoteText(text);
     return addContext(
-        exception, getLineNumber(), ", column " + columnNames.get(columnIndex) + ": " + quoted);
+        exception,
+        scanner.getLineNumber(),
+        ", column " + columnNames.get(columnIndex) + ": " + quoted);
   }
 
-  /** Adds the number of an earlier line to {@code exception}. */
-  public SqlException addLineNumber(SqlException exception, long lineNumber) {
-    return addContext(exception, lineNumber, "");
-  }
-
-  public long getLineNumber() {
-    return scanner.getLineNumber();
+  /** Returns the position of the current line. It is valid until the next {@link #append}. */
+  public Line getLine() {
+    return new Line(scanner.getLineNumber(), scanner.getLineStart(), scanner.getLineEnd());
   }
 
   public boolean isInputEnded() {
     return scanner.isInputEnded();
   }
 
-  private SqlException addLineContext(SqlException exception) {
-    int start = scanner.getLineStart();
-    int length = Math.min(scanner.getLineEnd() - start, 4 * MAX_QUOTED_LENGTH + 1);
-    String text = new String(scanner.getBuffer(), start, length, StandardCharsets.UTF_8);
-    return addContext(exception, getLineNumber(), ": " + quoteText(text.replace('\0', '?')));
+  /** Adds the number and text of {@code line} to {@code exception}. */
+  public SqlException addLineContext(SqlException exception, Line line) {
+    int length = Math.min(line.end - line.start, 4 * MAX_QUOTED_LENGTH + 1);
+    String text = new String(scanner.getBuffer(), line.start, length, StandardCharsets.UTF_8);
+    return addContext(exception, line.number, ": " + quoteText(text.replace('\0', '?')));
   }
 
   private SqlException addContext(SqlException exception, long lineNumber, String suffix) {
@@ -103,7 +110,7 @@ public final class CopyDecoder {
     try {
       return scanner.findNextLine();
     } catch (SqlException exception) {
-      throw addContext(exception, getLineNumber(), "");
+      throw addContext(exception, scanner.getLineNumber(), "");
     }
   }
 
@@ -111,13 +118,9 @@ public final class CopyDecoder {
     splitter.splitLine(scanner.getBuffer(), scanner.getLineStart(), scanner.getLineEnd(), fields);
   }
 
-  private void checkFieldCount() {
+  private void checkNoExtraField() {
     if (fields.size() > columnNames.size()) {
       throw LineScanner.createFormatError("extra data after last expected column");
-    }
-    if (fields.size() < columnNames.size()) {
-      throw LineScanner.createFormatError(
-          "missing data for column \"" + columnNames.get(fields.size()) + "\"");
     }
   }
 

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Groups rows in a hash table. Without keys there is always exactly one group.
  *
- * <p>The result for a group is its first row, extended to {@code columnCount} columns with the keys
- * from {@code inputColumnCount} on and the result of each call at its index. So expressions above
- * this operator read grouped columns where those below it do.
+ * <p>The result for a group is the {@code retained} columns of its first row, extended with the
+ * keys from {@code inputColumnCount} on and the result of each call at its index. So expressions
+ * above this operator read grouped columns where those below it do.
  */
 public record Aggregate(
     Operator input,
@@ -24,7 +24,7 @@ public record Aggregate(
     List<BoundExpression> keys,
     List<AggregateCall> calls,
     List<Integer> resultIndexes,
-    int columnCount)
+    RetainedColumns retained)
     implements Operator {
   private record EvaluatedRow(
       @Nullable Object[] row,
@@ -75,7 +75,7 @@ public record Aggregate(
 
   private Group createGroup(
       Frame frame, @Nullable Object[] firstRow, @Nullable Object[] keyValues) {
-    @Nullable Object[] row = Arrays.copyOf(firstRow, columnCount);
+    @Nullable Object[] row = retained.copyRow(firstRow);
     System.arraycopy(keyValues, 0, row, inputColumnCount, keyValues.length);
     var accumulators = new ArrayList<Accumulator>(calls.size());
     calls.forEach(call -> accumulators.add(call.createAccumulator(frame)));

@@ -2,11 +2,9 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
-import io.kindb.runtime.Promise;
 import io.kindb.sql.copy.CopyDecoder;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.expression.BoundExpression;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,53 +32,16 @@ public record CopyFrom(
             format,
             constraints.table().getTable().name(),
             columns.stream().map(Column::name).toList());
-    RowSource lines = () -> readLines(frame, input, decoder);
+    RowSource lines = new CopyLineSource(frame, input, decoder, fieldValues);
     return lines.mapBatches(
         batch -> frame.evaluateRows(batch, line -> insertLine(frame, decoder, line)));
-  }
-
-  private Promise<List<@Nullable Object[]>> readLines(
-      Frame frame, CopyInput input, CopyDecoder decoder) {
-    var lines = new ArrayList<@Nullable Object[]>();
-    return Promise.repeatWhile(
-            () -> {
-              while (lines.size() < RowSource.BATCH_SIZE && decoder.readRow()) {
-                lines.add(convertFields(frame, decoder));
-              }
-              if (!lines.isEmpty() || decoder.isInputEnded()) {
-                return Promise.of(false);
-              }
-              return input
-                  .readCopyData()
-                  .map(
-                      chunk -> {
-                        decoder.append(chunk);
-                        return true;
-                      });
-            })
-        .then(_ -> frame.emitBatch(lines));
-  }
-
-  /** Returns the values of the decoder's current line, followed by its number. */
-  private @Nullable Object[] convertFields(Frame frame, CopyDecoder decoder) {
-    @Nullable Object[] line = new Object[columns.size() + 1];
-    for (int index = 0; index < columns.size(); index++) {
-      line[index] = decoder.getField(index);
-      try {
-        line[index] = fieldValues.get(index).evaluate(line, frame);
-      } catch (SqlException exception) {
-        throw decoder.addColumnContext(exception, index);
-      }
-    }
-    line[columns.size()] = decoder.getLineNumber();
-    return line;
   }
 
   private @Nullable Object[] insertLine(Frame frame, CopyDecoder decoder, @Nullable Object[] line) {
     try {
       return Insert.insertRow(frame, constraints, frame.evaluateAll(columnValues, line));
     } catch (SqlException exception) {
-      throw decoder.addLineNumber(exception, (Long) line[columns.size()]);
+      throw decoder.addLineContext(exception, (CopyDecoder.Line) line[columns.size()]);
     }
   }
 

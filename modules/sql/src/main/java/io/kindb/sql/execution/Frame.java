@@ -6,8 +6,11 @@ import io.kindb.catalog.Catalog;
 import io.kindb.integrity.RowAccess;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.CandidateCache;
+import io.kindb.sql.expression.BoundParameter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -39,6 +42,9 @@ public final class Frame extends SessionEvaluation {
   private @Nullable RowEvaluation evaluation;
   private long reservedBytes;
 
+  /** The size of the values that were computed for the current batch. */
+  private long computedBytes;
+
   Frame(StatementExecution execution, @Nullable Object[] arguments, int depth) {
     super(execution.getServices(), execution.getInvocation().session());
     this.execution = execution;
@@ -66,6 +72,7 @@ public final class Frame extends SessionEvaluation {
 
   /** Applies {@code function} to each row, and yields the non-null results in order. */
   <T> Promise<List<T>> evaluateRows(List<@Nullable Object[]> rows, RowFunction<T> function) {
+    computedBytes = 0;
     var results = new ArrayList<T>(rows.size());
     if (execution.getSlots().isEmpty()) {
       for (int index = 0; index < rows.size(); index++) {
@@ -95,6 +102,7 @@ public final class Frame extends SessionEvaluation {
 
   /** Applies {@code function}, whose result is not null, to the row that has no columns. */
   <T> Promise<T> evaluateOnce(RowFunction<T> function) {
+    computedBytes = 0;
     return execution.getSlots().isEmpty()
         ? Promise.of(requireNonNull(function.apply(EMPTY_ROW)))
         : new RowEvaluation(this, EMPTY_ROW).applyFunction(function).map(Optional::orElseThrow);
@@ -103,15 +111,25 @@ public final class Frame extends SessionEvaluation {
   @Nullable Object[] evaluateAll(List<BoundExpression> expressions, @Nullable Object[] row) {
     @Nullable Object[] values = new Object[expressions.size()];
     for (int index = 0; index < values.length; index++) {
-      values[index] = expressions.get(index).evaluate(row, this);
+      BoundExpression expression = expressions.get(index);
+      values[index] = expression.evaluate(row, this);
+      if (!(expression instanceof BoundColumn
+          || expression instanceof BoundParameter
+          || expression instanceof BoundConstant)) {
+        computedBytes += MemoryPool.estimateValueBytes(values[index]);
+        execution.getServices().memoryPool().checkStatementLimit(computedBytes);
+      }
     }
     return values;
   }
 
   /** Splits {@code items} into chunks whose reads may be in progress together. */
   <T> List<List<T>> splitForConcurrency(List<T> items) {
-    return Batches.splitIntoChunks(
-        items, CONCURRENT_ROW_COUNTS[Math.min(depth, CONCURRENT_ROW_COUNTS.length - 1)]);
+    return Batches.splitIntoChunks(items, getConcurrentRowCount());
+  }
+
+  int getConcurrentRowCount() {
+    return CONCURRENT_ROW_COUNTS[Math.min(depth, CONCURRENT_ROW_COUNTS.length - 1)];
   }
 
   /** Sets the row evaluation that is in progress, and returns the previous one. */

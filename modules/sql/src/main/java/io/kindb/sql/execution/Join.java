@@ -29,6 +29,11 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
   public interface Input {
     Matcher open(Frame frame);
 
+    /** Returns whether a left row has at most one candidate, which needs no scan. */
+    default boolean isKeyLookup() {
+      return false;
+    }
+
     /** Returns the name of the join method. */
     String getMethodName();
 
@@ -44,11 +49,10 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     Matcher matcher = right.open(frame);
-    return left.open(frame, type == Type.LEFT ? rowLimit : NO_LIMIT)
-        .flatMapBatches(
-            batch ->
-                ConcatenatedSource.of(
-                    frame.splitForConcurrency(batch), rows -> joinRows(frame, matcher, rows)));
+    RowSource leftRows = left.open(frame, type == Type.LEFT ? rowLimit : NO_LIMIT);
+    var window = new RowWindow(frame.getConcurrentRowCount(), right.isKeyLookup());
+    return leftRows.flatMapBatches(
+        batch -> window.processRows(batch, rows -> joinRows(frame, matcher, rows)));
   }
 
   private RowSource joinRows(Frame frame, Matcher matcher, List<@Nullable Object[]> leftRows) {
@@ -93,7 +97,7 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
               () ->
                   source
                       .readBatch()
-                      .map(batch -> rows.addAll(batch) && rows.size() < RowSource.BATCH_SIZE))
+                      .map(batch -> rows.addAll(batch) && rows.size() < RowWindow.MAX_ROW_COUNT))
           .map(_ -> rows);
     };
   }

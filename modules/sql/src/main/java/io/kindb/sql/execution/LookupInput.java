@@ -22,6 +22,11 @@ public record LookupInput(AccessPath path, ColumnRange columns) implements Join.
   }
 
   @Override
+  public boolean isKeyLookup() {
+    return path instanceof KeyLookup lookup && !lookup.key().hasMultipleValues();
+  }
+
+  @Override
   public String getMethodName() {
     return "Batched Lookup";
   }

@@ -24,7 +24,17 @@ public final class MemoryPool {
 
   /** Reserves {@code byteCount} for a statement that already holds {@code heldBytes}. */
   void reserve(long byteCount, long heldBytes) {
-    if (heldBytes + byteCount > capacityBytes / 2) {
+    checkStatementLimit(heldBytes + byteCount);
+    if (reservedBytes + byteCount > capacityBytes) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "other statements hold the memory for sorted, hashed and buffered rows");
+    }
+    reservedBytes += byteCount;
+  }
+
+  void checkStatementLimit(long byteCount) {
+    if (byteCount > capacityBytes / 2) {
       throw new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "statement exceeds the limit of %d kB for sorted, hashed and buffered rows"
@@ -33,12 +43,6 @@ public final class MemoryPool {
               SqlException.Field.HINT,
               "Add a LIMIT or a narrower WHERE clause, or select fewer columns.");
     }
-    if (reservedBytes + byteCount > capacityBytes) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "other statements hold the memory for sorted, hashed and buffered rows");
-    }
-    reservedBytes += byteCount;
   }
 
   void release(long byteCount) {
@@ -54,7 +58,7 @@ public final class MemoryPool {
     return byteCount;
   }
 
-  private static long estimateValueBytes(@Nullable Object value) {
+  static long estimateValueBytes(@Nullable Object value) {
     return REFERENCE_BYTES
         + switch (value) {
           case null -> 0;

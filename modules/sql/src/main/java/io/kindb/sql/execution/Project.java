@@ -3,9 +3,12 @@ package io.kindb.sql.execution;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces each row with the values of {@code expressions}. */
 public record Project(Operator input, List<BoundExpression> expressions) implements Operator {
+  private static final int FIRST_WINDOW_ROW_COUNT = 4;
+
   /**
    * Projects {@code input}, unless its rows already start with the values of {@code expressions}.
    */
@@ -21,10 +24,26 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     RowSource source = input.open(frame, rowLimit);
-    return () ->
-        source
-            .readBatch()
-            .then(batch -> frame.evaluateRows(batch, row -> frame.evaluateAll(expressions, row)));
+    if (copiesColumns()) {
+      return source.mapRows(row -> frame.evaluateAll(expressions, row));
+    }
+    // A row beyond the limit must raise no error and have no effect.
+    var window = new RowWindow(FIRST_WINDOW_ROW_COUNT, true);
+    return Limit.truncateSource(source, rowLimit)
+        .flatMapBatches(batch -> window.processRows(batch, rows -> computeRows(frame, rows)));
+  }
+
+  private boolean copiesColumns() {
+    for (int index = 0; index < expressions.size(); index++) {
+      if (!(expressions.get(index) instanceof BoundColumn)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private RowSource computeRows(Frame frame, List<@Nullable Object[]> rows) {
+    return RowSource.ofBatch(frame.evaluateRows(rows, row -> frame.evaluateAll(expressions, row)));
   }
 
   @Override

@@ -1,10 +1,9 @@
 package io.kindb.sql.execution;
 
 import io.kindb.sql.expression.BoundExpression;
-import java.util.Arrays;
-import java.util.Iterator;
+import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /** Rows that are given as expressions. */
 public record Values(List<List<BoundExpression>> rows) implements Operator {
@@ -13,18 +12,19 @@ public record Values(List<List<BoundExpression>> rows) implements Operator {
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    // Each input row holds its expressions, so that the subqueries of a batch run concurrently.
-    Iterator<@Nullable Object[]> inputRows = rows.stream().map(row -> row.toArray()).iterator();
+    if (rows.size() == 1) {
+      return RowSource.ofBatch(
+          frame.evaluateOnce(
+              row -> Collections.singletonList(frame.evaluateAll(rows.getFirst(), row))));
+    }
+    // Each input row holds its index, so that the subqueries of a batch run concurrently.
     return frame
-        .createSource(inputRows)
-        .mapBatches(batch -> frame.evaluateRows(batch, row -> evaluateRow(frame, row)));
-  }
-
-  private static @Nullable Object[] evaluateRow(Frame frame, @Nullable Object[] expressions) {
-    @Nullable Object[] values = new Object[expressions.length];
-    Arrays.setAll(
-        values, index -> ((BoundExpression) expressions[index]).evaluate(Frame.EMPTY_ROW, frame));
-    return values;
+        .createSource(
+            IntStream.range(0, rows.size()).mapToObj(index -> new Object[] {index}).iterator())
+        .mapBatches(
+            batch ->
+                frame.evaluateRows(
+                    batch, row -> frame.evaluateAll(rows.get((Integer) row[0]), row)));
   }
 
   @Override

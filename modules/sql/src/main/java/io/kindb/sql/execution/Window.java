@@ -24,7 +24,7 @@ public record Window(
     int partitionKeyCount,
     RowOrder order,
     int resultIndex,
-    int columnCount)
+    RetainedColumns retained)
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
@@ -41,7 +41,7 @@ public record Window(
   private @Nullable Object[] createEntry(Frame frame, @Nullable Object[] row) {
     int keyCount = sortExpressions.size();
     @Nullable Object[] entry = Arrays.copyOf(frame.evaluateAll(sortExpressions, row), keyCount + 2);
-    entry[keyCount] = Arrays.copyOf(row, columnCount);
+    entry[keyCount] = retained.copyRow(row);
     if (function instanceof WindowFunction.Aggregation(AggregateCall call)) {
       entry[keyCount + 1] = call.evaluateInputs(frame, row);
     }

@@ -4,6 +4,7 @@ import io.kindb.sql.execution.Aggregate;
 import io.kindb.sql.execution.AggregateCall;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.ProjectSet;
+import io.kindb.sql.execution.RetainedColumns;
 import io.kindb.sql.execution.RowOrder;
 import io.kindb.sql.execution.Window;
 import io.kindb.sql.execution.WindowFunction;
@@ -13,6 +14,8 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSetCall;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,8 +74,8 @@ final class CallCollector {
     return new BoundColumn(indexes.computeIfAbsent(call, _ -> columnCount++), type, -1);
   }
 
-  boolean hasAggregates() {
-    return !aggregateIndexes.isEmpty();
+  Collection<AggregateCall> getAggregates() {
+    return aggregateIndexes.keySet();
   }
 
   boolean isEmpty() {
@@ -93,17 +96,19 @@ final class CallCollector {
     return expressions;
   }
 
-  Operator planAggregates(Operator input, int inputColumnCount, List<BoundExpression> keys) {
+  Operator planAggregates(
+      Operator input, int inputColumnCount, List<BoundExpression> keys, BitSet groupedColumns) {
     return new Aggregate(
         input,
         inputColumnCount,
         keys,
         List.copyOf(aggregateIndexes.keySet()),
         List.copyOf(aggregateIndexes.values()),
-        columnCount);
+        new RetainedColumns(groupedColumns, columnCount));
   }
 
-  Operator planWindows(Operator input) {
+  /** {@code readColumns} are those that the calls and the operators above them read. */
+  Operator planWindows(Operator input, BitSet readColumns) {
     Operator operator = input;
     for (Map.Entry<WindowCall, Integer> entry : windowIndexes.entrySet()) {
       WindowCall call = entry.getKey();
@@ -115,7 +120,7 @@ final class CallCollector {
               call.partitionKeyCount,
               call.order,
               entry.getValue(),
-              columnCount);
+              new RetainedColumns(readColumns, columnCount));
     }
     return operator;
   }

@@ -45,6 +45,13 @@ final class Grouping {
     }
   }
 
+  /** Returns the columns of the FROM clause that are read above the aggregation. */
+  BitSet getGroupedColumns() {
+    BitSet columns = scope.environment().context().collectColumns(keys);
+    columns.or(groupedColumns);
+    return columns;
+  }
+
   /** Makes {@code expression} read the keys from the grouped row. Throws 42803 if it needs more. */
   BoundExpression rewriteExpression(BoundExpression expression) {
     BoundExpression rewritten =

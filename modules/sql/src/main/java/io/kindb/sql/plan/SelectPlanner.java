@@ -15,8 +15,10 @@ import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -58,7 +60,7 @@ final class SelectPlanner {
         new ClauseBinder(from.scope(), "HAVING", calls, EnumSet.of(CallBinder.Kind.AGGREGATE))
             .bindConjuncts(select.having());
     boolean grouped =
-        calls.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null;
+        !calls.getAggregates().isEmpty() || !select.groupBy().isEmpty() || select.having() != null;
     boolean plainRows = !grouped && calls.isEmpty();
     JoinPlanner.Partial source =
         new JoinPlanner(context, fromBinder.getColumnCount())
@@ -67,7 +69,11 @@ final class SelectPlanner {
     boolean ordered = source.ordered() && plainRows && !translateOrder(order).keys().isEmpty();
     Operator operator = grouped ? planGrouping(source.operator(), having) : source.operator();
     List<UnaryOperator<Operator>> locks = planLocks(plainRows && distinctColumns.isEmpty());
-    operator = Project.of(calls.planSetCalls(calls.planWindows(operator)), outputs.getValues());
+    BitSet readColumns = context.collectColumns(outputs.getValues());
+    readColumns.or(context.collectColumns(calls.listGroupedExpressions()));
+    operator =
+        Project.of(
+            calls.planSetCalls(calls.planWindows(operator, readColumns)), outputs.getValues());
     operator = ordered ? operator : Sort.of(operator, order);
     operator = distinctColumns.isEmpty() ? operator : new Distinct(operator, distinctColumns);
     operator = QueryPlanner.planLimit(environment, query, operator);
@@ -122,10 +128,18 @@ final class SelectPlanner {
   private Operator planGrouping(Operator input, List<BoundExpression> having) {
     List<BoundExpression> keys = select.groupBy().stream().map(this::bindGroupingKey).toList();
     var grouping = new Grouping(from, fromBinder.getColumnCount(), keys);
+    Operator extremeRows =
+        keys.isEmpty()
+            ? new ExtremumPlanner(context, from.tree(), conjuncts).planInput(calls.getAggregates())
+            : null;
     outputs.rewriteValues(grouping::rewriteExpression);
     calls.listGroupedExpressions().forEach(grouping::rewriteExpression);
     return Filter.of(
-        calls.planAggregates(input, fromBinder.getColumnCount(), keys),
+        calls.planAggregates(
+            Objects.requireNonNullElse(extremeRows, input),
+            fromBinder.getColumnCount(),
+            keys,
+            grouping.getGroupedColumns()),
         having.stream().map(grouping::rewriteExpression).toList());
   }
 

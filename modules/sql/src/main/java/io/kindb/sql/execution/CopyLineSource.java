@@ -1,0 +1,74 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.copy.CopyDecoder;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lines of COPY FROM, each as its converted fields followed by its {@link CopyDecoder.Line}.
+ * The error of a line is raised only after the lines before it have been consumed, so the client
+ * learns of the first bad line. No input is appended while a batch is in use.
+ */
+final class CopyLineSource implements RowSource {
+  private final Frame frame;
+  private final CopyInput input;
+  private final CopyDecoder decoder;
+  private final List<BoundExpression> fieldValues;
+  private @Nullable SqlException lineError;
+
+  CopyLineSource(
+      Frame frame, CopyInput input, CopyDecoder decoder, List<BoundExpression> fieldValues) {
+    this.frame = frame;
+    this.input = input;
+    this.decoder = decoder;
+    this.fieldValues = fieldValues;
+  }
+
+  @Override
+  public Promise<List<@Nullable Object[]>> readBatch() {
+    var lines = new ArrayList<@Nullable Object[]>();
+    return Promise.repeatWhile(() -> fillBatch(lines)).then(_ -> frame.emitBatch(lines));
+  }
+
+  /** Yields true if it found no complete line and has appended more input. */
+  private Promise<Boolean> fillBatch(List<@Nullable Object[]> lines) {
+    try {
+      while (lineError == null && lines.size() < BATCH_SIZE && decoder.readRow()) {
+        lines.add(convertFields());
+      }
+    } catch (SqlException exception) {
+      lineError = exception;
+    }
+    if (lines.isEmpty() && lineError != null) {
+      return Promise.failed(lineError);
+    }
+    if (!lines.isEmpty() || decoder.isInputEnded()) {
+      return Promise.of(false);
+    }
+    return input
+        .readCopyData()
+        .map(
+            chunk -> {
+              decoder.append(chunk);
+              return true;
+            });
+  }
+
+  private @Nullable Object[] convertFields() {
+    @Nullable Object[] line = new Object[fieldValues.size() + 1];
+    for (int index = 0; index < fieldValues.size(); index++) {
+      line[index] = decoder.getField(index);
+      try {
+        line[index] = fieldValues.get(index).evaluate(line, frame);
+      } catch (SqlException exception) {
+        throw decoder.addColumnContext(exception, index);
+      }
+    }
+    line[fieldValues.size()] = decoder.getLine();
+    return line;
+  }
+}

@@ -1,0 +1,58 @@
+package io.kindb.sql.execution;
+
+import io.kindb.runtime.Promise;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The number of rows that an operator processes together. A large window saves round trips, and a
+ * small one memory, so an adaptive window doubles while its output is small, and halves otherwise.
+ */
+final class RowWindow {
+  static final int MAX_ROW_COUNT = 1024;
+
+  private static final long TARGET_BYTES = 1 << 20;
+
+  private final boolean adaptive;
+  private int rowCount;
+  private long yieldedBytes;
+
+  RowWindow(int initialRowCount, boolean adaptive) {
+    this.adaptive = adaptive;
+    rowCount = initialRowCount;
+  }
+
+  /**
+   * Concatenates the sources that {@code processor} opens for successive windows of {@code rows}.
+   */
+  RowSource processRows(
+      List<@Nullable Object[]> rows, Function<List<@Nullable Object[]>, RowSource> processor) {
+    int[] position = {0};
+    return new ConcatenatedSource(
+        () -> {
+          int start = position[0];
+          if (start == rows.size()) {
+            return Promise.of(Optional.empty());
+          }
+          adjustRowCount();
+          position[0] = Math.min(rows.size(), start + rowCount);
+          RowSource output = processor.apply(rows.subList(start, position[0]));
+          return Promise.of(Optional.of(adaptive ? output.mapRows(this::measureRow) : output));
+        });
+  }
+
+  private @Nullable Object[] measureRow(@Nullable Object[] row) {
+    yieldedBytes += MemoryPool.estimateRowBytes(row);
+    return row;
+  }
+
+  private void adjustRowCount() {
+    if (yieldedBytes > 0) {
+      rowCount =
+          Math.clamp(yieldedBytes < TARGET_BYTES ? 2L * rowCount : rowCount / 2, 1, MAX_ROW_COUNT);
+      yieldedBytes = 0;
+    }
+  }
+}
