@@ -41,6 +41,20 @@ public final class Edges {
     return encodeWithoutNulls(codec, codec.extractValues(rowValues));
   }
 
+  /**
+   * Returns whether a blocker's ancestor walk can reach a deleted row of {@code table} through a
+   * UNIQUE key. It recognizes the row by that key's values, which a blind delete does not have.
+   */
+  public static boolean needsRowForProbe(TableSchema table) {
+    for (Edge edge : table.getChildEdges()) {
+      if (!edge.getForeignKey().referencesPrimaryKey()
+          && edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
+        return table.reachesBlockingEdge();
+      }
+    }
+    return false;
+  }
+
   /** Returns whether a tombstone in {@code table} may have children to delete or null. */
   public static boolean hasCascadeSteps(TableSchema table) {
     for (Edge edge : table.getChildEdges()) {

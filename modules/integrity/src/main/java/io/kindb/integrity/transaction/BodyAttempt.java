@@ -1,5 +1,6 @@
 package io.kindb.integrity.transaction;
 
+import io.kindb.integrity.constraint.Edges;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
@@ -107,7 +108,7 @@ final class BodyAttempt implements RowAccess {
     if (key == null || writes.isWritten(key)) {
       return Promise.of(false);
     }
-    if (allowsBlindDeletes && !retryDisabled) {
+    if (allowsBlindDeletes && !retryDisabled && !Edges.needsRowForProbe(table)) {
       writes.addWrite(new RowWrite.BlindDelete(table, key));
       return Promise.of(true);
     }
