@@ -16,7 +16,7 @@ final class CaseExecution implements AutoCloseable {
   private final List<TestStatement> script = new ArrayList<>();
   private final List<TestStatement> transaction = new ArrayList<>();
   private final List<Explanation> explanations = new ArrayList<>();
-  private Contents contents = Contents.EMPTY;
+  private Contents contents;
   private int failedStatementCount;
   private boolean diverged;
   private @Nullable Difference unexplained;
@@ -37,6 +37,7 @@ final class CaseExecution implements AutoCloseable {
         connection.executeSql(sql);
       }
     }
+    contents = connections.reference().readContents(schema);
   }
 
   /** Returns whether the systems' states differ, so that no further statement can be compared. */

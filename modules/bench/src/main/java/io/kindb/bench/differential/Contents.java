@@ -1,14 +1,12 @@
 package io.kindb.bench.differential;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The sorted rows of every table of a case. */
 record Contents(SortedMap<String, List<ResultRow>> rowsByTable) {
-  static final Contents EMPTY = new Contents(Collections.emptySortedMap());
 
   List<ResultRow> getRows(String tableName) {
     return rowsByTable.getOrDefault(tableName, List.of());

@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
 record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Difference difference) {
   private static final int ORDER_COUNT = 40;
   private static final int MAX_RELAXATION_COUNT = 10;
-  private static final String NOT_NULL_VIOLATION = "23502";
 
   Optional<Explanation> findExplanation() throws SQLException {
     if (!difference.statement().isWrite()) {
@@ -134,7 +133,7 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
   private static String getRefusalState(ForeignKeySpec key) {
     return key.onDelete().equals(ForeignKeySpec.RESTRICT)
         ? FailureKind.FOREIGN_KEY_VIOLATION
-        : NOT_NULL_VIOLATION;
+        : FailureKind.NOT_NULL_VIOLATION;
   }
 
   /** Rows that the statement names itself do not count: PostgreSQL never lets them refuse it. */

@@ -1,5 +1,6 @@
 package io.kindb.bench.differential;
 
+import io.kindb.bench.jdbc.FailureKind;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -114,14 +115,23 @@ final class Experiment implements AutoCloseable {
     }
   }
 
-  /** Drops the constraint that raised {@code failure}. Returns whether that was possible. */
+  /**
+   * Removes the constraint that raised {@code failure}, and returns whether that was possible. A
+   * key is disabled in the catalog, which needs a superuser, since dropping it drops its foreign
+   * keys.
+   */
   boolean dropViolatedConstraint(Outcome.Failure failure) {
     String sql =
-        failure.constraint().isEmpty()
-            ? "ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL"
-                .formatted(failure.table(), failure.column())
-            : "ALTER TABLE %s DROP CONSTRAINT %s CASCADE"
-                .formatted(failure.table(), failure.constraint());
+        switch (failure.sqlState()) {
+          case FailureKind.NOT_NULL_VIOLATION ->
+              "ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL"
+                  .formatted(failure.table(), failure.column());
+          case FailureKind.UNIQUE_VIOLATION ->
+              "UPDATE pg_index SET indisunique = false WHERE indexrelid = 'pg_temp.%s'::regclass"
+                  .formatted(failure.constraint());
+          default ->
+              "ALTER TABLE %s DROP CONSTRAINT %s".formatted(failure.table(), failure.constraint());
+        };
     return !(connection.runStatement(new TestStatement.Control(sql)) instanceof Outcome.Failure);
   }
 

@@ -13,6 +13,7 @@ public enum FailureKind {
   /** The error is the statement's result. */
   PERMANENT;
 
+  public static final String NOT_NULL_VIOLATION = "23502";
   public static final String FOREIGN_KEY_VIOLATION = "23503";
   public static final String UNIQUE_VIOLATION = "23505";
   public static final String UNDEFINED_TABLE = "42P01";

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -19,8 +20,8 @@ final class DemoCluster implements AutoCloseable {
   private static final long MAX_NODE_MEMORY_BYTES = 2L << 30;
 
   private final Path directory;
-  private final Thread shutdownHook = new Thread(this::removeCluster, "demo-cleanup");
-  private volatile boolean keepsLogs;
+  private final Thread shutdownHook = new Thread(() -> removeCluster(false), "demo-cleanup");
+  private boolean logsRequested;
 
   DemoCluster() throws IOException {
     directory = Files.createTempDirectory("kindb-demo").toRealPath();
@@ -38,21 +39,25 @@ final class DemoCluster implements AutoCloseable {
 
   /** Excludes the nodes' logs from the cleanup, and returns their directory. */
   Path keepLogs() {
-    keepsLogs = true;
+    logsRequested = true;
     return directory;
   }
 
   @Override
   public void close() {
-    removeCluster();
+    removeCluster(logsRequested);
     try {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     } catch (IllegalStateException _) {
-      // The JVM is shutting down, and the hook finds nothing left to remove.
+      // The JVM is about to halt. Returning would report the nodes that the hook killed as a
+      // failure.
+      while (true) {
+        LockSupport.park();
+      }
     }
   }
 
-  private synchronized void removeCluster() {
+  private synchronized void removeCluster(boolean keepsLogs) {
     if (!Files.exists(directory)) {
       return;
     }
@@ -63,7 +68,10 @@ final class DemoCluster implements AutoCloseable {
     nodes.forEach(node -> node.onExit().join());
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path path :
-          paths.sorted(Comparator.reverseOrder()).filter(path -> !isKept(path)).toList()) {
+          paths
+              .sorted(Comparator.reverseOrder())
+              .filter(path -> !(keepsLogs && isLogPath(path)))
+              .toList()) {
         Files.deleteIfExists(path);
       }
     } catch (IOException exception) {
@@ -75,8 +83,8 @@ final class DemoCluster implements AutoCloseable {
     return process.info().commandLine().orElse("").contains(directory.toString());
   }
 
-  private boolean isKept(Path path) {
+  private boolean isLogPath(Path path) {
     boolean isNodeLog = directory.equals(path.getParent()) && path.toString().endsWith(".log");
-    return keepsLogs && (isNodeLog || path.equals(directory));
+    return isNodeLog || path.equals(directory);
   }
 }

@@ -1,6 +1,5 @@
 package io.kindb.integrity.transaction;
 
-import io.kindb.integrity.constraint.Edges;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
@@ -11,6 +10,7 @@ import io.kindb.integrity.RowCursor;
 import io.kindb.integrity.ScanRange;
 import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.buffer.RowWrite;
+import io.kindb.integrity.constraint.Edges;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.read.KeyReader;

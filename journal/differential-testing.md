@@ -1,0 +1,42 @@
+# Excusing differences from PostgreSQL
+
+## Problem
+
+Some of PostgreSQL's outcomes depend on the physical order of rows or on the order in which foreign
+keys were created. KinDB cannot reproduce those, but a tester that skips diamonds, cycles and
+multi-row statements skips the cases most likely to be wrong.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Treat all class 23 errors as equal, and avoid diamonds | Hides defects; not built |
+| A second implementation of the semantics, to predict order dependence | Shares its author's mistakes; not built |
+| Ask PostgreSQL: repeat the statement on the same rows, with one thing changed | Chosen |
+
+Three rules demand that PostgreSQL itself produce KinDB's outcome: under another order, with its
+checks deferred, or without the constraint that it reported first. The fourth, for RESTRICT, is
+computed from the rows before and after. Each rule has a test with a similar defect that it must not excuse.
+
+## What the first runs showed
+
+Two were defects in KinDB:
+
+- `GROUP BY p.id` over a join failed with 42702. All of the first 16 cases ended there.
+- Seed 284, after about 50,000 statements: a DELETE by primary key was refused by a NO ACTION reference
+  whose row its own cascade removes. It needed a cascade through a UNIQUE key. Such a delete skipped
+  reading the row, so the probe could not match the row's UNIQUE value.
+
+The others were gaps in the rules:
+
+- Dropping a primary key to expose a second violation also drops the foreign keys that cause it. The
+  experiment now marks the index as not unique, and also tries each row of the statement alone.
+- `SET id = id + 1` over four consecutive keys succeeds in one order of 24, and 40 shuffles missed it.
+  The first orders tried are now sorted by each key column.
+
+## Cost
+
+Reading every table after every statement dominated the run, so contents are now compared only when
+a statement changed something or the responses differ. Inside a transaction KinDB's tables are not
+read at all, because a read makes it expand pending cascades and would hide that path. A case that
+differs inside a transaction is replayed with the reads to locate the statement.
