@@ -1,5 +1,10 @@
 package io.kindb.partition;
 
+import java.util.ArrayList;
+import io.kindb.partition.leader.CascadeExecutor;
+import io.kindb.partition.leader.StaleEntryCollector;
+import io.kindb.partition.leader.StaleEntryQueue;
+
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.leader.LoopContext;
 import io.kindb.partition.leader.OutcomeHorizon;
@@ -34,24 +39,24 @@ public final class PartitionHost implements StateMachine.Factory {
    * The work that partitions hand to the layers above them.
    *
    * @param catalogRefresher asks the node to fetch the given catalog version
-   * @param tombstoneDriver does the work of a tombstone, starting after the call has returned
    */
   public record Services(
       LongConsumer catalogRefresher,
       TransactionResolver resolver,
-      Consumer<TombstoneHandle> tombstoneDriver) {}
+      CascadeExecutor cascadeExecutor) {}
 
   /** The unfinished work that the replicas hold. All counts return to 0 in an idle cluster. */
-  public record Backlog(int preparedCount, int tombstoneCount, int outcomeCount) {}
+  public record Backlog(int preparedCount, int tombstoneCount, int outcomeCount, int staleEntryCount) {}
 
   private static final long TICK_MILLIS = 100;
-  private static final long HISTORY_RETENTION_MILLIS = 60_000;
+  private static final long HISTORY_RETENTION_MILLIS = 3_000;
+private static final int STALE_ENTRY_BYTES = 80;
 
   private final LoopContext context;
   private final long startTimestamp;
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
 
-  /** Must be called on {@code loop}. {@code historyBytes} bounds the loop's before-images. */
+  /** Must be called on {@code loop}. {@code historyBytes} bounds the loop's before-images, and also the stale entries of the partitions that it leads. */
   public PartitionHost(
       NodeRuntime runtime,
       EventLoop loop,
@@ -65,10 +70,10 @@ public final class PartitionHost implements StateMachine.Factory {
             schemas,
             services.catalogRefresher,
             services.resolver,
-            services.tombstoneDriver,
+            services.cascadeExecutor,
             new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
             new PinRegistry(loop),
-            new StepScheduler(loop),
+            new StepScheduler(loop), new StaleEntryCollector(loop, services.cascadeExecutor, this::listStaleEntryQueues, historyBytes / STALE_ENTRY_BYTES),
             new OutcomeHorizon());
     startTimestamp = runtime.getClock().nextTimestamp();
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
@@ -90,7 +95,7 @@ public final class PartitionHost implements StateMachine.Factory {
     return new Backlog(
         states.stream().mapToInt(state -> state.getPrepared().size()).sum(),
         states.stream().mapToInt(state -> state.getTombstones().size()).sum(),
-        states.stream().mapToInt(state -> state.getOutcomes().getCount()).sum());
+        states.stream().mapToInt(state -> state.getOutcomes().getCount()).sum(), states.stream().mapToInt(state -> state.getStaleEntryKeys().size()).sum());
   }
 
   LoopContext getContext() {
@@ -133,8 +138,7 @@ public final class PartitionHost implements StateMachine.Factory {
     return switch (request) {
       case PartitionRequest.Read read when read.time() instanceof ReadTime.Pinned(long pinId) ->
           context.pins().answerRead(pinId, partitionId, read);
-      case PartitionRequest.ListTombstones(ReadTime.Pinned(long pinId)) ->
-          context.pins().listTombstones(pinId, partitionId);
+      
       case PartitionRequest.Unpin(long pinId) -> {
         context.pins().removePin(pinId, partitionId);
         yield PartitionResponse.DONE;
@@ -150,11 +154,19 @@ public final class PartitionHost implements StateMachine.Factory {
         .sampleClock(loop.getMonotonicMillis(), context.runtime().getClock().nextTimestamp());
     context.historyBudget().advanceTick();
     context.pins().removeIdlePins();
+context.stepScheduler().handleTick();
+context.staleEntryCollector().handleTick(listStaleEntryQueues());
     visitLeaders(PartitionLeader::handleTick);
     loop.schedule(TICK_MILLIS, this::handleTick);
   }
 
-  private void visitLeaders(Consumer<PartitionLeader> visitor) {
+  private List<StaleEntryQueue> listStaleEntryQueues() {
+var queues = new ArrayList<StaleEntryQueue>();
+visitLeaders(leader -> queues.add(leader.getStaleEntries()));
+return queues;
+}
+
+private void visitLeaders(Consumer<PartitionLeader> visitor) {
     for (PartitionReplica replica : replicasById.values()) {
       PartitionLeader leader = replica.findLeader();
       if (leader != null) {

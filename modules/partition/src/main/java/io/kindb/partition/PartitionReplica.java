@@ -21,7 +21,7 @@ final class PartitionReplica implements StateMachine {
   PartitionReplica(PartitionHost host, Replica replica, byte @Nullable [] serializedState) {
     this.host = host;
     this.replica = replica;
-    state = new PartitionState(replica.getStorage(), serializedState);
+    state = new PartitionState(replica.getGroupId(), replica.getStorage(), serializedState);
   }
 
   @Nullable PartitionLeader findLeader() {

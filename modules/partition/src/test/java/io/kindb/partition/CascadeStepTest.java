@@ -53,7 +53,7 @@ class CascadeStepTest extends PartitionTestBase {
         .isEqualTo(new PartitionResponse.FenceStatus(closed, false));
     assertThat(getAbortReason(insertParent(ALONE, 2, 20))).isEqualTo(AbortReason.SENDER_BEHIND);
     assertThat(applyStep(1)).isInstanceOf(PartitionResponse.StepResults.class);
-    partition.tombstones.getFirst().removeTombstone(List.of(getEntryKey(child)));
+    partition.tombstones.getFirst().finishTombstone();
     partition.applyLog();
     var retired = new Fence(2, 2, 2);
     assertThat(partition.call(new PartitionRequest.AdvanceFence(retired, 0)))

@@ -1,5 +1,7 @@
 package io.kindb.partition;
 
+import io.kindb.partition.leader.CascadeExecutor;
+
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
@@ -30,7 +32,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** One partition whose log the test controls: proposals are applied only by {@link #applyLog}. */
-final class TestPartition implements Replica, TransactionResolver {
+final class TestPartition implements Replica, TransactionResolver, CascadeExecutor {
   static final int PARENTS = 100;
   static final int CHILDREN = 101;
   static final int REVERSE_INDEX = 102;
@@ -56,7 +58,7 @@ final class TestPartition implements Replica, TransactionResolver {
             process,
             getEventLoop(),
             schemas,
-            new PartitionHost.Services(_ -> {}, this, tombstones::add),
+            new PartitionHost.Services(_ -> {}, this, this),
             1 << 20);
     machine = host.createStateMachine(this, null);
     machine.onLeadershipGained();
@@ -182,7 +184,17 @@ final class TestPartition implements Replica, TransactionResolver {
     return delivery;
   }
 
-  private static Table createTable(int id, List<Index> indexes) {
+  @Override
+public void driveTombstone(TombstoneHandle handle) {
+tombstones.add(handle);
+}
+
+@Override
+public Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys) {
+throw new AssertionError("one partition has no stale entries");
+}
+
+private static Table createTable(int id, List<Index> indexes) {
     List<Column> columns =
         IntStream.range(0, 2)
             .mapToObj(

@@ -1,5 +1,11 @@
 package io.kindb.integrity.cascade;
 
+import io.kindb.partition.leader.CascadeExecutor;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.List;
+import io.kindb.partition.protocol.PartitionRequest;
+
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.txn.Gateway;
@@ -9,21 +15,26 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Drives the tombstones of the partitions that one event loop leads. */
-public final class CascadeDriver implements Consumer<TombstoneHandle> {
+public final class CascadeDriver implements CascadeExecutor {
   private static final int STARTS_PER_TURN = 512;
 
   private final Gateway gateway;
-  private final EntryRemover entryRemover;
+  
   private final ArrayDeque<TombstoneHandle> newTombstones = new ArrayDeque<>();
   private final Map<CascadeLevel.Id, CascadeLevel> levelsById = new HashMap<>();
 
   public CascadeDriver(Gateway gateway) {
     this.gateway = gateway;
-    entryRemover = new EntryRemover(gateway);
+    
   }
 
   @Override
-  public void accept(TombstoneHandle handle) {
+  public Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys) {
+return gateway.router().send(partitionId, new PartitionRequest.RemoveEntries(entryKeys)).map(_ -> Unit.VALUE);
+}
+
+@Override
+public void driveTombstone(TombstoneHandle handle) {
     if (newTombstones.isEmpty()) {
       gateway.loop().executeAtEndOfTurn(this::startTombstones);
     }
@@ -41,17 +52,13 @@ public final class CascadeDriver implements Consumer<TombstoneHandle> {
 
   private void startTombstone(TombstoneHandle handle) {
     Tombstone tombstone = handle.getTombstone();
-    var task = new TombstoneTask(gateway, entryRemover, handle);
-    if (tombstone.hasChildren()) {
+    
       var levelId =
           new CascadeLevel.Id(
               tombstone.cascadeId(), tombstone.catalogVersion(), tombstone.depth() + 1);
       levelsById
           .computeIfAbsent(
               levelId, id -> new CascadeLevel(gateway, id, () -> levelsById.remove(id)))
-          .addTask(task);
-    } else {
-      task.finishIfDone();
-    }
+          .addTask(new TombstoneTask(gateway, handle));
   }
 }

@@ -78,7 +78,8 @@ final class CascadeLevel {
       }
       Promise<List<ChildStep>> page = unscannedTasks.getFirst().scanPage(SCANNED_STEPS_PER_TURN);
       if (!page.isDone()) {
-        page.onValue(steps -> scanPages(addPage(steps)));
+        sendSteps();
+page.onValue(steps -> scanPages(addPage(steps)));
         return;
       }
       cost += addPage(page.getValue());
@@ -93,7 +94,7 @@ final class CascadeLevel {
     unfinishedCount += steps.size();
     steps.forEach(this::queueStep);
     if (unscannedTasks.getFirst().isScanned()) {
-      unscannedTasks.remove().finishIfDone();
+      unscannedTasks.remove();
     }
     return steps.size() + 16;
   }
@@ -187,7 +188,7 @@ final class CascadeLevel {
   }
 
   private void finishStep(ChildStep step) {
-    step.task().finishStep(step.step().entryKey());
+    step.task().finishStep(step.page());
     releaseWindowSlot();
   }
 

@@ -25,7 +25,7 @@ public final class CascadeLister {
 
   public static Promise<List<RunningCascade>> listCascades(Gateway gateway) {
     Schema schema = requireNonNull(gateway.cluster().getSchemas().findLatestSchema());
-    var request = new PartitionRequest.ListTombstones(ReadTime.LATEST);
+    var request = new PartitionRequest.ListTombstones();
     List<Promise<PartitionResponse>> responses =
         IntStream.rangeClosed(1, schema.getPartitionCount())
             .mapToObj(partitionId -> gateway.router().send(partitionId, request))
@@ -40,7 +40,7 @@ public final class CascadeLister {
             pages ->
                 pages.stream()
                     .flatMap(page -> ((PartitionResponse.Tombstones) page).tombstones().stream())
-                    .filter(status -> status.tombstone().hasChildren())
+                    
                     .map(status -> describeCascade(gateway, status))
                     .toList());
   }

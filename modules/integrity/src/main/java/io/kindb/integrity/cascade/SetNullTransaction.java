@@ -17,7 +17,7 @@ import io.kindb.txn.CommitRequest;
 import io.kindb.txn.Gateway;
 import java.util.List;
 
-/** A SET NULL step that changes index entries in other partitions, and so needs a transaction. */
+/** A SET NULL step that adds index entries in other partitions, and so needs a transaction. */
 final class SetNullTransaction {
   private SetNullTransaction() {}
 

@@ -1,41 +1,54 @@
 package io.kindb.integrity.cascade;
 
-import io.kindb.catalog.Keys;
-import io.kindb.partition.leader.TombstoneHandle;
-import io.kindb.partition.protocol.FenceTag;
-import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.partition.protocol.ReadTime;
-import io.kindb.partition.protocol.Tombstone;
-import io.kindb.runtime.Bytes;
-import io.kindb.runtime.Promise;
-import io.kindb.runtime.Unit;
-import io.kindb.txn.Gateway;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import io.kindb.runtime.Bytes;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.txn.Gateway;
+import io.kindb.catalog.Keys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.Promise;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.leader.TombstoneHandle;
 /**
- * The work of one tombstone, in order: read its child ranges and finish their steps; report that
- * the children are done; remove the remaining entries; remove the tombstone.
+ * The work of one tombstone: read its child ranges page by page, and finish their steps. Entries are
+ * removed in key order, behind the finished pages, which is the progress that a new leader inherits.
  */
 final class TombstoneTask {
-  private static final int REMOVAL_BATCH_SIZE = 256;
+  /** Consecutive entries of one range. */
+  static final class Page {
+    private final List<byte[]> entryKeys;
+    private final boolean endsRange;
+    private int unfinishedCount;
+
+    private Page(List<byte[]> entryKeys, boolean endsRange) {
+      this.entryKeys = entryKeys;
+      this.endsRange = endsRange;
+      unfinishedCount = entryKeys.size();
+    }
+  }
+
+  private static final int REMOVAL_BATCH_SIZE = 32_768;
+
+  /** Bounds the finished pages behind one whose step is slow. */
+  private static final int MAX_PAGE_COUNT = 128;
+
   private static final long RETRY_DELAY_MILLIS = 20;
 
   private final Gateway gateway;
-  private final EntryRemover entryRemover;
   private final TombstoneHandle handle;
   private final Tombstone tombstone;
-  private final List<Promise<Unit>> removals = new ArrayList<>(2);
-  private final List<byte[]> removableEntryKeys = new ArrayList<>(0);
+  private final ArrayDeque<Page> pages = new ArrayDeque<>(2);
+  private List<byte[]> finishedEntryKeys = new ArrayList<>(0);
   private int rangeIndex;
   private byte @Nullable [] resumeKey;
-  private int unfinishedCount;
 
-  TombstoneTask(Gateway gateway, EntryRemover entryRemover, TombstoneHandle handle) {
+  TombstoneTask(Gateway gateway, TombstoneHandle handle) {
     this.gateway = gateway;
-    this.entryRemover = entryRemover;
     this.handle = handle;
     tombstone = handle.getTombstone();
   }
@@ -52,43 +65,28 @@ final class TombstoneTask {
     handle.addRowCount(rowCount);
   }
 
-  /** Yields the next steps, or none if the page must be read again. Never fails. */
+  /** Yields the next steps, or none if the page must be read later. Never fails. */
   Promise<List<ChildStep>> scanPage(int limit) {
     if (isScanned()) {
       return Promise.of(List.of());
     }
+    if (pages.size() >= MAX_PAGE_COUNT) {
+      return delayRetry();
+    }
     byte[] prefix = tombstone.childRanges().get(rangeIndex).prefix();
     byte[] startKey = resumeKey == null ? prefix : resumeKey;
     byte[] endKey = Bytes.computePrefixEnd(prefix);
-    if (!isLocal(prefix)) {
+    if (Keys.getPartitionId(prefix) != Keys.getPartitionId(tombstone.rowKey())) {
       return scanRemotePage(startKey, endKey, limit);
     }
     List<byte[]> entryKeys = handle.scanEntries(startKey, endKey, limit);
-    return Promise.of(createSteps(entryKeys, entryKeys.size() == limit));
+    return Promise.of(addPage(entryKeys, entryKeys.size() == limit));
   }
 
-  void finishStep(byte[] entryKey) {
-    unfinishedCount--;
-    removableEntryKeys.add(entryKey);
-    if (removableEntryKeys.size() >= REMOVAL_BATCH_SIZE) {
-      removals.removeIf(Promise::isDone);
-      removableEntryKeys.forEach(this::startRemoval);
-      removableEntryKeys.clear();
+  void finishStep(Page page) {
+    if (--page.unfinishedCount == 0) {
+      removeFinishedPages();
     }
-    finishIfDone();
-  }
-
-  /** Completes the tombstone if all its ranges are read and all its steps are done. */
-  void finishIfDone() {
-    if (unfinishedCount > 0 || !isScanned() || !isActive()) {
-      return;
-    }
-    handle.reportChildrenDone();
-    // Removing its UNIQUE entry frees the row's key for a new parent, whose children must be safe.
-    boolean hasRemoteRange =
-        tombstone.childRanges().stream().anyMatch(range -> !isLocal(range.prefix()));
-    (hasRemoteRange ? handle.persistChildrenDone() : Promise.done())
-        .onValue(_ -> removeRemainingEntries());
   }
 
   /**
@@ -97,24 +95,15 @@ final class TombstoneTask {
    */
   private Promise<List<ChildStep>> scanRemotePage(byte[] startKey, byte[] endKey, int limit) {
     var tag = new FenceTag(tombstone.catalogVersion(), true);
-    return gateway
-        .router()
-        .send(
-            Keys.getPartitionId(startKey),
-            new PartitionRequest.ScanEntries(
-                tag, ReadTime.LATEST, startKey, endKey, false, limit, 0))
+    return gateway.router()
+        .send(Keys.getPartitionId(startKey), new PartitionRequest.ScanEntries(tag, ReadTime.LATEST, startKey, endKey, false, limit, 0))
         .handle(
             response ->
                 switch (response) {
                   case PartitionResponse.Page page ->
-                      handle
-                          .confirmLeadership()
-                          .map(
-                              confirmed ->
-                                  confirmed ? createSteps(page.keys(), page.hasMore()) : List.of());
+                      handle.confirmLeadership().map(confirmed -> confirmed ? addPage(page.keys(), page.hasMore()) : List.of());
                   // The version is retired, so the cascade is complete.
-                  case PartitionResponse.SenderBehind _ ->
-                      Promise.of(createSteps(List.of(), false));
+                  case PartitionResponse.SenderBehind _ -> Promise.of(addPage(List.of(), false));
                   default -> delayRetry();
                 },
             _ -> delayRetry());
@@ -124,39 +113,29 @@ final class TombstoneTask {
     return gateway.loop().sleep(RETRY_DELAY_MILLIS).map(_ -> List.of());
   }
 
-  private List<ChildStep> createSteps(List<byte[]> entryKeys, boolean hasMore) {
+  private List<ChildStep> addPage(List<byte[]> entryKeys, boolean hasMore) {
     int foreignKeyId = tombstone.childRanges().get(rangeIndex).foreignKeyId();
     resumeKey = hasMore ? Bytes.computeSuccessor(entryKeys.getLast()) : null;
     rangeIndex += hasMore ? 0 : 1;
-    unfinishedCount += entryKeys.size();
+    var page = new Page(entryKeys, !hasMore);
+    pages.add(page);
     var steps = new ArrayList<ChildStep>(entryKeys.size());
-    entryKeys.forEach(
-        entryKey ->
-            steps.add(new ChildStep(this, new PartitionRequest.Step(foreignKeyId, entryKey))));
+    entryKeys.forEach(entryKey -> steps.add(new ChildStep(this, page, new PartitionRequest.Step(foreignKeyId, entryKey))));
+    removeFinishedPages();
     return steps;
   }
 
-  private void removeRemainingEntries() {
-    removableEntryKeys.addAll(tombstone.ownEntryKeys());
-    var localEntryKeys = new ArrayList<byte[]>(0);
-    for (byte[] entryKey : removableEntryKeys) {
-      if (isLocal(entryKey)) {
-        localEntryKeys.add(entryKey);
-      } else {
-        startRemoval(entryKey);
+  private void removeFinishedPages() {
+    while (isActive() && !pages.isEmpty() && pages.getFirst().unfinishedCount == 0) {
+      Page page = pages.remove();
+      finishedEntryKeys.addAll(page.entryKeys);
+      if (page.endsRange || finishedEntryKeys.size() >= REMOVAL_BATCH_SIZE) {
+        handle.removeEntries(finishedEntryKeys);
+        finishedEntryKeys = new ArrayList<>(0);
+      }
+      if (pages.isEmpty() && isScanned()) {
+        handle.finishTombstone();
       }
     }
-    Promise.all(removals).onValue(_ -> handle.removeTombstone(localEntryKeys));
-  }
-
-  private void startRemoval(byte[] entryKey) {
-    Promise<Unit> removal = entryRemover.removeEntry(entryKey);
-    if (removals.isEmpty() || removals.getLast() != removal) {
-      removals.add(removal);
-    }
-  }
-
-  private boolean isLocal(byte[] key) {
-    return Keys.getPartitionId(key) == Keys.getPartitionId(tombstone.rowKey());
   }
 }

@@ -1,5 +1,7 @@
 package io.kindb.partition.leader;
 
+import io.kindb.catalog.Keys;
+
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.partition.lock.LockOwner;
@@ -102,7 +104,18 @@ final class Leadership {
     return new PartitionResponse.NotLeader(replica.getLeaderNodeId());
   }
 
-  /** Returns up to {@code limit} stored keys of {@code [startKey, endKey)}. */
+  boolean isLocal(byte[] key) {
+return Keys.getPartitionId(key) == getPartitionId();
+}
+
+/** Keeps a removed entry visible to earlier snapshots, unless it was only queued as stale. */
+void recordEntryRemoval(byte[] entryKey, long timestamp) {
+if (isLocal(entryKey)) {
+history.recordEntryRemoval(entryKey, timestamp);
+}
+}
+
+/** Returns up to {@code limit} stored keys of {@code [startKey, endKey)}. */
   List<byte[]> scanKeys(byte[] startKey, byte[] endKey, int limit) {
     var keys = new ArrayList<byte[]>();
     storage.scan(startKey, endKey, false, (key, _) -> keys.add(key) && keys.size() < limit);

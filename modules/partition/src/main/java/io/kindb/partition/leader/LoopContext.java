@@ -12,7 +12,6 @@ import java.util.function.LongConsumer;
  * What the partitions of one event loop share.
  *
  * @param catalogRefresher asks the node to fetch the given catalog version
- * @param tombstoneDriver starts the work of a tombstone; it is called once per leader
  */
 public record LoopContext(
     EventLoop loop,
@@ -20,8 +19,8 @@ public record LoopContext(
     SchemaRegistry schemas,
     LongConsumer catalogRefresher,
     TransactionResolver resolver,
-    Consumer<TombstoneHandle> tombstoneDriver,
+    CascadeExecutor cascadeExecutor,
     HistoryBudget historyBudget,
     PinRegistry pins,
-    StepScheduler stepScheduler,
+    StepScheduler stepScheduler, StaleEntryCollector staleEntryCollector,
     OutcomeHorizon outcomeHorizon) {}

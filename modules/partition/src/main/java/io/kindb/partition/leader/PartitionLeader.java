@@ -28,6 +28,7 @@ public final class PartitionLeader {
   private final OutcomeSweeper sweeper;
   private final Participant participant;
   private final StepHandler steps;
+private final StaleEntryQueue staleEntries;
   private final Set<Promise<PartitionResponse>> openResponses = new LinkedHashSet<>();
 
   /** {@code state} must include every entry of earlier leaders. */
@@ -36,10 +37,12 @@ public final class PartitionLeader {
     fence = new FenceKeeper(leadership);
     reads = new ReadHandler(leadership, fence);
     intents = new IntentTable(leadership, fence);
-    tombstones = new TombstoneTracker(leadership);
+    var cleanup = new CleanupWriter(leadership);
+tombstones = new TombstoneTracker(leadership, cleanup);
+staleEntries = new StaleEntryQueue(leadership);
     sweeper = new OutcomeSweeper(leadership);
     participant = new Participant(leadership, fence, intents, tombstones, sweeper);
-    steps = new StepHandler(leadership, fence, intents, tombstones);
+    steps = new StepHandler(leadership, fence, intents, tombstones, cleanup);
     state.getTombstones().forEach(tombstones::startTombstone);
   }
 
@@ -61,7 +64,12 @@ public final class PartitionLeader {
     intents.dropExpiredIntents();
     participant.handleTimeouts(Network.NO_NODE);
     sweeper.sweepIfDue();
-  }
+staleEntries.forgetIfDue();
+}
+
+public StaleEntryQueue getStaleEntries() {
+return staleEntries;
+}
 
   public void handleNodeLoss(int nodeId) {
     participant.handleTimeouts(nodeId);
@@ -69,7 +77,7 @@ public final class PartitionLeader {
 
   public void close() {
     leadership.end();
-    tombstones.close();
+    
     List.copyOf(openResponses).forEach(response -> response.complete(leadership.createNotLeader()));
   }
 
@@ -80,7 +88,7 @@ public final class PartitionLeader {
       case PartitionRequest.Resolve resolve -> participant.resolve(resolve);
       case PartitionRequest.RecoverVote(TransactionId id) -> participant.recoverVote(id);
       case PartitionRequest.ApplySteps apply -> steps.applySteps(apply);
-      case PartitionRequest.RemoveEntries remove -> steps.removeEntries(remove);
+      case PartitionRequest.RemoveEntries remove -> steps.removeEntries(remove.entryKeys());
       case PartitionRequest.AwaitRows await -> tombstones.awaitRows(await);
       case PartitionRequest.ListTombstones _ -> tombstones.listRunningRoots();
       case PartitionRequest.AcquireIntent acquire -> intents.acquireIntent(acquire);
@@ -99,7 +107,7 @@ public final class PartitionLeader {
   }
 
   private Promise<PartitionResponse> dropRelations(int[] relationIds) {
-    var drop = new Effect.DropKeys(new ArrayList<>(), new ArrayList<>());
+    var drop = Effect.Cleanup.createEmpty();
     for (int relationId : relationIds) {
       byte[] prefix = Keys.createRelationPrefix(leadership.getPartitionId(), relationId);
       List<byte[]> keys =
@@ -107,11 +115,10 @@ public final class PartitionLeader {
       if (keys.size() < MAX_POINT_DELETE_COUNT) {
         drop.keys().addAll(keys);
       } else {
-        drop.prefixes().add(prefix);
+        drop.ranges().add(new Effect.KeySpan(prefix, Bytes.computePrefixEnd(prefix)));
       }
     }
-    boolean empty = drop.keys().isEmpty() && drop.prefixes().isEmpty();
-    return empty ? leadership.confirmResponse(PartitionResponse.DONE) : replicate(drop);
+    return drop.isEmpty() ? leadership.confirmResponse(PartitionResponse.DONE) : replicate(drop);
   }
 
   private Promise<PartitionResponse> replicate(Effect effect) {

@@ -54,7 +54,7 @@ final class PendingMutation {
   void commit(long commitTimestamp, TombstoneTracker tombstones) {
     for (Write write : mutation.writes()) {
       if (write instanceof Write.RemoveEntry) {
-        leadership.history.recordEntryRemoval(write.key(), commitTimestamp);
+        leadership.recordEntryRemoval(write.key(), commitTimestamp);
       } else if (!(write instanceof Write.PutEntry)) {
         leadership.history.recordRowChange(
             write.key(), rowsByKey.get(write.key()), commitTimestamp, voteTimestamp);

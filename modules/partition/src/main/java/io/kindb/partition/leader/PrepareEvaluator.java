@@ -46,8 +46,8 @@ final class PrepareEvaluator {
       }
     }
     addWrites(request, schema, pending);
-    boolean overloaded =
-        pending.getMutation().startsCascade() && leadership.context.stepScheduler().isOverloaded();
+    LoopContext context = leadership.context;
+boolean overloaded = (pending.getMutation().startsCascade() && context.stepScheduler().isOverloaded()) || (context.staleEntryCollector().isFull() && request.writes().stream().anyMatch(Write.DeleteRow.class::isInstance));
     return overloaded ? new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1) : null;
   }
 

@@ -62,7 +62,7 @@ final class ReadHandler {
             new PinnedState(
                 leadership.storage.createSnapshot(),
                 leadership.history,
-                leadership.state.getTombstones(),
+                
                 request.timestamp());
     return view.getBlockers().isEmpty()
             && leadership.context.pins().addPin(request.pinId(), partitionId, factory)

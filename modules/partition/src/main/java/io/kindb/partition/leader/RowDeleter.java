@@ -1,39 +1,31 @@
 package io.kindb.partition.leader;
 
 import static java.util.Objects.requireNonNull;
-
+import java.util.ArrayList;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Bytes;
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
+import java.util.List;
+import io.kindb.partition.state.Mutation;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
-import io.kindb.catalog.ValueCodec;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.catalog.ValueCodec;
 import io.kindb.partition.protocol.Write;
-import io.kindb.partition.state.Mutation;
-import io.kindb.runtime.ByteWriter;
-import io.kindb.runtime.Bytes;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-
 /**
- * Adds the deletion of rows to a mutation. A row becomes a tombstone only if work remains: children
- * to visit, or index entries in other partitions.
+ * Adds the deletion of rows to a mutation. A row becomes a tombstone only if it may have children.
  *
  * @param mayAddChildren whether the same mutation adds entries, which storage does not show yet
  */
 record RowDeleter(
-    Leadership leadership,
-    Schema schema,
-    TransactionId cascadeId,
-    int depth,
-    boolean mayAddChildren,
-    Mutation mutation) {
+    Leadership leadership, Schema schema, TransactionId cascadeId, int depth, boolean mayAddChildren, Mutation mutation) {
 
   /** The creator of a root tombstone. */
   static final byte[] NO_CREATOR = {};
@@ -42,35 +34,19 @@ record RowDeleter(
   void deleteRow(TableSchema table, Row row, byte[] creatorEntryKey) {
     mutation.writes().add(new Write.RemoveRow(row.key()));
     List<Tombstone.ChildRange> childRanges = findChildRanges(table, row);
-    var ownEntryKeys = new ArrayList<byte[]>(table.getIndexes().size());
+    var uniqueEntryKeys = new ArrayList<byte[]>(0);
     for (IndexSchema index : table.getIndexes()) {
-      byte[] entryKey = index.computeEntryKey(row);
-      if (entryKey == null || Arrays.equals(entryKey, creatorEntryKey)) {
-        continue;
-      }
-      // A UNIQUE entry reserves its key until the rows that reference it are gone.
-      if (childRanges.isEmpty() && isLocal(entryKey)) {
+      boolean isCreatorIndex = creatorEntryKey.length > 0 && Keys.getRelationId(creatorEntryKey) == index.getIndex().id();
+      byte[] entryKey = isCreatorIndex ? null : index.computeEntryKey(row);
+      if (entryKey != null && !childRanges.isEmpty() && index.getIndex().kind() == Index.Kind.UNIQUE) {
+        uniqueEntryKeys.add(entryKey);
+      } else if (entryKey != null) {
         mutation.writes().add(new Write.RemoveEntry(entryKey));
-      } else {
-        ownEntryKeys.add(entryKey);
       }
     }
-    if (!childRanges.isEmpty() || !ownEntryKeys.isEmpty()) {
-      byte[] primaryKeyValues =
-          depth == 0 && !childRanges.isEmpty() ? encodePrimaryKey(table, row) : new byte[0];
-      byte[] creator = childRanges.isEmpty() ? NO_CREATOR : creatorEntryKey;
-      mutation
-          .tombstones()
-          .add(
-              new Tombstone(
-                  row.key(),
-                  schema.getVersion(),
-                  cascadeId,
-                  depth,
-                  creator,
-                  primaryKeyValues,
-                  childRanges,
-                  ownEntryKeys));
+    if (!childRanges.isEmpty()) {
+      byte[] primaryKeyValues = depth == 0 ? encodePrimaryKey(table, row) : new byte[0];
+      mutation.tombstones().add(new Tombstone(row.key(), schema.getVersion(), cascadeId, depth, creatorEntryKey, primaryKeyValues, childRanges, uniqueEntryKeys));
     }
   }
 
@@ -89,13 +65,7 @@ record RowDeleter(
   }
 
   private boolean mayHaveEntries(byte[] prefix) {
-    return mayAddChildren
-        || !isLocal(prefix)
-        || !leadership.scanKeys(prefix, Bytes.computePrefixEnd(prefix), 1).isEmpty();
-  }
-
-  private boolean isLocal(byte[] key) {
-    return Keys.getPartitionId(key) == leadership.getPartitionId();
+    return mayAddChildren || !leadership.isLocal(prefix) || !leadership.scanKeys(prefix, Bytes.computePrefixEnd(prefix), 1).isEmpty();
   }
 
   private static byte[] encodePrimaryKey(TableSchema table, Row row) {

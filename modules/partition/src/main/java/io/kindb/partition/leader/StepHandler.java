@@ -1,5 +1,8 @@
 package io.kindb.partition.leader;
 
+import java.util.function.BiFunction;
+import io.kindb.partition.protocol.TransactionId;
+
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
@@ -36,7 +39,10 @@ final class StepHandler {
    */
   private static final long POLL_MILLIS = 500;
 
-  /** One request, whose steps are evaluated in batches. */
+  /** The removal of stale entries takes its turn like one more cascade. */
+private static final TransactionId STALE_ENTRY_REMOVAL = new TransactionId(0, 0);
+
+/** One request, whose steps are evaluated in batches. */
   private static final class StepRun {
     final PartitionRequest.ApplySteps request;
     final Schema schema;
@@ -62,9 +68,11 @@ final class StepHandler {
   private final FenceKeeper fence;
   private final IntentTable intents;
   private final TombstoneTracker tombstones;
+private final CleanupWriter cleanup;
 
   StepHandler(
-      Leadership leadership, FenceKeeper fence, IntentTable intents, TombstoneTracker tombstones) {
+      Leadership leadership, FenceKeeper fence, IntentTable intents, TombstoneTracker tombstones, CleanupWriter cleanup) {
+this.cleanup = cleanup;
     this.leadership = leadership;
     this.fence = fence;
     this.intents = intents;
@@ -78,45 +86,37 @@ final class StepHandler {
       return Promise.of(refusal != null ? refusal : new PartitionResponse.PartitionBehind());
     }
     var run = new StepRun(request, schema);
-    var batches = new ArrayList<Promise<Unit>>();
-    for (int start = 0; start < run.statuses.length; start += StepScheduler.STEPS_PER_TURN) {
-      int firstIndex = start;
-      int count = Math.min(StepScheduler.STEPS_PER_TURN, run.statuses.length - start);
-      var finished = new Promise<Unit>();
-      batches.add(finished);
-      leadership
-          .context
-          .stepScheduler()
-          .submitBatch(
-              request.cascadeId(), count, () -> lockRows(run, firstIndex, count, finished));
-    }
-    return Promise.all(batches).then(_ -> awaitCascades(run));
-  }
+if (leadership.context.staleEntryCollector().isFull()) {
+return Promise.of(run.createResults());
+}
+return scheduleBatches(request.cascadeId(), run.statuses.length, (start, end) -> lockRows(run, start, end)).then(_ -> awaitCascades(run));
+}
 
-  Promise<PartitionResponse> removeEntries(PartitionRequest.RemoveEntries request) {
-    var response = new Promise<PartitionResponse>();
-    long timestamp = leadership.nextTimestamp();
-    leadership.propose(
-        new Effect.Mutate(timestamp, Mutation.removeEntries(request.entryKeys())),
-        () -> {
-          long appliedTimestamp = leadership.nextTimestamp();
-          request
-              .entryKeys()
-              .forEach(
-                  entryKey -> leadership.history.recordEntryRemoval(entryKey, appliedTimestamp));
-          response.complete(PartitionResponse.DONE);
-        });
-    return response;
-  }
+Promise<PartitionResponse> removeEntries(List<byte[]> entryKeys) {
+return scheduleBatches(STALE_ENTRY_REMOVAL, entryKeys.size(), (start, end) -> {
+cleanup.addEntries(entryKeys.subList(start, end));
+return cleanup.flushNow();
+}).map(_ -> PartitionResponse.DONE);
+}
 
-  private void lockRows(StepRun run, int firstIndex, int count, Promise<Unit> finished) {
-    if (!leadership.isActive()) {
-      return;
-    }
+/** Runs {@code evaluation} on consecutive index ranges of {@code [0, count)}. */
+private Promise<List<Unit>> scheduleBatches(TransactionId cascadeId, int count, BiFunction<Integer, Integer, Promise<Unit>> evaluation) {
+var batches = new ArrayList<Promise<Unit>>();
+for (int index = 0; index < count; index += StepScheduler.STEPS_PER_TURN) {
+int start = index;
+int end = Math.min(count, start + StepScheduler.STEPS_PER_TURN);
+batches.add(leadership.context.stepScheduler().submitBatch(cascadeId, end - start, () -> leadership.isActive() ? evaluation.apply(start, end) : Promise.done()));
+}
+return Promise.all(batches);
+}
+
+
+
+  private Promise<Unit> lockRows(StepRun run, int start, int end) {
     Map<byte[], RowStep> stepsByRowKey = KeyMap.createMap();
-    var locks = new ArrayList<RowLock>(count);
+    var locks = new ArrayList<RowLock>(end - start);
     var blockers = new ArrayList<LockOwner>(0);
-    for (int index = firstIndex; index < firstIndex + count; index++) {
+    for (int index = start; index < end; index++) {
       PartitionRequest.Step step = run.request.steps().get(index);
       Edge edge = run.schema.getEdge(step.foreignKeyId());
       byte[] rowKey = Keys.getRowKey(step.entryKey(), edge.getChild().getId());
@@ -130,12 +130,14 @@ final class StepHandler {
     }
     var owner = new LockOwner(run.request.cascadeId(), locks);
     leadership.locks.enqueue(owner, blockers);
-    Runnable evaluation = () -> evaluateSteps(run, stepsByRowKey.values(), owner, finished);
+    var finished = new Promise<Unit>();
+Runnable evaluation = () -> evaluateSteps(run, stepsByRowKey.values(), owner, finished);
     if (blockers.isEmpty()) {
       evaluation.run();
     } else {
       owner.awaitGrant().onValue(_ -> leadership.context.loop().execute(evaluation));
-    }
+}
+return finished;
   }
 
   private void evaluateSteps(
@@ -203,8 +205,7 @@ final class StepHandler {
     }
     long stamp = Row.generateStamp(leadership.context.loop().getRandom());
     List<Write> writes = SetNullWrites.computeWrites(step.edge, row, step.entryKey, stamp);
-    if (writes.stream()
-        .allMatch(write -> Keys.getPartitionId(write.key()) == leadership.getPartitionId())) {
+    if (writes.stream().allMatch(write -> write instanceof Write.RemoveEntry || leadership.isLocal(write.key()))) {
       pending.getMutation().writes().addAll(writes);
       run.rowCount++;
     } else {

@@ -1,83 +1,128 @@
 package io.kindb.partition.leader;
 
-import io.kindb.partition.protocol.TransactionId;
-import io.kindb.runtime.EventLoop;
 import java.util.ArrayDeque;
+import io.kindb.runtime.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import io.kindb.runtime.Promise;
 import java.util.SequencedMap;
-
+import java.util.Set;
+import java.util.function.Supplier;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Unit;
 /**
- * Shares one event loop between foreground requests and cascades (I11). It evaluates a bounded
- * number of steps per turn, taking the cascades in rotation, so a small one never queues behind a
- * giant one.
+ * Shares one event loop between foreground requests and cascades (I11). It takes the cascades in
+ * rotation, so a small one never queues behind a giant one.
+ *
+ * <p>Only a few batches are being replicated at a time. That paces cascades by the speed of the
+ * followers' loops as well as this one, so that no queue grows in front of a foreground request.
  */
 public final class StepScheduler {
   /** The most steps in one turn, and so in one log entry. */
   static final int STEPS_PER_TURN = 128;
 
-  /** Steps pause while this many tombstones only await the removal of their entries. */
-  private static final int MAX_CLEANUP_COUNT = 50_000;
+  private static final int MAX_RUNNING_STEP_COUNT = 256;
+
+  /** A batch that runs for longer is waiting for a lock or a dead node, and stops counting. */
+  private static final long STALL_MILLIS = 50;
 
   /** New cascades are refused while one rotation over the running ones takes this long. */
   private static final long OVERLOAD_DELAY_MILLIS = 2_000;
 
-  private record Batch(int stepCount, Runnable evaluation) {}
+  private static final class Batch {
+    final int stepCount;
+    final Supplier<Promise<Unit>> evaluation;
+    long startMillis;
+
+    Batch(int stepCount, Supplier<Promise<Unit>> evaluation) {
+      this.stepCount = stepCount;
+      this.evaluation = evaluation;
+    }
+  }
 
   private static final class CascadeQueue {
-    final ArrayDeque<Batch> batches = new ArrayDeque<>(2);
+    final ArrayDeque<Runnable> starts = new ArrayDeque<>(2);
     long waitStartMillis;
   }
 
   private final EventLoop loop;
   private final SequencedMap<TransactionId, CascadeQueue> rotation = new LinkedHashMap<>();
-  private int cleanupCount;
+  private final Set<Batch> runningBatches = new LinkedHashSet<>();
+  private int runningStepCount;
+  private int turnStepCount;
   private boolean scheduled;
 
   public StepScheduler(EventLoop loop) {
     this.loop = loop;
   }
 
-  void submitBatch(TransactionId cascadeId, int stepCount, Runnable evaluation) {
+  /** Stops counting the stalled batches. */
+  public void handleTick() {
+    for (Batch batch : List.copyOf(runningBatches)) {
+      if (loop.getMonotonicMillis() - batch.startMillis >= STALL_MILLIS) {
+        finishBatch(batch);
+      }
+    }
+  }
+
+  /** Runs {@code evaluation} in its cascade's turn, and yields its result. */
+  Promise<Unit> submitBatch(TransactionId cascadeId, int stepCount, Supplier<Promise<Unit>> evaluation) {
     CascadeQueue queue = rotation.get(cascadeId);
     if (queue == null) {
       queue = new CascadeQueue();
       joinRotation(cascadeId, queue);
     }
-    queue.batches.add(new Batch(stepCount, evaluation));
-    if (!scheduled) {
-      scheduled = true;
-      loop.executeAtEndOfTurn(this::runBatches);
-    }
-  }
-
-  void addCleanupCount(int delta) {
-    cleanupCount += delta;
+    var finished = new Promise<Unit>();
+    queue.starts.add(() -> startBatch(new Batch(stepCount, evaluation)).forwardTo(finished));
+    scheduleTurn();
+    return finished;
   }
 
   boolean isOverloaded() {
     return !rotation.isEmpty()
-        && loop.getMonotonicMillis() - rotation.firstEntry().getValue().waitStartMillis
-            > OVERLOAD_DELAY_MILLIS;
+        && loop.getMonotonicMillis() - rotation.firstEntry().getValue().waitStartMillis > OVERLOAD_DELAY_MILLIS;
   }
 
-  private void runBatches() {
-    if (cleanupCount > MAX_CLEANUP_COUNT) {
-      loop.schedule(1, this::runBatches);
-      return;
+  private void scheduleTurn() {
+    if (!scheduled && canStartBatch()) {
+      scheduled = true;
+      loop.executeAtEndOfTurn(this::runTurn);
     }
-    for (int stepCount = 0; stepCount < STEPS_PER_TURN && !rotation.isEmpty(); ) {
+  }
+
+  private boolean canStartBatch() {
+    return !rotation.isEmpty() && runningStepCount < MAX_RUNNING_STEP_COUNT;
+  }
+
+  private void runTurn() {
+    for (turnStepCount = 0; turnStepCount < STEPS_PER_TURN && canStartBatch(); ) {
       Map.Entry<TransactionId, CascadeQueue> next = rotation.pollFirstEntry();
-      Batch batch = next.getValue().batches.remove();
-      if (!next.getValue().batches.isEmpty()) {
+      Runnable start = next.getValue().starts.remove();
+      if (!next.getValue().starts.isEmpty()) {
         joinRotation(next.getKey(), next.getValue());
       }
-      stepCount += batch.stepCount;
-      batch.evaluation.run();
+      start.run();
     }
-    scheduled = !rotation.isEmpty();
+    scheduled = turnStepCount >= STEPS_PER_TURN;
     if (scheduled) {
-      loop.executeNextTurn(this::runBatches);
+      loop.executeNextTurn(this::runTurn);
+    }
+  }
+
+  private Promise<Unit> startBatch(Batch batch) {
+    batch.startMillis = loop.getMonotonicMillis();
+    runningBatches.add(batch);
+    runningStepCount += batch.stepCount;
+    turnStepCount += batch.stepCount;
+    return batch.evaluation.get().andFinally(() -> finishBatch(batch));
+  }
+
+  private void finishBatch(Batch batch) {
+    if (runningBatches.remove(batch)) {
+      runningStepCount -= batch.stepCount;
+      scheduleTurn();
     }
   }
 

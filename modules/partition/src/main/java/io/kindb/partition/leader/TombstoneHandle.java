@@ -1,10 +1,8 @@
 package io.kindb.partition.leader;
 
-import io.kindb.partition.protocol.Tombstone;
-import io.kindb.runtime.Promise;
-import io.kindb.runtime.Unit;
 import java.util.List;
-
+import io.kindb.runtime.Promise;
+import io.kindb.partition.protocol.Tombstone;
 /** A tombstone on its partition's leader, as seen by the driver that does its work. */
 public interface TombstoneHandle {
   Tombstone getTombstone();
@@ -20,12 +18,9 @@ public interface TombstoneHandle {
 
   void addRowCount(long rowCount);
 
-  /** Wakes those who wait for the cascade: all steps, and the cascades of their rows, are done. */
-  void reportChildrenDone();
+  /** Removes consecutive entries of one child range, whose steps are done. */
+  void removeEntries(List<byte[]> entryKeys);
 
-  /** Replicates that the steps are done, so that no later leader scans the child ranges again. */
-  Promise<Unit> persistChildrenDone();
-
-  /** Removes the tombstone together with {@code entryKeys}, which are in this partition. */
-  void removeTombstone(List<byte[]> entryKeys);
+  /** Reports that all steps, and the cascades of their rows, are done, and removes the tombstone. */
+  void finishTombstone();
 }

@@ -19,10 +19,12 @@ import java.util.Map;
 /** Hands the leader's tombstones to the cascade driver, and follows their progress. */
 final class TombstoneTracker {
   private final Leadership leadership;
+private final CleanupWriter cleanup;
   private final Map<byte[], ActiveTombstone> tombstonesByRowKey = KeyMap.createMap();
-  private int cleanupCount;
 
-  TombstoneTracker(Leadership leadership) {
+
+  TombstoneTracker(Leadership leadership, CleanupWriter cleanup) {
+this.cleanup = cleanup;
     this.leadership = leadership;
   }
 
@@ -30,7 +32,7 @@ final class TombstoneTracker {
   void startTombstone(Tombstone tombstone) {
     var active = new ActiveTombstone(tombstone);
     tombstonesByRowKey.put(tombstone.rowKey(), active);
-    leadership.context.tombstoneDriver().accept(active);
+    leadership.context.cascadeExecutor().driveTombstone(active);
   }
 
   /**
@@ -70,9 +72,7 @@ final class TombstoneTracker {
                 .toList()));
   }
 
-  void close() {
-    addCleanupCount(-cleanupCount);
-  }
+
 
   private Promise<PartitionResponse> awaitTombstones(PartitionRequest.AwaitRows request) {
     var conditions = new ArrayList<Promise<Unit>>();
@@ -92,10 +92,7 @@ final class TombstoneTracker {
                     : leadership.confirmResponse(PartitionResponse.DONE));
   }
 
-  private void addCleanupCount(int delta) {
-    cleanupCount += delta;
-    leadership.context.stepScheduler().addCleanupCount(delta);
-  }
+
 
   private final class ActiveTombstone implements TombstoneHandle {
     private final Tombstone tombstone;
@@ -132,38 +129,25 @@ final class TombstoneTracker {
       rowCount += addedCount;
     }
 
-    @Override
-    public void reportChildrenDone() {
-      if (isActive()) {
-        addCleanupCount(1);
-        childrenDone.complete(Unit.VALUE);
-      }
-    }
+
+
+
 
     @Override
-    public Promise<Unit> persistChildrenDone() {
-      var applied = new Promise<Unit>();
-      leadership.propose(
-          new Effect.FinishChildren(tombstone.rowKey()), () -> applied.complete(Unit.VALUE));
-      return applied;
-    }
+    public void removeEntries(List<byte[]> entryKeys) {
+cleanup.addConsecutiveEntries(entryKeys);
+cleanup.flushLater();
+}
 
-    @Override
-    public void removeTombstone(List<byte[]> entryKeys) {
-      leadership.propose(
-          new Effect.RemoveTombstone(tombstone.rowKey(), entryKeys),
-          () -> finishRemoval(entryKeys));
-    }
-
-    private void finishRemoval(List<byte[]> entryKeys) {
-      long timestamp = leadership.nextTimestamp();
-      if (tombstone.hasChildren()) {
-        leadership.history.recordTombstoneRemoval(tombstone, timestamp);
-      }
-      entryKeys.forEach(entryKey -> leadership.history.recordEntryRemoval(entryKey, timestamp));
-      tombstonesByRowKey.remove(tombstone.rowKey());
-      addCleanupCount(-1);
-      removed.complete(Unit.VALUE);
-    }
+@Override
+public void finishTombstone() {
+cleanup.addTombstone(tombstone);
+// A client is likely to insert again only the key that it has deleted itself.
+(tombstone.depth() == 0 ? cleanup.flushNow() : cleanup.flushLater()).onValue(_ -> {
+tombstonesByRowKey.remove(tombstone.rowKey());
+removed.complete(Unit.VALUE);
+});
+childrenDone.complete(Unit.VALUE);
+}
   }
 }

@@ -161,12 +161,9 @@ public sealed interface PartitionRequest {
   @Tag(15)
   record DropRelations(int[] relationIds) implements PartitionRequest {}
 
-  /**
-   * Lists tombstones: all of them at a pinned time, or else the roots with unfinished steps. Yields
-   * {@code Tombstones}.
-   */
+  /** Lists the roots of the running cascades. Yields {@code Tombstones}. */
   @Tag(16)
-  record ListTombstones(ReadTime time) implements PartitionRequest {}
+  record ListTombstones() implements PartitionRequest {}
 
   /**
    * Makes every replica hash its state at one log index. {@code checksumId} is a hybrid timestamp

@@ -107,7 +107,7 @@ public sealed interface PartitionResponse {
     DONE,
     /** The row's own cascade is still running; the step is to be sent again. */
     PENDING,
-    /** SET NULL changes index entries in other partitions; the sender must run a transaction. */
+    /** SET NULL adds index entries in other partitions; the sender must run a transaction. */
     NEEDS_TRANSACTION
   }
 }

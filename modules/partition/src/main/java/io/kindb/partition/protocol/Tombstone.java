@@ -1,16 +1,15 @@
 package io.kindb.partition.protocol;
 
 import java.util.List;
-
 /**
- * The unfinished work of one deleted row. Its key cannot be inserted or referenced meanwhile (I7).
+ * A deleted row whose children are not all deleted or nulled yet. Its key cannot be inserted or
+ * referenced meanwhile (I7).
  *
  * @param cascadeId the transaction that deleted the root
  * @param depth 0 for a root
  * @param creatorEntryKey the entry whose step created this tombstone; empty for a root
- * @param primaryKeyValues for a root with children, its key columns in {@code ValueCodec}'s form
- * @param childRanges the reverse-index ranges whose rows must be deleted or nulled first
- * @param ownEntryKeys the row's entries, which are removed last
+ * @param primaryKeyValues for a root, its key columns in {@code ValueCodec}'s form
+ * @param uniqueEntryKeys the row's UNIQUE entries, which reserve their keys as long as the tombstone
  */
 public record Tombstone(
     byte[] rowKey,
@@ -20,25 +19,8 @@ public record Tombstone(
     byte[] creatorEntryKey,
     byte[] primaryKeyValues,
     List<ChildRange> childRanges,
-    List<byte[]> ownEntryKeys) {
+    List<byte[]> uniqueEntryKeys) {
 
   /** The entries that reference the deleted row through one foreign key. */
   public record ChildRange(int foreignKeyId, byte[] prefix) {}
-
-  public boolean hasChildren() {
-    return !childRanges.isEmpty();
-  }
-
-  /** Returns this tombstone after all its steps are done. */
-  public Tombstone withoutChildren() {
-    return new Tombstone(
-        rowKey,
-        catalogVersion,
-        cascadeId,
-        depth,
-        creatorEntryKey,
-        primaryKeyValues,
-        List.of(),
-        ownEntryKeys);
-  }
 }

@@ -24,6 +24,7 @@ public sealed interface Write {
   @Tag(4)
   record PutEntry(byte[] key) implements Write {}
 
-  @Tag(5)
+  /** An entry of another partition is queued as stale, and removed in the background. */
+@Tag(5)
   record RemoveEntry(byte[] key) implements Write {}
 }

@@ -50,13 +50,9 @@ public final class PinRegistry {
     }
   }
 
-  public PartitionResponse answerRead(long pinId, int partitionId, PartitionRequest.Read request) {
-    return usePin(pinId, partitionId, state -> state.answerRead(request));
-  }
 
-  public PartitionResponse listTombstones(long pinId, int partitionId) {
-    return usePin(pinId, partitionId, PinnedState::listTombstones);
-  }
+
+
 
   public void removeIdlePins() {
     for (Iterator<Pin> pins = pinsById.values().iterator(); pins.hasNext(); ) {
@@ -68,14 +64,13 @@ public final class PinRegistry {
     }
   }
 
-  private PartitionResponse usePin(
-      long pinId, int partitionId, Function<PinnedState, PartitionResponse> reader) {
+  public PartitionResponse answerRead(long pinId, int partitionId, PartitionRequest.Read request) {
     Pin pin = pinsById.get(pinId);
     PinnedState state = pin == null ? null : pin.statesByPartitionId.get(partitionId);
     if (pin == null || state == null) {
       return new PartitionResponse.SnapshotUnavailable();
     }
     pin.lastUseMillis = loop.getMonotonicMillis();
-    return reader.apply(state);
+    return state.answerRead(request);
   }
 }

@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Added entries are not recorded. A reader that sees one too early rejects it at its row.
  */
 public final class VersionHistory {
-  private record RemovedTombstone(Tombstone tombstone, long timestamp) {}
+
 
   private static final byte[] ENTRY_VALUE = {};
 
   private final HistoryBudget budget;
   private final TreeMap<byte[], Change> newestChanges = new TreeMap<>(Bytes.ORDER);
-  private final ArrayDeque<RemovedTombstone> removedTombstones = new ArrayDeque<>(0);
+
   private long oldestReadableTimestamp;
   private long newestTimestamp;
 
@@ -52,17 +52,12 @@ public final class VersionHistory {
     recordRowChange(entryKey, ENTRY_VALUE, timestamp, Change.NEVER_UNCERTAIN);
   }
 
-  /** Keeps a finished tombstone, because its children are still visible at earlier timestamps. */
-  public void recordTombstoneRemoval(Tombstone tombstone, long timestamp) {
-    removedTombstones.add(new RemovedTombstone(tombstone, timestamp));
-  }
+  /** Records a change that has no before-images. */
+public void forbidReadsBefore(long timestamp) {
+oldestReadableTimestamp = Math.max(oldestReadableTimestamp, timestamp);
+}
 
-  public List<Tombstone> listTombstonesRemovedAfter(long timestamp) {
-    return removedTombstones.stream()
-        .filter(removed -> removed.timestamp > timestamp)
-        .map(RemovedTombstone::tombstone)
-        .toList();
-  }
+
 
   /**
    * Returns the newest change of each key; the map may omit those at or before {@code timestamp}.
@@ -88,15 +83,12 @@ public final class VersionHistory {
 
   /** Forgets {@code change}, which is the oldest one of its key. */
   void evict(Change change) {
-    oldestReadableTimestamp = Math.max(oldestReadableTimestamp, change.commitTimestamp);
+    forbidReadsBefore(change.commitTimestamp);
     if (change.newer == null) {
       newestChanges.remove(change.key);
     } else {
       change.newer.older = null;
     }
-    while (!removedTombstones.isEmpty()
-        && removedTombstones.getFirst().timestamp <= oldestReadableTimestamp) {
-      removedTombstones.remove();
-    }
+    
   }
 }

@@ -1,5 +1,7 @@
 package io.kindb.partition.state;
 
+import java.util.ArrayList;
+
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Tag;
@@ -31,13 +33,24 @@ public sealed interface Effect {
   @Tag(4)
   record Mutate(long timestamp, Mutation mutation) implements Effect {}
 
-  /** Records that all steps of a tombstone are done. */
+  /** Removes tombstones, keys and ranges. A key of another partition is queued as a stale entry. */
   @Tag(5)
-  record FinishChildren(byte[] rowKey) implements Effect {}
+  record Cleanup(List<byte[]> tombstoneKeys, List<byte[]> keys, List<KeySpan> ranges) implements Effect {
+    public static Cleanup createEmpty() {
+      return new Cleanup(new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0));
+    }
 
-  /** Removes a tombstone together with its last entries in this partition. */
+    public boolean isEmpty() {
+      return tombstoneKeys.isEmpty() && keys.isEmpty() && ranges.isEmpty();
+    }
+  }
+
+  /** The keys in {@code [startKey, endKey)}. */
+  record KeySpan(byte[] startKey, byte[] endKey) {}
+
+  /** Drops the first {@code count} stale entries, which their partitions have removed. */
   @Tag(6)
-  record RemoveTombstone(byte[] rowKey, List<byte[]> entryKeys) implements Effect {}
+  record ForgetStaleEntries(int count) implements Effect {}
 
   @Tag(7)
   record AdvanceFence(Fence fence) implements Effect {}
@@ -50,10 +63,8 @@ public sealed interface Effect {
   record ForgetOutcomes(long watermark, int examinedCount, int[] retainedIndexes)
       implements Effect {}
 
-  /** Deletes {@code keys} one by one, and each of the large {@code prefixes} as a range. */
-  @Tag(9)
-  record DropKeys(List<byte[]> keys, List<byte[]> prefixes) implements Effect {}
 
-  @Tag(10)
+
+  @Tag(9)
   record ComputeChecksum(long checksumId) implements Effect {}
 }

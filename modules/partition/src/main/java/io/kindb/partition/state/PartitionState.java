@@ -1,5 +1,8 @@
 package io.kindb.partition.state;
 
+import java.util.ArrayList;
+import io.kindb.catalog.Keys;
+
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.RowCodec;
@@ -29,26 +32,33 @@ public final class PartitionState {
       Fence fence,
       List<Effect.Prepare> prepared,
       OutcomeTable.Image outcomes,
-      List<Tombstone> tombstones) {}
+      List<Tombstone> tombstones, List<byte[]> staleEntryKeys) {}
 
   private static final Image INITIAL_IMAGE =
-      new Image(Fence.INITIAL, List.of(), OutcomeTable.Image.EMPTY, List.of());
+      new Image(Fence.INITIAL, List.of(), OutcomeTable.Image.EMPTY, List.of(), List.of());
   private static final byte[] ENTRY_VALUE = {};
 
-  private final StorageSession storage;
+  private final int partitionId;
+private final StorageSession storage;
   private final Map<TransactionId, Effect.Prepare> preparedById = new LinkedHashMap<>();
   private final Map<byte[], Tombstone> tombstonesByRowKey = KeyMap.createMap();
   private final OutcomeTable outcomes;
-  private Fence fence;
+  
+/** Entries in other partitions that this partition's rows no longer hold, oldest first. */
+private final ArrayList<byte[]> staleEntryKeys;
+
+private Fence fence;
 
   /** {@code serializedState} is a value of {@link #serialize}, or null for a new partition. */
-  public PartitionState(StorageSession storage, byte @Nullable [] serializedState) {
+  public PartitionState(int partitionId, StorageSession storage, byte @Nullable [] serializedState) {
+this.partitionId = partitionId;
     this.storage = storage;
     Image image =
         serializedState == null
             ? INITIAL_IMAGE
             : PartitionFormat.IMAGE_CODEC.decode(serializedState);
     fence = image.fence;
+staleEntryKeys = new ArrayList<>(image.staleEntryKeys);
     outcomes = new OutcomeTable(image.outcomes);
     image.prepared.forEach(prepare -> preparedById.put(prepare.id(), prepare));
     image.tombstones.forEach(this::putTombstone);
@@ -60,7 +70,7 @@ public final class PartitionState {
             fence,
             List.copyOf(getPrepared()),
             outcomes.createImage(),
-            List.copyOf(getTombstones())));
+            List.copyOf(getTombstones()), staleEntryKeys));
   }
 
   public Fence getFence() {
@@ -79,7 +89,11 @@ public final class PartitionState {
     return tombstonesByRowKey.values();
   }
 
-  public @Nullable Tombstone findTombstone(byte[] rowKey) {
+  public List<byte[]> getStaleEntryKeys() {
+return staleEntryKeys;
+}
+
+public @Nullable Tombstone findTombstone(byte[] rowKey) {
     return tombstonesByRowKey.isEmpty() ? null : tombstonesByRowKey.get(rowKey);
   }
 
@@ -89,7 +103,7 @@ public final class PartitionState {
         || getTombstones().stream()
             .anyMatch(
                 tombstone ->
-                    tombstone.hasChildren() && tombstone.catalogVersion() < catalogVersion);
+                     tombstone.catalogVersion() < catalogVersion);
   }
 
   public void apply(Effect effect) {
@@ -101,19 +115,14 @@ public final class PartitionState {
       case Effect.Prepare prepare -> preparedById.put(prepare.id(), prepare);
       case Effect.Resolve resolve -> applyOutcome(resolve);
       case Effect.Mutate mutate -> applyMutation(mutate.mutation(), mutate.timestamp());
-      case Effect.FinishChildren finish ->
-          putTombstone(requireNonNull(findTombstone(finish.rowKey())).withoutChildren());
-      case Effect.RemoveTombstone remove -> {
-        tombstonesByRowKey.remove(remove.rowKey());
-        remove.entryKeys().forEach(storage::delete);
-      }
+      case Effect.Cleanup cleanup -> {
+cleanup.tombstoneKeys().forEach(tombstonesByRowKey::remove);
+cleanup.keys().forEach(this::removeKey);
+cleanup.ranges().forEach(range -> storage.deleteRange(range.startKey(), range.endKey()));
+}
+case Effect.ForgetStaleEntries(int count) -> staleEntryKeys.subList(0, count).clear();
       case Effect.AdvanceFence advance -> fence = fence.advanceTo(advance.fence());
       case Effect.ForgetOutcomes forget -> outcomes.forgetOutcomes(forget);
-      case Effect.DropKeys drop -> {
-        drop.keys().forEach(storage::delete);
-        drop.prefixes()
-            .forEach(prefix -> storage.deleteRange(prefix, Bytes.computePrefixEnd(prefix)));
-      }
       case Effect.ComputeChecksum _ -> {}
     }
   }
@@ -135,7 +144,7 @@ public final class PartitionState {
         case Write.PutRow(byte[] key, byte[] payload) ->
             storage.put(key, RowCodec.createStoredValue(timestamp, payload));
         case Write.PutEntry(byte[] key) -> storage.put(key, ENTRY_VALUE);
-        case Write.RemoveRow _, Write.RemoveEntry _ -> storage.delete(write.key());
+        case Write.RemoveRow _, Write.RemoveEntry _ -> removeKey(write.key());
         case Write.DeleteRow _ ->
             throw new AssertionError("DeleteRow was replicated without its tombstone");
       }
@@ -143,7 +152,15 @@ public final class PartitionState {
     mutation.tombstones().forEach(this::putTombstone);
   }
 
-  private void putTombstone(Tombstone tombstone) {
+  private void removeKey(byte[] key) {
+if (Keys.getPartitionId(key) == partitionId) {
+storage.delete(key);
+} else {
+staleEntryKeys.add(key);
+}
+}
+
+private void putTombstone(Tombstone tombstone) {
     tombstonesByRowKey.put(tombstone.rowKey(), tombstone);
   }
 }

@@ -16,6 +16,7 @@ final class Transition {
   private final List<RowState> rows;
   private final int callId;
   private final Set<Integer> changingColumns;
+private boolean inTransaction;
 
   private Transition(
       ModelSchema schema, ModelState before, int callId, Set<Integer> changingColumns) {
@@ -47,7 +48,7 @@ final class Transition {
       case Operation.SetReference update -> applySetReference(update, outcome);
       case Operation.Delete(int row) -> applyDelete(row, outcome);
       case Operation.Transaction(List<Operation.Write> writes) ->
-          writes.stream().allMatch(write -> applyOperation(write, outcome));
+          applyTransaction(writes, outcome);
       case Operation.ReadRow(int row) ->
           outcome instanceof Outcome.RowFound found ? observeRow(row, found) : observeAbsent(row);
       case Operation.ListChildren list ->
@@ -60,7 +61,17 @@ final class Transition {
     };
   }
 
-  private boolean applyInsert(Operation.Insert insert, Outcome outcome) {
+  /** A transaction locks nothing before its commit, where only its final references need parents. */
+private boolean applyTransaction(List<Operation.Write> writes, Outcome outcome) {
+inTransaction = true;
+return writes.stream().allMatch(write -> applyOperation(write, outcome)) && hasNoOrphans();
+}
+
+private boolean hasNoOrphans() {
+return listReferences().stream().allMatch(reference -> reference.action == Action.NONE || rows.get(reference.parent).isLive());
+}
+
+private boolean applyInsert(Operation.Insert insert, Outcome outcome) {
     int row = insert.row();
     if (outcome instanceof Outcome.DuplicateKey) {
       return rows.get(row).isLive();
@@ -109,14 +120,12 @@ final class Transition {
   private boolean setReference(int row, int slot, int parent, boolean isInsert) {
     Action action = state.actions().get(schema.getColumn(row, slot));
     RowState child = rows.get(row);
-    if (parent == NO_ROW || parent == row || action == Action.NONE || rows.get(parent).isLive()) {
-      rows.set(row, child.isLive() ? child.withReference(slot, parent, NO_ROW) : child);
-      return true;
-    }
     boolean joinsCascade = action == Action.CASCADE && isInsert;
-    if (!rows.get(parent).isDoomed() || !(joinsCascade || action == Action.SET_NULL)) {
-      return false;
-    }
+boolean acceptsDoomedParent = parent != NO_ROW && parent != row && rows.get(parent).isDoomed() && (joinsCascade || action == Action.SET_NULL);
+if (!acceptsDoomedParent) {
+      rows.set(row, child.isLive() ? child.withReference(slot, parent, NO_ROW) : child);
+      return inTransaction || parent == NO_ROW || parent == row || action == Action.NONE || rows.get(parent).isLive();
+}
     rows.set(
         row,
         joinsCascade || child.isDoomed()
@@ -183,12 +192,7 @@ final class Transition {
 
   private boolean setAction(int column, Action action) {
     state.actions().set(column, action);
-    return action == Action.NONE
-        || listReferences().stream()
-            .noneMatch(
-                reference ->
-                    schema.getColumn(reference.child, reference.slot) == column
-                        && !rows.get(reference.parent).isLive());
+    return hasNoOrphans();
   }
 
   private boolean observeAbsent(int row) {

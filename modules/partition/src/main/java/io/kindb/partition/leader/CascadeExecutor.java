@@ -1,0 +1,13 @@
+package io.kindb.partition.leader;
+
+import java.util.List;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+/** Does the part of cascades that involves other partitions. */
+public interface CascadeExecutor {
+  /** Starts the work of a tombstone, after the call has returned. Called once per leader. */
+  void driveTombstone(TombstoneHandle handle);
+
+  /** Removes stale entries of one partition. Completes when that is durable, and may fail. */
+  Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys);
+}

@@ -1,0 +1,83 @@
+package io.kindb.partition.leader;
+
+import io.kindb.runtime.Bytes;
+import io.kindb.partition.state.Effect;
+import java.util.List;
+import io.kindb.runtime.Promise;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.runtime.Unit;
+/** Merges the removals of entries and finished tombstones of one partition into few log entries. */
+final class CleanupWriter {
+  /** Longer runs of entries are deleted as a range, which makes earlier snapshots unreadable. */
+  private static final int MIN_RANGE_ENTRY_COUNT = 4_096;
+
+  private static final int MAX_BATCH_KEY_COUNT = 256;
+  private static final long LINGER_MILLIS = 50;
+
+  private final Leadership leadership;
+  private Effect.Cleanup batch = Effect.Cleanup.createEmpty();
+  private Promise<Unit> batchApplied = new Promise<>();
+  private boolean flushScheduled;
+
+  CleanupWriter(Leadership leadership) {
+    this.leadership = leadership;
+  }
+
+  void addEntries(List<byte[]> entryKeys) {
+    batch.keys().addAll(entryKeys);
+  }
+
+  /** {@code entryKeys} are all the entries between the first and the last of them. */
+  void addConsecutiveEntries(List<byte[]> entryKeys) {
+    if (entryKeys.size() >= MIN_RANGE_ENTRY_COUNT && leadership.isLocal(entryKeys.getFirst())) {
+      batch.ranges().add(new Effect.KeySpan(entryKeys.getFirst(), Bytes.computeSuccessor(entryKeys.getLast())));
+    } else {
+      addEntries(entryKeys);
+    }
+  }
+
+  void addTombstone(Tombstone tombstone) {
+    batch.tombstoneKeys().add(tombstone.rowKey());
+    addEntries(tombstone.uniqueEntryKeys());
+  }
+
+  /** Completes when what was added has been applied, after others have had a moment to add more. */
+  Promise<Unit> flushLater() {
+    if (batch.keys().size() >= MAX_BATCH_KEY_COUNT) {
+      return flushNow();
+    }
+    if (!flushScheduled) {
+      flushScheduled = true;
+      leadership.context.loop().schedule(LINGER_MILLIS, () -> {
+        flushScheduled = false;
+        flushNow();
+      });
+    }
+    return batchApplied;
+  }
+
+  /** Completes when what was added has been applied. */
+  Promise<Unit> flushNow() {
+    Effect.Cleanup cleanup = batch;
+    Promise<Unit> applied = batchApplied;
+    batch = Effect.Cleanup.createEmpty();
+    batchApplied = new Promise<>();
+    if (cleanup.isEmpty()) {
+      applied.complete(Unit.VALUE);
+    } else {
+      leadership.propose(cleanup, () -> finishCleanup(cleanup, applied));
+    }
+    return applied;
+  }
+
+  private void finishCleanup(Effect.Cleanup cleanup, Promise<Unit> applied) {
+    long timestamp = leadership.nextTimestamp();
+    for (byte[] entryKey : cleanup.keys()) {
+      leadership.recordEntryRemoval(entryKey, timestamp);
+    }
+    if (!cleanup.ranges().isEmpty()) {
+      leadership.history.forbidReadsBefore(timestamp);
+    }
+    applied.complete(Unit.VALUE);
+  }
+}
