@@ -1,16 +1,13 @@
 package io.kindb.partition;
 
-import java.util.ArrayList;
-import io.kindb.partition.leader.CascadeExecutor;
-import io.kindb.partition.leader.StaleEntryCollector;
-import io.kindb.partition.leader.StaleEntryQueue;
-
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.LoopContext;
 import io.kindb.partition.leader.OutcomeHorizon;
 import io.kindb.partition.leader.PartitionLeader;
+import io.kindb.partition.leader.StaleEntryCollector;
+import io.kindb.partition.leader.StaleEntryQueue;
 import io.kindb.partition.leader.StepScheduler;
-import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.leader.TransactionResolver;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -26,6 +23,7 @@ import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -46,17 +44,21 @@ public final class PartitionHost implements StateMachine.Factory {
       CascadeExecutor cascadeExecutor) {}
 
   /** The unfinished work that the replicas hold. All counts return to 0 in an idle cluster. */
-  public record Backlog(int preparedCount, int tombstoneCount, int outcomeCount, int staleEntryCount) {}
+  public record Backlog(
+      int preparedCount, int tombstoneCount, int outcomeCount, int staleEntryCount) {}
 
   private static final long TICK_MILLIS = 100;
   private static final long HISTORY_RETENTION_MILLIS = 3_000;
-private static final int STALE_ENTRY_BYTES = 80;
+  private static final int STALE_ENTRY_BYTES = 80;
 
   private final LoopContext context;
   private final long startTimestamp;
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
 
-  /** Must be called on {@code loop}. {@code historyBytes} bounds the loop's before-images, and also the stale entries of the partitions that it leads. */
+  /**
+   * Must be called on {@code loop}. {@code historyBytes} bounds the loop's before-images, and also
+   * the stale entries of the partitions that it leads.
+   */
   public PartitionHost(
       NodeRuntime runtime,
       EventLoop loop,
@@ -73,7 +75,12 @@ private static final int STALE_ENTRY_BYTES = 80;
             services.cascadeExecutor,
             new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
             new PinRegistry(loop),
-            new StepScheduler(loop), new StaleEntryCollector(loop, services.cascadeExecutor, this::listStaleEntryQueues, historyBytes / STALE_ENTRY_BYTES),
+            new StepScheduler(loop),
+            new StaleEntryCollector(
+                loop,
+                services.cascadeExecutor,
+                this::listStaleEntryQueues,
+                historyBytes / STALE_ENTRY_BYTES),
             new OutcomeHorizon());
     startTimestamp = runtime.getClock().nextTimestamp();
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
@@ -95,7 +102,8 @@ private static final int STALE_ENTRY_BYTES = 80;
     return new Backlog(
         states.stream().mapToInt(state -> state.getPrepared().size()).sum(),
         states.stream().mapToInt(state -> state.getTombstones().size()).sum(),
-        states.stream().mapToInt(state -> state.getOutcomes().getCount()).sum(), states.stream().mapToInt(state -> state.getStaleEntryKeys().size()).sum());
+        states.stream().mapToInt(state -> state.getOutcomes().getCount()).sum(),
+        states.stream().mapToInt(state -> state.getStaleEntryKeys().size()).sum());
   }
 
   LoopContext getContext() {
@@ -138,7 +146,7 @@ private static final int STALE_ENTRY_BYTES = 80;
     return switch (request) {
       case PartitionRequest.Read read when read.time() instanceof ReadTime.Pinned(long pinId) ->
           context.pins().answerRead(pinId, partitionId, read);
-      
+
       case PartitionRequest.Unpin(long pinId) -> {
         context.pins().removePin(pinId, partitionId);
         yield PartitionResponse.DONE;
@@ -154,19 +162,19 @@ private static final int STALE_ENTRY_BYTES = 80;
         .sampleClock(loop.getMonotonicMillis(), context.runtime().getClock().nextTimestamp());
     context.historyBudget().advanceTick();
     context.pins().removeIdlePins();
-context.stepScheduler().handleTick();
-context.staleEntryCollector().handleTick(listStaleEntryQueues());
+    context.stepScheduler().handleTick();
+    context.staleEntryCollector().handleTick(listStaleEntryQueues());
     visitLeaders(PartitionLeader::handleTick);
     loop.schedule(TICK_MILLIS, this::handleTick);
   }
 
   private List<StaleEntryQueue> listStaleEntryQueues() {
-var queues = new ArrayList<StaleEntryQueue>();
-visitLeaders(leader -> queues.add(leader.getStaleEntries()));
-return queues;
-}
+    var queues = new ArrayList<StaleEntryQueue>();
+    visitLeaders(leader -> queues.add(leader.getStaleEntries()));
+    return queues;
+  }
 
-private void visitLeaders(Consumer<PartitionLeader> visitor) {
+  private void visitLeaders(Consumer<PartitionLeader> visitor) {
     for (PartitionReplica replica : replicasById.values()) {
       PartitionLeader leader = replica.findLeader();
       if (leader != null) {

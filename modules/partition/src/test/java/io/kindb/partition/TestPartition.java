@@ -1,7 +1,5 @@
 package io.kindb.partition;
 
-import io.kindb.partition.leader.CascadeExecutor;
-
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
@@ -13,6 +11,7 @@ import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
+import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.leader.TransactionResolver;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -185,16 +184,16 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   @Override
-public void driveTombstone(TombstoneHandle handle) {
-tombstones.add(handle);
-}
+  public void driveTombstone(TombstoneHandle handle) {
+    tombstones.add(handle);
+  }
 
-@Override
-public Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys) {
-throw new AssertionError("one partition has no stale entries");
-}
+  @Override
+  public Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys) {
+    throw new AssertionError("one partition has no stale entries");
+  }
 
-private static Table createTable(int id, List<Index> indexes) {
+  private static Table createTable(int id, List<Index> indexes) {
     List<Column> columns =
         IntStream.range(0, 2)
             .mapToObj(

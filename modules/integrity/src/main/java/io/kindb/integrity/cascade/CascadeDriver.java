@@ -1,40 +1,40 @@
 package io.kindb.integrity.cascade;
 
 import io.kindb.partition.leader.CascadeExecutor;
+import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.List;
-import io.kindb.partition.protocol.PartitionRequest;
-
-import io.kindb.partition.leader.TombstoneHandle;
-import io.kindb.partition.protocol.Tombstone;
 import io.kindb.txn.Gateway;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /** Drives the tombstones of the partitions that one event loop leads. */
 public final class CascadeDriver implements CascadeExecutor {
   private static final int STARTS_PER_TURN = 512;
 
   private final Gateway gateway;
-  
+
   private final ArrayDeque<TombstoneHandle> newTombstones = new ArrayDeque<>();
   private final Map<CascadeLevel.Id, CascadeLevel> levelsById = new HashMap<>();
 
   public CascadeDriver(Gateway gateway) {
     this.gateway = gateway;
-    
   }
 
   @Override
   public Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys) {
-return gateway.router().send(partitionId, new PartitionRequest.RemoveEntries(entryKeys)).map(_ -> Unit.VALUE);
-}
+    return gateway
+        .router()
+        .send(partitionId, new PartitionRequest.RemoveEntries(entryKeys))
+        .map(_ -> Unit.VALUE);
+  }
 
-@Override
-public void driveTombstone(TombstoneHandle handle) {
+  @Override
+  public void driveTombstone(TombstoneHandle handle) {
     if (newTombstones.isEmpty()) {
       gateway.loop().executeAtEndOfTurn(this::startTombstones);
     }
@@ -52,13 +52,12 @@ public void driveTombstone(TombstoneHandle handle) {
 
   private void startTombstone(TombstoneHandle handle) {
     Tombstone tombstone = handle.getTombstone();
-    
-      var levelId =
-          new CascadeLevel.Id(
-              tombstone.cascadeId(), tombstone.catalogVersion(), tombstone.depth() + 1);
-      levelsById
-          .computeIfAbsent(
-              levelId, id -> new CascadeLevel(gateway, id, () -> levelsById.remove(id)))
-          .addTask(new TombstoneTask(gateway, handle));
+
+    var levelId =
+        new CascadeLevel.Id(
+            tombstone.cascadeId(), tombstone.catalogVersion(), tombstone.depth() + 1);
+    levelsById
+        .computeIfAbsent(levelId, id -> new CascadeLevel(gateway, id, () -> levelsById.remove(id)))
+        .addTask(new TombstoneTask(gateway, handle));
   }
 }

@@ -24,21 +24,25 @@ final class CascadeLevel {
   /** {@code depth} is that of the rows that the steps change. */
   record Id(TransactionId cascadeId, long catalogVersion, int depth) {}
 
-  private static final int WINDOW_STEP_COUNT = 32_768;
+  private static final int MIN_WINDOW_STEP_COUNT = 4_096;
+  private static final int MAX_WINDOW_STEP_COUNT = 32_768;
+  private static final int WINDOW_STEPS_PER_PARTITION = 32;
   private static final int SCANNED_STEPS_PER_TURN = 1_024;
   private static final int MAX_STEPS_PER_REQUEST = 512;
   private static final long RETRY_DELAY_MILLIS = 20;
 
   /**
-   * With this many steps in flight, new ones wait {@link #LINGER_MILLIS} for others to join them.
+   * With this many steps in flight, new ones wait until they are as many, or {@link
+   * #LINGER_MILLIS}.
    */
   private static final int LINGER_STEP_COUNT = 256;
 
-  private static final long LINGER_MILLIS = 10;
+  private static final long LINGER_MILLIS = 50;
 
   private final Gateway gateway;
   private final Id id;
   private final Runnable onIdle;
+  private final int windowStepCount;
   private final ArrayDeque<TombstoneTask> unscannedTasks = new ArrayDeque<>(2);
   private Map<Integer, List<ChildStep>> unsentStepsByPartitionId = new LinkedHashMap<>();
   private int unsentCount;
@@ -50,6 +54,11 @@ final class CascadeLevel {
     this.gateway = gateway;
     this.id = id;
     this.onIdle = onIdle;
+    windowStepCount =
+        Math.clamp(
+            (long) WINDOW_STEPS_PER_PARTITION * gateway.getLatestSchema().getPartitionCount(),
+            MIN_WINDOW_STEP_COUNT,
+            MAX_WINDOW_STEP_COUNT);
   }
 
   void addTask(TombstoneTask task) {
@@ -58,7 +67,7 @@ final class CascadeLevel {
   }
 
   private void refillWindow() {
-    if (scanning || unfinishedCount > WINDOW_STEP_COUNT / 2) {
+    if (scanning || unfinishedCount > windowStepCount / 2) {
       return;
     }
     if (!unscannedTasks.isEmpty()) {
@@ -71,7 +80,7 @@ final class CascadeLevel {
 
   private void scanPages(int initialCost) {
     int cost = initialCost;
-    while (!unscannedTasks.isEmpty() && unfinishedCount < WINDOW_STEP_COUNT) {
+    while (!unscannedTasks.isEmpty() && unfinishedCount < windowStepCount) {
       if (cost >= SCANNED_STEPS_PER_TURN) {
         gateway.loop().executeNextTurn(() -> scanPages(0));
         return;
@@ -79,13 +88,18 @@ final class CascadeLevel {
       Promise<List<ChildStep>> page = unscannedTasks.getFirst().scanPage(SCANNED_STEPS_PER_TURN);
       if (!page.isDone()) {
         sendSteps();
-page.onValue(steps -> scanPages(addPage(steps)));
+        page.onValue(steps -> scanPages(addPage(steps)));
         return;
       }
       cost += addPage(page.getValue());
     }
     scanning = false;
-    scheduleSend(unfinishedCount - unsentCount >= LINGER_STEP_COUNT ? LINGER_MILLIS : 0);
+    int inFlightCount = unfinishedCount - unsentCount;
+    scheduleSend(
+        inFlightCount < Math.max(LINGER_STEP_COUNT, unsentCount)
+                || unfinishedCount >= windowStepCount
+            ? 0
+            : LINGER_MILLIS);
     refillWindow();
   }
 

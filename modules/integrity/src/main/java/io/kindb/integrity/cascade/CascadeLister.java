@@ -10,7 +10,6 @@ import io.kindb.catalog.Table;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.HybridClock;
@@ -40,7 +39,6 @@ public final class CascadeLister {
             pages ->
                 pages.stream()
                     .flatMap(page -> ((PartitionResponse.Tombstones) page).tombstones().stream())
-                    
                     .map(status -> describeCascade(gateway, status))
                     .toList());
   }

@@ -1,22 +1,24 @@
 package io.kindb.integrity.cascade;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.kindb.runtime.Bytes;
-import io.kindb.partition.protocol.FenceTag;
-import io.kindb.txn.Gateway;
 import io.kindb.catalog.Keys;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.runtime.Promise;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.Tombstone;
-import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.Gateway;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The work of one tombstone: read its child ranges page by page, and finish their steps. Entries are
- * removed in key order, behind the finished pages, which is the progress that a new leader inherits.
+ * The work of one tombstone: read its child ranges page by page, and finish their steps. Entries
+ * are removed in key order, behind the finished pages, which is the progress that a new leader
+ * inherits.
  */
 final class TombstoneTask {
   /** Consecutive entries of one range. */
@@ -95,13 +97,21 @@ final class TombstoneTask {
    */
   private Promise<List<ChildStep>> scanRemotePage(byte[] startKey, byte[] endKey, int limit) {
     var tag = new FenceTag(tombstone.catalogVersion(), true);
-    return gateway.router()
-        .send(Keys.getPartitionId(startKey), new PartitionRequest.ScanEntries(tag, ReadTime.LATEST, startKey, endKey, false, limit, 0))
+    return gateway
+        .router()
+        .send(
+            Keys.getPartitionId(startKey),
+            new PartitionRequest.ScanEntries(
+                tag, ReadTime.LATEST, startKey, endKey, false, limit, 0))
         .handle(
             response ->
                 switch (response) {
                   case PartitionResponse.Page page ->
-                      handle.confirmLeadership().map(confirmed -> confirmed ? addPage(page.keys(), page.hasMore()) : List.of());
+                      handle
+                          .confirmLeadership()
+                          .map(
+                              confirmed ->
+                                  confirmed ? addPage(page.keys(), page.hasMore()) : List.of());
                   // The version is retired, so the cascade is complete.
                   case PartitionResponse.SenderBehind _ -> Promise.of(addPage(List.of(), false));
                   default -> delayRetry();
@@ -120,7 +130,10 @@ final class TombstoneTask {
     var page = new Page(entryKeys, !hasMore);
     pages.add(page);
     var steps = new ArrayList<ChildStep>(entryKeys.size());
-    entryKeys.forEach(entryKey -> steps.add(new ChildStep(this, page, new PartitionRequest.Step(foreignKeyId, entryKey))));
+    entryKeys.forEach(
+        entryKey ->
+            steps.add(
+                new ChildStep(this, page, new PartitionRequest.Step(foreignKeyId, entryKey))));
     removeFinishedPages();
     return steps;
   }

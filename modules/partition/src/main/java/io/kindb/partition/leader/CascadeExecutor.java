@@ -1,8 +1,9 @@
 package io.kindb.partition.leader;
 
-import java.util.List;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
+
 /** Does the part of cascades that involves other partitions. */
 public interface CascadeExecutor {
   /** Starts the work of a tombstone, after the call has returned. Called once per leader. */

@@ -1,11 +1,12 @@
 package io.kindb.partition.leader;
 
-import io.kindb.runtime.Bytes;
-import io.kindb.partition.state.Effect;
-import java.util.List;
-import io.kindb.runtime.Promise;
 import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.state.Effect;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
+
 /** Merges the removals of entries and finished tombstones of one partition into few log entries. */
 final class CleanupWriter {
   /** Longer runs of entries are deleted as a range, which makes earlier snapshots unreadable. */
@@ -30,7 +31,11 @@ final class CleanupWriter {
   /** {@code entryKeys} are all the entries between the first and the last of them. */
   void addConsecutiveEntries(List<byte[]> entryKeys) {
     if (entryKeys.size() >= MIN_RANGE_ENTRY_COUNT && leadership.isLocal(entryKeys.getFirst())) {
-      batch.ranges().add(new Effect.KeySpan(entryKeys.getFirst(), Bytes.computeSuccessor(entryKeys.getLast())));
+      batch
+          .ranges()
+          .add(
+              new Effect.KeySpan(
+                  entryKeys.getFirst(), Bytes.computeSuccessor(entryKeys.getLast())));
     } else {
       addEntries(entryKeys);
     }
@@ -48,10 +53,15 @@ final class CleanupWriter {
     }
     if (!flushScheduled) {
       flushScheduled = true;
-      leadership.context.loop().schedule(LINGER_MILLIS, () -> {
-        flushScheduled = false;
-        flushNow();
-      });
+      leadership
+          .context
+          .loop()
+          .schedule(
+              LINGER_MILLIS,
+              () -> {
+                flushScheduled = false;
+                flushNow();
+              });
     }
     return batchApplied;
   }

@@ -1,9 +1,8 @@
 package io.kindb.partition.leader;
 
-import io.kindb.catalog.Keys;
-
 import static io.kindb.runtime.Invariants.checkInvariant;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.LockTable;
 import io.kindb.partition.lock.PendingWrites;
@@ -105,17 +104,17 @@ final class Leadership {
   }
 
   boolean isLocal(byte[] key) {
-return Keys.getPartitionId(key) == getPartitionId();
-}
+    return Keys.getPartitionId(key) == getPartitionId();
+  }
 
-/** Keeps a removed entry visible to earlier snapshots, unless it was only queued as stale. */
-void recordEntryRemoval(byte[] entryKey, long timestamp) {
-if (isLocal(entryKey)) {
-history.recordEntryRemoval(entryKey, timestamp);
-}
-}
+  /** Keeps a removed entry visible to earlier snapshots, unless it was only queued as stale. */
+  void recordEntryRemoval(byte[] entryKey, long timestamp) {
+    if (isLocal(entryKey)) {
+      history.recordEntryRemoval(entryKey, timestamp);
+    }
+  }
 
-/** Returns up to {@code limit} stored keys of {@code [startKey, endKey)}. */
+  /** Returns up to {@code limit} stored keys of {@code [startKey, endKey)}. */
   List<byte[]> scanKeys(byte[] startKey, byte[] endKey, int limit) {
     var keys = new ArrayList<byte[]>();
     storage.scan(startKey, endKey, false, (key, _) -> keys.add(key) && keys.size() < limit);

@@ -5,7 +5,6 @@ import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -22,5 +21,6 @@ public record LoopContext(
     CascadeExecutor cascadeExecutor,
     HistoryBudget historyBudget,
     PinRegistry pins,
-    StepScheduler stepScheduler, StaleEntryCollector staleEntryCollector,
+    StepScheduler stepScheduler,
+    StaleEntryCollector staleEntryCollector,
     OutcomeHorizon outcomeHorizon) {}

@@ -10,7 +10,6 @@ import io.kindb.replication.Replica;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +27,7 @@ public final class PartitionLeader {
   private final OutcomeSweeper sweeper;
   private final Participant participant;
   private final StepHandler steps;
-private final StaleEntryQueue staleEntries;
+  private final StaleEntryQueue staleEntries;
   private final Set<Promise<PartitionResponse>> openResponses = new LinkedHashSet<>();
 
   /** {@code state} must include every entry of earlier leaders. */
@@ -38,8 +37,8 @@ private final StaleEntryQueue staleEntries;
     reads = new ReadHandler(leadership, fence);
     intents = new IntentTable(leadership, fence);
     var cleanup = new CleanupWriter(leadership);
-tombstones = new TombstoneTracker(leadership, cleanup);
-staleEntries = new StaleEntryQueue(leadership);
+    tombstones = new TombstoneTracker(leadership, cleanup);
+    staleEntries = new StaleEntryQueue(leadership);
     sweeper = new OutcomeSweeper(leadership);
     participant = new Participant(leadership, fence, intents, tombstones, sweeper);
     steps = new StepHandler(leadership, fence, intents, tombstones, cleanup);
@@ -64,12 +63,12 @@ staleEntries = new StaleEntryQueue(leadership);
     intents.dropExpiredIntents();
     participant.handleTimeouts(Network.NO_NODE);
     sweeper.sweepIfDue();
-staleEntries.forgetIfDue();
-}
+    staleEntries.forgetIfDue();
+  }
 
-public StaleEntryQueue getStaleEntries() {
-return staleEntries;
-}
+  public StaleEntryQueue getStaleEntries() {
+    return staleEntries;
+  }
 
   public void handleNodeLoss(int nodeId) {
     participant.handleTimeouts(nodeId);
@@ -77,7 +76,7 @@ return staleEntries;
 
   public void close() {
     leadership.end();
-    
+
     List.copyOf(openResponses).forEach(response -> response.complete(leadership.createNotLeader()));
   }
 

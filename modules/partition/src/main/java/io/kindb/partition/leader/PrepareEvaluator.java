@@ -47,7 +47,10 @@ final class PrepareEvaluator {
     }
     addWrites(request, schema, pending);
     LoopContext context = leadership.context;
-boolean overloaded = (pending.getMutation().startsCascade() && context.stepScheduler().isOverloaded()) || (context.staleEntryCollector().isFull() && request.writes().stream().anyMatch(Write.DeleteRow.class::isInstance));
+    boolean overloaded =
+        (pending.getMutation().startsCascade() && context.stepScheduler().isOverloaded())
+            || (context.staleEntryCollector().isFull()
+                && request.writes().stream().anyMatch(Write.DeleteRow.class::isInstance));
     return overloaded ? new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1) : null;
   }
 

@@ -60,10 +60,8 @@ final class ReadHandler {
     Supplier<PinnedState> factory =
         () ->
             new PinnedState(
-                leadership.storage.createSnapshot(),
-                leadership.history,
-                
-                request.timestamp());
+                leadership.storage.createSnapshot(), leadership.history, request.timestamp());
+
     return view.getBlockers().isEmpty()
             && leadership.context.pins().addPin(request.pinId(), partitionId, factory)
         ? new PartitionResponse.Pinned(leadership.context.runtime().getNetwork().getLocalNodeId())

@@ -2,6 +2,7 @@ package io.kindb.partition.leader;
 
 import io.kindb.partition.state.Effect;
 import java.util.List;
+
 /** The leader's progress through its partition's replicated queue of stale entries. */
 public final class StaleEntryQueue {
   /** Forgetting fewer entries than this is not worth a log entry of its own for a while. */
@@ -27,7 +28,10 @@ public final class StaleEntryQueue {
 
   /** Returns the next entries to remove. The view is valid until the state changes. */
   List<byte[]> peekEntries(int maxCount) {
-    return leadership.state.getStaleEntryKeys().subList(removedCount, removedCount + Math.min(maxCount, getUnremovedCount()));
+    return leadership
+        .state
+        .getStaleEntryKeys()
+        .subList(removedCount, removedCount + Math.min(maxCount, getUnremovedCount()));
   }
 
   void markRemoved(int count) {
@@ -39,7 +43,9 @@ public final class StaleEntryQueue {
 
   void forgetIfDue() {
     int count = removedCount;
-    if (count > 0 && !forgetting && (count >= FORGET_COUNT || leadership.getMonotonicMillis() >= forgetDeadlineMillis)) {
+    if (count > 0
+        && !forgetting
+        && (count >= FORGET_COUNT || leadership.getMonotonicMillis() >= forgetDeadlineMillis)) {
       forgetting = true;
       leadership.propose(
           new Effect.ForgetStaleEntries(count),

@@ -1,8 +1,5 @@
 package io.kindb.partition.leader;
 
-import java.util.function.BiFunction;
-import io.kindb.partition.protocol.TransactionId;
-
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
@@ -15,6 +12,7 @@ import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.SetNullWrites;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.KeyMap;
@@ -28,26 +26,26 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /**
  * Applies cascade steps to this partition's rows. A step acts only on a row that still holds the
  * entry's reference, so it is idempotent and a late one is harmless (I8).
  */
 final class StepHandler {
-  /**
-   * How long a response waits for the cascades of the deleted rows before it reports them pending.
-   */
-  private static final long POLL_MILLIS = 500;
+  /** After this long a request is answered, and its steps that have not started stay pending. */
+  private static final long POLL_MILLIS = 1_000;
 
   /** The removal of stale entries takes its turn like one more cascade. */
-private static final TransactionId STALE_ENTRY_REMOVAL = new TransactionId(0, 0);
+  private static final TransactionId STALE_ENTRY_REMOVAL = new TransactionId(0, 0);
 
-/** One request, whose steps are evaluated in batches. */
+  /** One request, whose steps are evaluated in batches. */
   private static final class StepRun {
     final PartitionRequest.ApplySteps request;
     final Schema schema;
     final PartitionResponse.StepStatus[] statuses;
     final List<Promise<Long>> cascades = new ArrayList<>(0);
+    final Promise<PartitionResponse> response = new Promise<>();
     long rowCount;
 
     StepRun(PartitionRequest.ApplySteps request, Schema schema) {
@@ -57,8 +55,8 @@ private static final TransactionId STALE_ENTRY_REMOVAL = new TransactionId(0, 0)
       Arrays.fill(statuses, PartitionResponse.StepStatus.PENDING);
     }
 
-    PartitionResponse createResults() {
-      return new PartitionResponse.StepResults(List.of(statuses), rowCount);
+    void respond() {
+      response.complete(new PartitionResponse.StepResults(List.of(statuses), rowCount));
     }
   }
 
@@ -68,11 +66,15 @@ private static final TransactionId STALE_ENTRY_REMOVAL = new TransactionId(0, 0)
   private final FenceKeeper fence;
   private final IntentTable intents;
   private final TombstoneTracker tombstones;
-private final CleanupWriter cleanup;
+  private final CleanupWriter cleanup;
 
   StepHandler(
-      Leadership leadership, FenceKeeper fence, IntentTable intents, TombstoneTracker tombstones, CleanupWriter cleanup) {
-this.cleanup = cleanup;
+      Leadership leadership,
+      FenceKeeper fence,
+      IntentTable intents,
+      TombstoneTracker tombstones,
+      CleanupWriter cleanup) {
+    this.cleanup = cleanup;
     this.leadership = leadership;
     this.fence = fence;
     this.intents = intents;
@@ -86,31 +88,47 @@ this.cleanup = cleanup;
       return Promise.of(refusal != null ? refusal : new PartitionResponse.PartitionBehind());
     }
     var run = new StepRun(request, schema);
-if (leadership.context.staleEntryCollector().isFull()) {
-return Promise.of(run.createResults());
-}
-return scheduleBatches(request.cascadeId(), run.statuses.length, (start, end) -> lockRows(run, start, end)).then(_ -> awaitCascades(run));
-}
+    EventLoop.Timer timer = leadership.context.loop().schedule(POLL_MILLIS, run::respond);
+    if (!leadership.context.staleEntryCollector().isFull()) {
+      scheduleBatches(
+              request.cascadeId(),
+              run.statuses.length,
+              (start, end) -> run.response.isDone() ? Promise.done() : lockRows(run, start, end))
+          .then(_ -> Promise.all(run.cascades))
+          .onValue(_ -> run.respond());
+    }
+    return run.response.andFinally(timer::cancel);
+  }
 
-Promise<PartitionResponse> removeEntries(List<byte[]> entryKeys) {
-return scheduleBatches(STALE_ENTRY_REMOVAL, entryKeys.size(), (start, end) -> {
-cleanup.addEntries(entryKeys.subList(start, end));
-return cleanup.flushNow();
-}).map(_ -> PartitionResponse.DONE);
-}
+  Promise<PartitionResponse> removeEntries(List<byte[]> entryKeys) {
+    return scheduleBatches(
+            STALE_ENTRY_REMOVAL,
+            entryKeys.size(),
+            (start, end) -> {
+              cleanup.addEntries(entryKeys.subList(start, end));
+              return cleanup.flushNow();
+            })
+        .map(_ -> PartitionResponse.DONE);
+  }
 
-/** Runs {@code evaluation} on consecutive index ranges of {@code [0, count)}. */
-private Promise<List<Unit>> scheduleBatches(TransactionId cascadeId, int count, BiFunction<Integer, Integer, Promise<Unit>> evaluation) {
-var batches = new ArrayList<Promise<Unit>>();
-for (int index = 0; index < count; index += StepScheduler.STEPS_PER_TURN) {
-int start = index;
-int end = Math.min(count, start + StepScheduler.STEPS_PER_TURN);
-batches.add(leadership.context.stepScheduler().submitBatch(cascadeId, end - start, () -> leadership.isActive() ? evaluation.apply(start, end) : Promise.done()));
-}
-return Promise.all(batches);
-}
-
-
+  /** Runs {@code evaluation} on consecutive index ranges of {@code [0, count)}. */
+  private Promise<List<Unit>> scheduleBatches(
+      TransactionId cascadeId, int count, BiFunction<Integer, Integer, Promise<Unit>> evaluation) {
+    var batches = new ArrayList<Promise<Unit>>();
+    for (int index = 0; index < count; index += StepScheduler.STEPS_PER_TURN) {
+      int start = index;
+      int end = Math.min(count, start + StepScheduler.STEPS_PER_TURN);
+      batches.add(
+          leadership
+              .context
+              .stepScheduler()
+              .submitBatch(
+                  cascadeId,
+                  end - start,
+                  () -> leadership.isActive() ? evaluation.apply(start, end) : Promise.done()));
+    }
+    return Promise.all(batches);
+  }
 
   private Promise<Unit> lockRows(StepRun run, int start, int end) {
     Map<byte[], RowStep> stepsByRowKey = KeyMap.createMap();
@@ -131,13 +149,13 @@ return Promise.all(batches);
     var owner = new LockOwner(run.request.cascadeId(), locks);
     leadership.locks.enqueue(owner, blockers);
     var finished = new Promise<Unit>();
-Runnable evaluation = () -> evaluateSteps(run, stepsByRowKey.values(), owner, finished);
+    Runnable evaluation = () -> evaluateSteps(run, stepsByRowKey.values(), owner, finished);
     if (blockers.isEmpty()) {
       evaluation.run();
     } else {
       owner.awaitGrant().onValue(_ -> leadership.context.loop().execute(evaluation));
-}
-return finished;
+    }
+    return finished;
   }
 
   private void evaluateSteps(
@@ -205,7 +223,8 @@ return finished;
     }
     long stamp = Row.generateStamp(leadership.context.loop().getRandom());
     List<Write> writes = SetNullWrites.computeWrites(step.edge, row, step.entryKey, stamp);
-    if (writes.stream().allMatch(write -> write instanceof Write.RemoveEntry || leadership.isLocal(write.key()))) {
+    if (writes.stream()
+        .allMatch(write -> write instanceof Write.RemoveEntry || leadership.isLocal(write.key()))) {
       pending.getMutation().writes().addAll(writes);
       run.rowCount++;
     } else {
@@ -227,19 +246,5 @@ return finished;
     if (!cascade.isDone()) {
       run.cascades.add(cascade);
     }
-  }
-
-  private Promise<PartitionResponse> awaitCascades(StepRun run) {
-    if (run.cascades.isEmpty()) {
-      return Promise.of(run.createResults());
-    }
-    var response = new Promise<PartitionResponse>();
-    EventLoop.Timer timer =
-        leadership
-            .context
-            .loop()
-            .schedule(POLL_MILLIS, () -> response.complete(run.createResults()));
-    Promise.all(run.cascades).map(_ -> run.createResults()).forwardTo(response);
-    return response.andFinally(timer::cancel);
   }
 }

@@ -1,17 +1,18 @@
 package io.kindb.partition.leader;
 
-import java.util.ArrayDeque;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.kindb.runtime.Promise;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
-import io.kindb.partition.protocol.TransactionId;
-import io.kindb.runtime.Unit;
+
 /**
  * Shares one event loop between foreground requests and cascades (I11). It takes the cascades in
  * rotation, so a small one never queues behind a giant one.
@@ -68,7 +69,8 @@ public final class StepScheduler {
   }
 
   /** Runs {@code evaluation} in its cascade's turn, and yields its result. */
-  Promise<Unit> submitBatch(TransactionId cascadeId, int stepCount, Supplier<Promise<Unit>> evaluation) {
+  Promise<Unit> submitBatch(
+      TransactionId cascadeId, int stepCount, Supplier<Promise<Unit>> evaluation) {
     CascadeQueue queue = rotation.get(cascadeId);
     if (queue == null) {
       queue = new CascadeQueue();
@@ -82,7 +84,8 @@ public final class StepScheduler {
 
   boolean isOverloaded() {
     return !rotation.isEmpty()
-        && loop.getMonotonicMillis() - rotation.firstEntry().getValue().waitStartMillis > OVERLOAD_DELAY_MILLIS;
+        && loop.getMonotonicMillis() - rotation.firstEntry().getValue().waitStartMillis
+            > OVERLOAD_DELAY_MILLIS;
   }
 
   private void scheduleTurn() {
@@ -115,8 +118,10 @@ public final class StepScheduler {
     batch.startMillis = loop.getMonotonicMillis();
     runningBatches.add(batch);
     runningStepCount += batch.stepCount;
-    turnStepCount += batch.stepCount;
-    return batch.evaluation.get().andFinally(() -> finishBatch(batch));
+    Promise<Unit> finished = batch.evaluation.get();
+    // A batch that has finished at once was abandoned, and has cost nothing.
+    turnStepCount += finished.isDone() ? 0 : batch.stepCount;
+    return finished.andFinally(() -> finishBatch(batch));
   }
 
   private void finishBatch(Batch batch) {

@@ -1,8 +1,9 @@
 package io.kindb.partition.leader;
 
-import java.util.List;
-import io.kindb.runtime.Promise;
 import io.kindb.partition.protocol.Tombstone;
+import io.kindb.runtime.Promise;
+import java.util.List;
+
 /** A tombstone on its partition's leader, as seen by the driver that does its work. */
 public interface TombstoneHandle {
   Tombstone getTombstone();
@@ -21,6 +22,8 @@ public interface TombstoneHandle {
   /** Removes consecutive entries of one child range, whose steps are done. */
   void removeEntries(List<byte[]> entryKeys);
 
-  /** Reports that all steps, and the cascades of their rows, are done, and removes the tombstone. */
+  /**
+   * Reports that all steps, and the cascades of their rows, are done, and removes the tombstone.
+   */
   void finishTombstone();
 }

@@ -5,7 +5,6 @@ import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
-import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.EventLoop;
@@ -19,12 +18,11 @@ import java.util.Map;
 /** Hands the leader's tombstones to the cascade driver, and follows their progress. */
 final class TombstoneTracker {
   private final Leadership leadership;
-private final CleanupWriter cleanup;
+  private final CleanupWriter cleanup;
   private final Map<byte[], ActiveTombstone> tombstonesByRowKey = KeyMap.createMap();
 
-
   TombstoneTracker(Leadership leadership, CleanupWriter cleanup) {
-this.cleanup = cleanup;
+    this.cleanup = cleanup;
     this.leadership = leadership;
   }
 
@@ -72,8 +70,6 @@ this.cleanup = cleanup;
                 .toList()));
   }
 
-
-
   private Promise<PartitionResponse> awaitTombstones(PartitionRequest.AwaitRows request) {
     var conditions = new ArrayList<Promise<Unit>>();
     for (byte[] key : request.keys()) {
@@ -91,8 +87,6 @@ this.cleanup = cleanup;
                     ? Promise.of(PartitionResponse.DONE)
                     : leadership.confirmResponse(PartitionResponse.DONE));
   }
-
-
 
   private final class ActiveTombstone implements TombstoneHandle {
     private final Tombstone tombstone;
@@ -129,25 +123,23 @@ this.cleanup = cleanup;
       rowCount += addedCount;
     }
 
-
-
-
-
     @Override
     public void removeEntries(List<byte[]> entryKeys) {
-cleanup.addConsecutiveEntries(entryKeys);
-cleanup.flushLater();
-}
+      cleanup.addConsecutiveEntries(entryKeys);
+      cleanup.flushLater();
+    }
 
-@Override
-public void finishTombstone() {
-cleanup.addTombstone(tombstone);
-// A client is likely to insert again only the key that it has deleted itself.
-(tombstone.depth() == 0 ? cleanup.flushNow() : cleanup.flushLater()).onValue(_ -> {
-tombstonesByRowKey.remove(tombstone.rowKey());
-removed.complete(Unit.VALUE);
-});
-childrenDone.complete(Unit.VALUE);
-}
+    @Override
+    public void finishTombstone() {
+      cleanup.addTombstone(tombstone);
+      // A client is likely to insert again only the key that it has deleted itself.
+      (tombstone.depth() == 0 ? cleanup.flushNow() : cleanup.flushLater())
+          .onValue(
+              _ -> {
+                tombstonesByRowKey.remove(tombstone.rowKey());
+                removed.complete(Unit.VALUE);
+              });
+      childrenDone.complete(Unit.VALUE);
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.kindb.partition.protocol;
 
 import java.util.List;
+
 /**
  * A deleted row whose children are not all deleted or nulled yet. Its key cannot be inserted or
  * referenced meanwhile (I7).
@@ -9,7 +10,8 @@ import java.util.List;
  * @param depth 0 for a root
  * @param creatorEntryKey the entry whose step created this tombstone; empty for a root
  * @param primaryKeyValues for a root, its key columns in {@code ValueCodec}'s form
- * @param uniqueEntryKeys the row's UNIQUE entries, which reserve their keys as long as the tombstone
+ * @param uniqueEntryKeys the row's UNIQUE entries, which reserve their keys as long as the
+ *     tombstone
  */
 public record Tombstone(
     byte[] rowKey,

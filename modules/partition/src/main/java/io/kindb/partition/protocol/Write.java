@@ -25,6 +25,6 @@ public sealed interface Write {
   record PutEntry(byte[] key) implements Write {}
 
   /** An entry of another partition is queued as stale, and removed in the background. */
-@Tag(5)
+  @Tag(5)
   record RemoveEntry(byte[] key) implements Write {}
 }

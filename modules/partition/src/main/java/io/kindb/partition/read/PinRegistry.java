@@ -6,7 +6,6 @@ import io.kindb.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The pinned states of one event loop. A pin that is not used for a minute is released. */
@@ -49,10 +48,6 @@ public final class PinRegistry {
       }
     }
   }
-
-
-
-
 
   public void removeIdlePins() {
     for (Iterator<Pin> pins = pinsById.values().iterator(); pins.hasNext(); ) {

@@ -3,11 +3,7 @@ package io.kindb.partition.read;
 import io.kindb.partition.lock.PendingWrites;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.partition.protocol.Tombstone;
-import io.kindb.partition.state.KeyMap;
 import io.kindb.storage.StorageSnapshot;
-import java.util.Collection;
-import java.util.Map;
 import java.util.NavigableMap;
 
 /**
@@ -22,15 +18,12 @@ public final class PinnedState {
   private final long timestamp;
 
   /** No write that voted by {@code timestamp} may be pending. */
-  public PinnedState(
-      StorageSnapshot storage,
-      VersionHistory history,
-      
-      long timestamp) {
+  public PinnedState(StorageSnapshot storage, VersionHistory history, long timestamp) {
+
     this.storage = storage;
     this.timestamp = timestamp;
     changes = history.copyChangesAfter(timestamp);
-    }
+  }
 
   PartitionResponse answerRead(PartitionRequest.Read request) {
     var view = new SnapshotView(storage, changes, NO_PENDING_WRITES, timestamp, timestamp);
@@ -40,8 +33,6 @@ public final class PinnedState {
       case PartitionRequest.ScanEntries scan -> view.scanEntries(scan);
     };
   }
-
-
 
   void close() {
     storage.close();

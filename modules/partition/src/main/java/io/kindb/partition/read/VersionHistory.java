@@ -1,9 +1,6 @@
 package io.kindb.partition.read;
 
-import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Bytes;
-import java.util.ArrayDeque;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Added entries are not recorded. A reader that sees one too early rejects it at its row.
  */
 public final class VersionHistory {
-
 
   private static final byte[] ENTRY_VALUE = {};
 
@@ -53,11 +49,9 @@ public final class VersionHistory {
   }
 
   /** Records a change that has no before-images. */
-public void forbidReadsBefore(long timestamp) {
-oldestReadableTimestamp = Math.max(oldestReadableTimestamp, timestamp);
-}
-
-
+  public void forbidReadsBefore(long timestamp) {
+    oldestReadableTimestamp = Math.max(oldestReadableTimestamp, timestamp);
+  }
 
   /**
    * Returns the newest change of each key; the map may omit those at or before {@code timestamp}.
@@ -89,6 +83,5 @@ oldestReadableTimestamp = Math.max(oldestReadableTimestamp, timestamp);
     } else {
       change.newer.older = null;
     }
-    
   }
 }

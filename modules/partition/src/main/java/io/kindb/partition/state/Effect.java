@@ -1,10 +1,9 @@
 package io.kindb.partition.state;
 
-import java.util.ArrayList;
-
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Tag;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One log entry of a partition: the result of a request that the leader has evaluated. */
@@ -35,7 +34,8 @@ public sealed interface Effect {
 
   /** Removes tombstones, keys and ranges. A key of another partition is queued as a stale entry. */
   @Tag(5)
-  record Cleanup(List<byte[]> tombstoneKeys, List<byte[]> keys, List<KeySpan> ranges) implements Effect {
+  record Cleanup(List<byte[]> tombstoneKeys, List<byte[]> keys, List<KeySpan> ranges)
+      implements Effect {
     public static Cleanup createEmpty() {
       return new Cleanup(new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0));
     }
@@ -62,8 +62,6 @@ public sealed interface Effect {
   @Tag(8)
   record ForgetOutcomes(long watermark, int examinedCount, int[] retainedIndexes)
       implements Effect {}
-
-
 
   @Tag(9)
   record ComputeChecksum(long checksumId) implements Effect {}

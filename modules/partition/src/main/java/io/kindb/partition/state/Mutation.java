@@ -1,9 +1,10 @@
 package io.kindb.partition.state;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Changes that are applied atomically. {@code writes} never contains a {@code DeleteRow}, and may
  * remove entries of other partitions, which are then queued as stale.

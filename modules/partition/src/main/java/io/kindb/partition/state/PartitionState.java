@@ -1,18 +1,16 @@
 package io.kindb.partition.state;
 
-import java.util.ArrayList;
-import io.kindb.catalog.Keys;
-
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
-import io.kindb.runtime.Bytes;
 import io.kindb.storage.StorageSession;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,33 +30,35 @@ public final class PartitionState {
       Fence fence,
       List<Effect.Prepare> prepared,
       OutcomeTable.Image outcomes,
-      List<Tombstone> tombstones, List<byte[]> staleEntryKeys) {}
+      List<Tombstone> tombstones,
+      List<byte[]> staleEntryKeys) {}
 
   private static final Image INITIAL_IMAGE =
       new Image(Fence.INITIAL, List.of(), OutcomeTable.Image.EMPTY, List.of(), List.of());
   private static final byte[] ENTRY_VALUE = {};
 
   private final int partitionId;
-private final StorageSession storage;
+  private final StorageSession storage;
   private final Map<TransactionId, Effect.Prepare> preparedById = new LinkedHashMap<>();
   private final Map<byte[], Tombstone> tombstonesByRowKey = KeyMap.createMap();
   private final OutcomeTable outcomes;
-  
-/** Entries in other partitions that this partition's rows no longer hold, oldest first. */
-private final ArrayList<byte[]> staleEntryKeys;
 
-private Fence fence;
+  /** Entries in other partitions that this partition's rows no longer hold, oldest first. */
+  private final ArrayList<byte[]> staleEntryKeys;
+
+  private Fence fence;
 
   /** {@code serializedState} is a value of {@link #serialize}, or null for a new partition. */
-  public PartitionState(int partitionId, StorageSession storage, byte @Nullable [] serializedState) {
-this.partitionId = partitionId;
+  public PartitionState(
+      int partitionId, StorageSession storage, byte @Nullable [] serializedState) {
+    this.partitionId = partitionId;
     this.storage = storage;
     Image image =
         serializedState == null
             ? INITIAL_IMAGE
             : PartitionFormat.IMAGE_CODEC.decode(serializedState);
     fence = image.fence;
-staleEntryKeys = new ArrayList<>(image.staleEntryKeys);
+    staleEntryKeys = new ArrayList<>(image.staleEntryKeys);
     outcomes = new OutcomeTable(image.outcomes);
     image.prepared.forEach(prepare -> preparedById.put(prepare.id(), prepare));
     image.tombstones.forEach(this::putTombstone);
@@ -70,7 +70,8 @@ staleEntryKeys = new ArrayList<>(image.staleEntryKeys);
             fence,
             List.copyOf(getPrepared()),
             outcomes.createImage(),
-            List.copyOf(getTombstones()), staleEntryKeys));
+            List.copyOf(getTombstones()),
+            staleEntryKeys));
   }
 
   public Fence getFence() {
@@ -90,10 +91,10 @@ staleEntryKeys = new ArrayList<>(image.staleEntryKeys);
   }
 
   public List<byte[]> getStaleEntryKeys() {
-return staleEntryKeys;
-}
+    return staleEntryKeys;
+  }
 
-public @Nullable Tombstone findTombstone(byte[] rowKey) {
+  public @Nullable Tombstone findTombstone(byte[] rowKey) {
     return tombstonesByRowKey.isEmpty() ? null : tombstonesByRowKey.get(rowKey);
   }
 
@@ -101,9 +102,7 @@ public @Nullable Tombstone findTombstone(byte[] rowKey) {
   public boolean hasWorkBelow(long catalogVersion) {
     return getPrepared().stream().anyMatch(prepare -> prepare.catalogVersion() < catalogVersion)
         || getTombstones().stream()
-            .anyMatch(
-                tombstone ->
-                     tombstone.catalogVersion() < catalogVersion);
+            .anyMatch(tombstone -> tombstone.catalogVersion() < catalogVersion);
   }
 
   public void apply(Effect effect) {
@@ -116,11 +115,11 @@ public @Nullable Tombstone findTombstone(byte[] rowKey) {
       case Effect.Resolve resolve -> applyOutcome(resolve);
       case Effect.Mutate mutate -> applyMutation(mutate.mutation(), mutate.timestamp());
       case Effect.Cleanup cleanup -> {
-cleanup.tombstoneKeys().forEach(tombstonesByRowKey::remove);
-cleanup.keys().forEach(this::removeKey);
-cleanup.ranges().forEach(range -> storage.deleteRange(range.startKey(), range.endKey()));
-}
-case Effect.ForgetStaleEntries(int count) -> staleEntryKeys.subList(0, count).clear();
+        cleanup.tombstoneKeys().forEach(tombstonesByRowKey::remove);
+        cleanup.keys().forEach(this::removeKey);
+        cleanup.ranges().forEach(range -> storage.deleteRange(range.startKey(), range.endKey()));
+      }
+      case Effect.ForgetStaleEntries(int count) -> staleEntryKeys.subList(0, count).clear();
       case Effect.AdvanceFence advance -> fence = fence.advanceTo(advance.fence());
       case Effect.ForgetOutcomes forget -> outcomes.forgetOutcomes(forget);
       case Effect.ComputeChecksum _ -> {}
@@ -153,14 +152,14 @@ case Effect.ForgetStaleEntries(int count) -> staleEntryKeys.subList(0, count).cl
   }
 
   private void removeKey(byte[] key) {
-if (Keys.getPartitionId(key) == partitionId) {
-storage.delete(key);
-} else {
-staleEntryKeys.add(key);
-}
-}
+    if (Keys.getPartitionId(key) == partitionId) {
+      storage.delete(key);
+    } else {
+      staleEntryKeys.add(key);
+    }
+  }
 
-private void putTombstone(Tombstone tombstone) {
+  private void putTombstone(Tombstone tombstone) {
     tombstonesByRowKey.put(tombstone.rowKey(), tombstone);
   }
 }

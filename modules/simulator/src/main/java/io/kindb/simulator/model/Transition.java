@@ -16,7 +16,7 @@ final class Transition {
   private final List<RowState> rows;
   private final int callId;
   private final Set<Integer> changingColumns;
-private boolean inTransaction;
+  private boolean inTransaction;
 
   private Transition(
       ModelSchema schema, ModelState before, int callId, Set<Integer> changingColumns) {
@@ -47,8 +47,7 @@ private boolean inTransaction;
           outcome instanceof Outcome.NoRow ? observeAbsent(row) : setTag(row, tag);
       case Operation.SetReference update -> applySetReference(update, outcome);
       case Operation.Delete(int row) -> applyDelete(row, outcome);
-      case Operation.Transaction(List<Operation.Write> writes) ->
-          applyTransaction(writes, outcome);
+      case Operation.Transaction(List<Operation.Write> writes) -> applyTransaction(writes, outcome);
       case Operation.ReadRow(int row) ->
           outcome instanceof Outcome.RowFound found ? observeRow(row, found) : observeAbsent(row);
       case Operation.ListChildren list ->
@@ -61,17 +60,21 @@ private boolean inTransaction;
     };
   }
 
-  /** A transaction locks nothing before its commit, where only its final references need parents. */
-private boolean applyTransaction(List<Operation.Write> writes, Outcome outcome) {
-inTransaction = true;
-return writes.stream().allMatch(write -> applyOperation(write, outcome)) && hasNoOrphans();
-}
+  /**
+   * A transaction locks nothing before its commit, where only its final references need parents.
+   */
+  private boolean applyTransaction(List<Operation.Write> writes, Outcome outcome) {
+    inTransaction = true;
+    return writes.stream().allMatch(write -> applyOperation(write, outcome)) && hasNoOrphans();
+  }
 
-private boolean hasNoOrphans() {
-return listReferences().stream().allMatch(reference -> reference.action == Action.NONE || rows.get(reference.parent).isLive());
-}
+  private boolean hasNoOrphans() {
+    return listReferences().stream()
+        .allMatch(
+            reference -> reference.action == Action.NONE || rows.get(reference.parent).isLive());
+  }
 
-private boolean applyInsert(Operation.Insert insert, Outcome outcome) {
+  private boolean applyInsert(Operation.Insert insert, Outcome outcome) {
     int row = insert.row();
     if (outcome instanceof Outcome.DuplicateKey) {
       return rows.get(row).isLive();
@@ -121,11 +124,19 @@ private boolean applyInsert(Operation.Insert insert, Outcome outcome) {
     Action action = state.actions().get(schema.getColumn(row, slot));
     RowState child = rows.get(row);
     boolean joinsCascade = action == Action.CASCADE && isInsert;
-boolean acceptsDoomedParent = parent != NO_ROW && parent != row && rows.get(parent).isDoomed() && (joinsCascade || action == Action.SET_NULL);
-if (!acceptsDoomedParent) {
+    boolean acceptsDoomedParent =
+        parent != NO_ROW
+            && parent != row
+            && rows.get(parent).isDoomed()
+            && (joinsCascade || action == Action.SET_NULL);
+    if (!acceptsDoomedParent) {
       rows.set(row, child.isLive() ? child.withReference(slot, parent, NO_ROW) : child);
-      return inTransaction || parent == NO_ROW || parent == row || action == Action.NONE || rows.get(parent).isLive();
-}
+      return inTransaction
+          || parent == NO_ROW
+          || parent == row
+          || action == Action.NONE
+          || rows.get(parent).isLive();
+    }
     rows.set(
         row,
         joinsCascade || child.isDoomed()

@@ -120,7 +120,10 @@ public final class ClusterRun {
         () ->
             countBacklog(
                     backlog ->
-                        backlog.preparedCount() + backlog.tombstoneCount() + backlog.outcomeCount() + backlog.staleEntryCount())
+                        backlog.preparedCount()
+                            + backlog.tombstoneCount()
+                            + backlog.outcomeCount()
+                            + backlog.staleEntryCount())
                 == 0,
         CASCADE_DEADLINE_MILLIS);
     SimulatedConnection connection =
