@@ -30,7 +30,7 @@ import java.util.Optional;
  * over all partitions.
  */
 final class Backfiller implements PageProcessor {
-  private static final int MAX_BUFFERED_BYTES = 4 << 20;
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
   /** A row as it was scanned. */
   private record ScannedRow(byte[] key, long version, List<byte[]> entryKeys) {}
@@ -77,9 +77,9 @@ final class Backfiller implements PageProcessor {
 
   @Override
   public Promise<Unit> flush() {
-    List<List<byte[]>> batches = PartitionAccess.splitIntoBatches(entryKeys, key -> key);
-    return Tasks.runForEach(batches, PartitionAccess.REQUEST_CONCURRENCY, this::writeEntries)
-        .then(_ -> Tasks.runForEach(pages, ScanWorker.PAGE_CONCURRENCY, this::recheckPage));
+    int concurrency = PartitionAccess.computeConcurrency(pages.size(), pages.stream().mapToInt(List::size).sum());
+ return PartitionAccess.runInBatches(entryKeys, key -> key, this::writeEntries)
+        .then(_ -> Tasks.runForEach(pages, concurrency, this::recheckPage));
   }
 
   private ScannedRow bufferRow(Row row) {

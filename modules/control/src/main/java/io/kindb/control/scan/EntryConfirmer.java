@@ -32,9 +32,7 @@ record EntryConfirmer(PartitionAccess access, TableSchema table) {
     var rows = new ArrayList<Row>();
     var staleEntryKeys = new ArrayList<byte[]>();
     var responses = new ArrayList<PartitionResponse.Rows>();
-    return Tasks.runForEach(
-            PartitionAccess.splitIntoBatches(entryKeys, this::getRowKey),
-            PartitionAccess.REQUEST_CONCURRENCY,
+    return PartitionAccess.runInBatches(entryKeys, this::getRowKey,
             batch ->
                 access
                     .getRows(batch.stream().map(this::getRowKey).toList())

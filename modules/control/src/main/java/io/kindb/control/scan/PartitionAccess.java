@@ -1,4 +1,5 @@
 package io.kindb.control.scan;
+import java.util.HashMap;
 
 import io.kindb.catalog.Keys;
 import io.kindb.control.async.Tasks;
@@ -34,7 +35,10 @@ import java.util.function.Supplier;
  */
 final class PartitionAccess {
   /** The keys of one request. A partition's event loop handles that many in about a millisecond. */
-  static final int PAGE_SIZE = 512;
+  static final int PAGE_SIZE = 256;
+
+  /** Bounds the work that a foreground request finds queued ahead of it; see journal/backfill.md. */
+  private static final int MAX_KEYS_IN_PROGRESS = 128;
 
   static final int REQUEST_CONCURRENCY = 16;
   private static final int MAX_ATTEMPT_COUNT = 40;
@@ -59,20 +63,29 @@ final class PartitionAccess {
     return new Cursor(Keys.getPartitionId(startKey), startKey);
   }
 
-  /** Splits {@code elements} into key-ordered batches of at most a page and one partition each. */
-  static <T> List<List<T>> splitIntoBatches(Collection<T> elements, Function<T, byte[]> keyGetter) {
+  /** Returns how many of {@code batchCount} batches, of {@code keyCount} keys in all, may run at once. */
+  static int computeConcurrency(int batchCount, int keyCount) {
+    return Math.max(1, MAX_KEYS_IN_PROGRESS * batchCount / Math.max(1, keyCount));
+  }
+
+  /** Runs {@code task} on key-ordered batches of one partition each, with few keys in progress. */
+  static <T> Promise<Unit> runInBatches(Collection<T> elements, Function<T, byte[]> keyGetter, Function<List<T>, Promise<Unit>> task) {
     var batches = new ArrayList<List<T>>();
-    int partitionId = 0;
-    for (T element :
-        elements.stream().sorted(Comparator.comparing(keyGetter, Bytes.ORDER)).toList()) {
-      int elementPartitionId = Keys.getPartitionId(keyGetter.apply(element));
-      if (elementPartitionId != partitionId || batches.getLast().size() == PAGE_SIZE) {
-        batches.add(new ArrayList<>());
-        partitionId = elementPartitionId;
+    var openBatches = new HashMap<Integer, List<T>>();
+    for (T element : elements) {
+      List<T> batch = openBatches.get(Keys.getPartitionId(keyGetter.apply(element)));
+      if (batch == null || batch.size() == MAX_KEYS_IN_PROGRESS) {
+        batch = new ArrayList<>();
+        batches.add(batch);
+        openBatches.put(Keys.getPartitionId(keyGetter.apply(element)), batch);
       }
-      batches.getLast().add(element);
+      batch.add(element);
     }
-    return batches;
+    int concurrency = computeConcurrency(batches.size(), elements.size());
+    return Tasks.runForEach(batches, concurrency, batch -> {
+      batch.sort(Comparator.comparing(keyGetter, Bytes.ORDER));
+      return task.apply(batch);
+    });
   }
 
   Promise<Page> scanRows(int tableId, Cursor cursor) {
@@ -108,9 +121,7 @@ final class PartitionAccess {
   }
 
   Promise<Unit> removeEntries(List<byte[]> entryKeys) {
-    return Tasks.runForEach(
-        splitIntoBatches(entryKeys, key -> key),
-        REQUEST_CONCURRENCY,
+    return runInBatches(entryKeys, key -> key,
         batch ->
             send(
                     Keys.getPartitionId(batch.getFirst()),

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * key column, which tells a row that an earlier attempt copied from a duplicate key.
  */
 final class RowCopier implements PageProcessor {
-  private static final int MAX_BUFFERED_BYTES = 4 << 20;
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
   private final PartitionAccess access;
   private final TableSchema source;
@@ -72,9 +72,7 @@ final class RowCopier implements PageProcessor {
 
   @Override
   public Promise<Unit> flush() {
-    return Tasks.runForEach(
-        PartitionAccess.splitIntoBatches(rowsByKey.values(), Row::key),
-        PartitionAccess.REQUEST_CONCURRENCY,
+    return PartitionAccess.runInBatches(rowsByKey.values(), Row::key,
         this::insertRows);
   }
 

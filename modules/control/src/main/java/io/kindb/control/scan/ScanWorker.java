@@ -1,4 +1,6 @@
 package io.kindb.control.scan;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
 
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -20,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /** Executes the {@link ScanTask}s that are sent to one event loop. */
 public final class ScanWorker {
-  /** The pages in progress, which bounds the time that a foreground request queues behind them. */
-  static final int PAGE_CONCURRENCY = 4;
+  /** The partitions that are read at once, as long as each has less than a page. */
+  private static final int READER_COUNT = 8;
 
   private static final long TASK_DURATION_MILLIS = 500;
   private static final long CATALOG_TIMEOUT_MILLIS = 2_000;
@@ -65,33 +67,24 @@ public final class ScanWorker {
   private Promise<List<Cursor>> processCursors(PageProcessor processor, List<Cursor> cursors) {
     long deadlineMillis = gateway.loop().getMonotonicMillis() + TASK_DURATION_MILLIS;
     var queue = new ArrayDeque<>(cursors);
+    BooleanSupplier finished = () -> queue.isEmpty() || processor.isBufferFull() || gateway.loop().getMonotonicMillis() >= deadlineMillis;
+    boolean resumed = cursors.getFirst().startKey().length > 0;
     var readers = new ArrayList<Promise<Unit>>();
-    for (int count = 0; count < PAGE_CONCURRENCY; count++) {
-      readers.add(
-          Promise.repeatWhile(
-              () -> {
-                if (queue.isEmpty()
-                    || processor.isBufferFull()
-                    || gateway.loop().getMonotonicMillis() >= deadlineMillis) {
-                  return Promise.of(false);
-                }
-                return processor
-                    .processPage(queue.removeFirst())
-                    .then(
-                        next -> {
-                          next.ifPresent(queue::addFirst);
-                          return yieldToForeground();
-                        });
-              }));
+    for (int index = 0; index < (resumed ? 1 : READER_COUNT); index++) {
+      readers.add(runReader(processor, queue, finished, index == 0));
     }
     return Promise.all(readers).then(_ -> processor.flush()).map(_ -> List.copyOf(queue));
   }
 
-  /** Lets the loop poll its connections before the next page. Yields true. */
-  private Promise<Boolean> yieldToForeground() {
-    var resumed = new Promise<Boolean>();
-    gateway.loop().executeNextTurn(() -> resumed.complete(true));
-    return resumed;
+  /** Only one reader continues after a full page, so that foreground requests queue behind one. */
+  private static Promise<Unit> runReader(PageProcessor processor, Deque<Cursor> queue, BooleanSupplier finished, boolean readsFullPages) {
+    return Promise.repeatWhile(() ->
+        finished.getAsBoolean()
+            ? Promise.of(false)
+            : processor.processPage(queue.removeFirst()).map(next -> {
+                next.ifPresent(queue::addFirst);
+                return readsFullPages || next.isEmpty();
+              }));
   }
 
   private PageProcessor createProcessor(ScanTask task) {
