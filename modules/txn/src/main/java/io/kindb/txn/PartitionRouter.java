@@ -31,10 +31,16 @@ public final class PartitionRouter {
   private List<PartitionRoute> activeRoutes = new ArrayList<>();
 
   private boolean sweepScheduled;
+ private long requestCount;
 
   public PartitionRouter(EventLoop loop, ClusterView cluster) {
     this.loop = loop;
     this.cluster = cluster;
+  }
+
+  /** Returns how many requests have been passed to {@code send}. */
+  public long getRequestCount() {
+    return requestCount;
   }
 
   /** Sends {@code request} with the default timeout. */
@@ -48,6 +54,7 @@ public final class PartitionRouter {
    */
   public Promise<PartitionResponse> send(
       int partitionId, PartitionRequest request, long deadlineMillis) {
+ requestCount++;
     PartitionRoute route = getRoute(partitionId);
     if (!route.active) {
       route.active = true;

@@ -34,7 +34,10 @@ public final class JobRunner {
   private static final long IDLE_WAIT_MILLIS = 60_000;
   private static final long CHECKPOINT_INTERVAL_MILLIS = 2_000;
 
-  private final Gateway gateway;
+  /** In a job's progress, a pass over the data counts as this many versions. */
+ private static final double WORK_WEIGHT = 20;
+
+ private final Gateway gateway;
   private final Leadership leadership;
   private final PartitionBroadcast broadcast;
   private @Nullable WorkCoordinator runningWork;
@@ -86,15 +89,10 @@ public final class JobRunner {
     long version = leadership.getState().getCatalogVersion();
     return broadcast
         .rollOutVersion(version)
-        .then(_ -> whileLeading(() -> runWorks(getJob().getStep().works(), getJob().progress())))
+        .then(_ -> leadership.runIfActive(() -> runWorks(getJob().getStep().works(), getJob().progress())))
         .then(
-            _ -> whileLeading(() -> getJob().isAtLastStep() ? finishJob(version) : Promise.done()))
+            _ -> leadership.runIfActive(() -> getJob().isAtLastStep() ? finishJob(version) : Promise.done()))
         .then(_ -> leadership.propose(new MetadataCommand.CompleteStep(version)));
-  }
-
-  /** Once the leadership has ended, another leader may have changed or finished the job. */
-  private Promise<Unit> whileLeading(Supplier<Promise<Unit>> action) {
-    return leadership.waitUntil(() -> true, 0).then(_ -> action.get());
   }
 
   private Promise<Unit> runWorks(List<Work> works, WorkProgress progress) {
@@ -113,7 +111,7 @@ public final class JobRunner {
         .runWork()
         .then(
             _ ->
-                whileLeading(
+                leadership.runIfActive(
                     () -> {
                       runningWork = null;
                       backfillInterrupted |=
@@ -180,20 +178,20 @@ public final class JobRunner {
     };
   }
 
-  /** Weighs a pass over the data as twenty versions. */
+  
   private double computeProgress(Job job) {
-    double workWeight = 20;
+    
     double total = 0;
     double completed = 0;
     for (int index = 0; index < job.steps().size(); index++) {
-      double weight = 1 + workWeight * job.steps().get(index).works().size();
+      double weight = 1 + WORK_WEIGHT * job.steps().get(index).works().size();
       total += weight;
       completed += index < job.stepIndex() ? weight : 0;
     }
     if (runningWork != null) {
       double partitionCount = leadership.getState().image().topology().getPartitionCount();
       completed +=
-          workWeight
+          WORK_WEIGHT
               * (runningWorkIndex
                   + runningWork.getCompletedPartitionIds().cardinality() / partitionCount);
     }

@@ -49,17 +49,8 @@ public final class JobSubmitter implements SchemaChanger {
 
   @Override
   public Promise<Boolean> cancelChange(long jobId) {
-    return send(new MetadataRequest.CancelJob(jobId), SqlState.SERIALIZATION_FAILURE)
+    return client.sendForStatement(new MetadataRequest.CancelJob(jobId), SqlState.SERIALIZATION_FAILURE)
         .map(MetadataResponse.Done.class::isInstance);
-  }
-
-  private Promise<MetadataResponse> send(MetadataRequest request, SqlState stateIfUnreachable) {
-    return client
-        .send(request)
-        .recover(
-            _ ->
-                Promise.failed(
-                    new SqlException(stateIfUnreachable, "the metadata group is unavailable")));
   }
 
   /** One statement. Each method yields true if the statement must queue and be bound again. */
@@ -80,7 +71,7 @@ public final class JobSubmitter implements SchemaChanger {
       if (cancellation.isDone()) {
         return Promise.failed(JobQueue.createCancellationError());
       }
-      return send(new MetadataRequest.AcquireTurn(requestId), SqlState.SERIALIZATION_FAILURE)
+      return client.sendForStatement(new MetadataRequest.AcquireTurn(requestId), SqlState.SERIALIZATION_FAILURE)
           .then(
               response ->
                   response instanceof MetadataResponse.TurnGranted(long version)
@@ -110,7 +101,7 @@ public final class JobSubmitter implements SchemaChanger {
     }
 
     private Promise<Boolean> startJob(JobHeader header, List<Step> steps) {
-      return send(
+      return client.sendForStatement(
               new MetadataRequest.StartJob(header, steps), SqlState.STATEMENT_COMPLETION_UNKNOWN)
           .then(
               response -> {
@@ -133,7 +124,7 @@ public final class JobSubmitter implements SchemaChanger {
     }
 
     private Promise<Optional<JobResult>> pollJob(long jobId) {
-      return send(new MetadataRequest.AwaitJob(jobId), SqlState.STATEMENT_COMPLETION_UNKNOWN)
+      return client.sendForStatement(new MetadataRequest.AwaitJob(jobId), SqlState.STATEMENT_COMPLETION_UNKNOWN)
           .map(
               response ->
                   switch (response) {

@@ -1,4 +1,5 @@
 package io.kindb.control.job;
+import io.kindb.control.scan.Pace;
 
 import io.kindb.control.async.Tasks;
 import io.kindb.control.image.Member;
@@ -26,6 +27,7 @@ final class WorkCoordinator {
   private static final long FIRST_TASK_TIMEOUT_MILLIS = 5_000;
   private static final long MAX_TASK_TIMEOUT_MILLIS = 60_000;
   private static final long RETRY_DELAY_MILLIS = 100;
+ private static final long IDLE_MILLIS = 1_500;
 
   private record Worker(int nodeId, int loopIndex) {}
 
@@ -37,6 +39,7 @@ final class WorkCoordinator {
   private final BitSet completedPartitionIds;
   private @Nullable JobError error;
   private boolean interrupted;
+ private long lastForegroundMillis;
 
   WorkCoordinator(Gateway gateway, Leadership leadership, Work work, BitSet completedPartitionIds) {
     this.gateway = gateway;
@@ -45,6 +48,7 @@ final class WorkCoordinator {
     this.completedPartitionIds = completedPartitionIds;
     broadcast = new PartitionBroadcast(leadership, gateway.router());
     catalogVersion = leadership.getState().getCatalogVersion();
+ lastForegroundMillis = gateway.loop().getMonotonicMillis();
   }
 
   /** Completes when the work is done, has found an error, or the job was cancelled. */
@@ -100,7 +104,7 @@ final class WorkCoordinator {
               if (cursors.isEmpty() || isStopped()) {
                 return Promise.of(false);
               }
-              var task = new ScanTask(catalogVersion, work, List.copyOf(cursors));
+              var task = new ScanTask(catalogVersion, work, selectPace(), List.copyOf(cursors));
               return gateway
                   .loop()
                   .getMessenger()
@@ -118,7 +122,8 @@ final class WorkCoordinator {
       error = error == null ? result.error() : error;
       return false;
     }
-    cursors.forEach(cursor -> completedPartitionIds.set(cursor.partitionId()));
+    if (result.foregroundActive()) { lastForegroundMillis = gateway.loop().getMonotonicMillis(); }
+ cursors.forEach(cursor -> completedPartitionIds.set(cursor.partitionId()));
     cursors.clear();
     cursors.addAll(result.remainingCursors());
     cursors.forEach(cursor -> completedPartitionIds.clear(cursor.partitionId()));
@@ -131,6 +136,11 @@ final class WorkCoordinator {
         .sleep(RETRY_DELAY_MILLIS)
         .then(_ -> broadcast.findLeaders(cursors.stream().map(Cursor::partitionId).toList()))
         .then(_ -> distributeCursors(cursors, timeoutMillis));
+  }
+
+  /** Entries go to all partitions, so all workers yield while any of them sees foreground traffic. */
+  private Pace selectPace() {
+    return gateway.loop().getMonotonicMillis() - lastForegroundMillis < IDLE_MILLIS ? Pace.YIELDING : Pace.FULL_SPEED;
   }
 
   private boolean isStopped() {

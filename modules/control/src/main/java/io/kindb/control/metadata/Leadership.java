@@ -61,6 +61,11 @@ public final class Leadership {
         .then(satisfied -> ended ? Promise.failed(createEndedException()) : Promise.of(satisfied));
   }
 
+  /** Calls {@code action}, unless the leadership has ended and the state is another leader's. */
+  public Promise<Unit> runIfActive(Supplier<Promise<Unit>> action) {
+    return ended ? Promise.failed(createEndedException()) : action.get();
+  }
+
   /** Completes after {@code delayMillis}. */
   public Promise<Unit> sleep(long delayMillis) {
     return waitUntil(() -> false, delayMillis).map(_ -> Unit.VALUE);

@@ -58,13 +58,7 @@ final class PollingInspector implements ClusterInspector {
 
   @Override
   public Promise<List<SchemaChangeStatus>> listSchemaChanges() {
-    return client
-        .send(new MetadataRequest.ListJobs())
-        .recover(
-            _ ->
-                Promise.failed(
-                    new SqlException(
-                        SqlState.SERIALIZATION_FAILURE, "the metadata group is unavailable")))
+    return client.sendForStatement(new MetadataRequest.ListJobs(), SqlState.SERIALIZATION_FAILURE)
         .map(response -> ((MetadataResponse.Jobs) response).jobs());
   }
 

@@ -30,8 +30,6 @@ import java.util.Optional;
  * over all partitions.
  */
 final class Backfiller implements PageProcessor {
-  private static final int MAX_BUFFERED_BYTES = 1 << 20;
-
   /** A row as it was scanned. */
   private record ScannedRow(byte[] key, long version, List<byte[]> entryKeys) {}
 
@@ -72,13 +70,13 @@ final class Backfiller implements PageProcessor {
 
   @Override
   public boolean isBufferFull() {
-    return bufferedBytes >= MAX_BUFFERED_BYTES;
+    return bufferedBytes >= access.getPace().bufferBytes;
   }
 
   @Override
   public Promise<Unit> flush() {
-    int concurrency = PartitionAccess.computeConcurrency(pages.size(), pages.stream().mapToInt(List::size).sum());
- return PartitionAccess.runInBatches(entryKeys, key -> key, this::writeEntries)
+    int concurrency = access.computeConcurrency(pages.size(), pages.stream().mapToInt(List::size).sum());
+ return access.runInBatches(entryKeys, key -> key, this::writeEntries)
         .then(_ -> Tasks.runForEach(pages, concurrency, this::recheckPage));
   }
 

@@ -32,7 +32,7 @@ record EntryConfirmer(PartitionAccess access, TableSchema table) {
     var rows = new ArrayList<Row>();
     var staleEntryKeys = new ArrayList<byte[]>();
     var responses = new ArrayList<PartitionResponse.Rows>();
-    return PartitionAccess.runInBatches(entryKeys, this::getRowKey,
+    return access.runInBatches(entryKeys, this::getRowKey,
             batch ->
                 access
                     .getRows(batch.stream().map(this::getRowKey).toList())

@@ -37,17 +37,15 @@ final class PartitionAccess {
   /** The keys of one request. A partition's event loop handles that many in about a millisecond. */
   static final int PAGE_SIZE = 256;
 
-  /** Bounds the work that a foreground request finds queued ahead of it; see journal/backfill.md. */
-  private static final int MAX_KEYS_IN_PROGRESS = 128;
 
   static final int REQUEST_CONCURRENCY = 16;
   private static final int MAX_ATTEMPT_COUNT = 40;
   private static final long RETRY_DELAY_MILLIS = 25;
 
   private final Gateway gateway;
-  private final FenceTag tag;
+  private final FenceTag tag; private final Pace pace; private final long initialRouterRequestCount; private long requestCount;
 
-  PartitionAccess(Gateway gateway, long catalogVersion) {
+  PartitionAccess(Gateway gateway, long catalogVersion, Pace pace) { this.pace = pace; initialRouterRequestCount = gateway.router().getRequestCount();
     this.gateway = gateway;
     tag = FenceTag.forTransaction(catalogVersion);
   }
@@ -64,17 +62,17 @@ final class PartitionAccess {
   }
 
   /** Returns how many of {@code batchCount} batches, of {@code keyCount} keys in all, may run at once. */
-  static int computeConcurrency(int batchCount, int keyCount) {
-    return Math.max(1, MAX_KEYS_IN_PROGRESS * batchCount / Math.max(1, keyCount));
+  int computeConcurrency(int batchCount, int keyCount) {
+    return Math.max(1, pace.keysInProgress * batchCount / Math.max(1, keyCount));
   }
 
   /** Runs {@code task} on key-ordered batches of one partition each, with few keys in progress. */
-  static <T> Promise<Unit> runInBatches(Collection<T> elements, Function<T, byte[]> keyGetter, Function<List<T>, Promise<Unit>> task) {
+  <T> Promise<Unit> runInBatches(Collection<T> elements, Function<T, byte[]> keyGetter, Function<List<T>, Promise<Unit>> task) {
     var batches = new ArrayList<List<T>>();
     var openBatches = new HashMap<Integer, List<T>>();
     for (T element : elements) {
       List<T> batch = openBatches.get(Keys.getPartitionId(keyGetter.apply(element)));
-      if (batch == null || batch.size() == MAX_KEYS_IN_PROGRESS) {
+      if (batch == null || batch.size() == Math.min(PAGE_SIZE, pace.keysInProgress)) {
         batch = new ArrayList<>();
         batches.add(batch);
         openBatches.put(Keys.getPartitionId(keyGetter.apply(element)), batch);
@@ -86,6 +84,13 @@ final class PartitionAccess {
       batch.sort(Comparator.comparing(keyGetter, Bytes.ORDER));
       return task.apply(batch);
     });
+  }
+
+  Pace getPace() { return pace; }
+
+  /** Returns how many requests the loop has sent for others since this object was created. */
+  long countForegroundRequests() {
+    return gateway.router().getRequestCount() - initialRouterRequestCount - requestCount;
   }
 
   Promise<Page> scanRows(int tableId, Cursor cursor) {
@@ -175,7 +180,8 @@ final class PartitionAccess {
                     }));
   }
 
-  private <T> Promise<T> retry(int attemptNumber, Supplier<Promise<Optional<T>>> attempt) {
+  /** Each attempt sends one request. */
+ private <T> Promise<T> retry(int attemptNumber, Supplier<Promise<Optional<T>>> attempt) { requestCount++;
     return attempt
         .get()
         .then(

@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * key column, which tells a row that an earlier attempt copied from a duplicate key.
  */
 final class RowCopier implements PageProcessor {
-  private static final int MAX_BUFFERED_BYTES = 1 << 20;
-
   private final PartitionAccess access;
   private final TableSchema source;
   private final TableSchema target;
@@ -67,12 +65,12 @@ final class RowCopier implements PageProcessor {
 
   @Override
   public boolean isBufferFull() {
-    return bufferedBytes >= MAX_BUFFERED_BYTES;
+    return bufferedBytes >= access.getPace().bufferBytes;
   }
 
   @Override
   public Promise<Unit> flush() {
-    return PartitionAccess.runInBatches(rowsByKey.values(), Row::key,
+    return access.runInBatches(rowsByKey.values(), Row::key,
         this::insertRows);
   }
 

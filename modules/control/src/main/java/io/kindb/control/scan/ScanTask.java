@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param catalogVersion the version that is rolled out, and that tags every request
  */
-public record ScanTask(long catalogVersion, Work work, List<Cursor> cursors) {
+public record ScanTask(long catalogVersion, Work work, Pace pace, List<Cursor> cursors) {
   /** The shard selects the event loop. The call fails if the task was interrupted. */
   public static final Service<ScanTask, Result> SERVICE =
       new Service<>(43, RecordCodec.create(ScanTask.class), RecordCodec.create(Result.class));
@@ -20,6 +20,10 @@ public record ScanTask(long catalogVersion, Work work, List<Cursor> cursors) {
   /** The first key of a partition that has not been processed; empty for its start. */
   public record Cursor(int partitionId, byte[] startKey) {}
 
-  /** The cursors of the unfinished partitions, or the reason why the change must be rolled back. */
-  public record Result(List<Cursor> remainingCursors, @Nullable JobError error) {}
+  /**
+   * The cursors of the unfinished partitions, or the reason why the change must be rolled back.
+   *
+   * @param foregroundActive whether the event loop also served clients or cascades meanwhile
+   */
+  public record Result(List<Cursor> remainingCursors, boolean foregroundActive, @Nullable JobError error) {}
 }

@@ -22,7 +22,10 @@ import org.slf4j.LoggerFactory;
 
 /** Executes the {@link ScanTask}s that are sent to one event loop. */
 public final class ScanWorker {
-  /** The partitions that are read at once, as long as each has less than a page. */
+  /** Tolerates a client that only polls the job's progress. */
+  private static final int IDLE_REQUEST_COUNT = 5;
+
+  /** The partitions that are read at once; when yielding, only while each has less than a page. */
   private static final int READER_COUNT = 8;
 
   private static final long TASK_DURATION_MILLIS = 500;
@@ -44,15 +47,16 @@ public final class ScanWorker {
   }
 
   private Promise<ScanTask.Result> executeTask(ScanTask task) {
+ var access = new PartitionAccess(gateway, task.catalogVersion(), task.pace());
     return fetcher
         .waitForCatalog(gateway.loop(), task.catalogVersion(), CATALOG_TIMEOUT_MILLIS)
-        .then(_ -> processCursors(createProcessor(task), task.cursors()))
-        .map(remainingCursors -> new ScanTask.Result(remainingCursors, null))
+        .then(_ -> processCursors(createProcessor(task, access), task))
+        .map(remainingCursors -> new ScanTask.Result(remainingCursors, access.countForegroundRequests() > IDLE_REQUEST_COUNT, null))
         .recover(
             failure ->
                 failure instanceof UnreachableException
                     ? Promise.failed(failure)
-                    : Promise.of(new ScanTask.Result(List.of(), convertFailure(failure))));
+                    : Promise.of(new ScanTask.Result(List.of(), false, convertFailure(failure))));
   }
 
   /** An unexpected failure would recur on every retry, so it also rolls the change back. */
@@ -64,19 +68,20 @@ public final class ScanWorker {
     return JobError.of(new SqlException(SqlState.INTERNAL_ERROR, failure.toString()));
   }
 
-  private Promise<List<Cursor>> processCursors(PageProcessor processor, List<Cursor> cursors) {
+  private Promise<List<Cursor>> processCursors(PageProcessor processor, ScanTask task) {
     long deadlineMillis = gateway.loop().getMonotonicMillis() + TASK_DURATION_MILLIS;
-    var queue = new ArrayDeque<>(cursors);
+    var queue = new ArrayDeque<>(task.cursors());
     BooleanSupplier finished = () -> queue.isEmpty() || processor.isBufferFull() || gateway.loop().getMonotonicMillis() >= deadlineMillis;
-    boolean resumed = cursors.getFirst().startKey().length > 0;
+    boolean yielding = task.pace() == Pace.YIELDING;
+ int readerCount = yielding && queue.getFirst().startKey().length > 0 ? 1 : READER_COUNT;
     var readers = new ArrayList<Promise<Unit>>();
-    for (int index = 0; index < (resumed ? 1 : READER_COUNT); index++) {
-      readers.add(runReader(processor, queue, finished, index == 0));
+    for (int index = 0; index < readerCount; index++) {
+      readers.add(runReader(processor, queue, finished, index == 0 || !yielding));
     }
     return Promise.all(readers).then(_ -> processor.flush()).map(_ -> List.copyOf(queue));
   }
 
-  /** Only one reader continues after a full page, so that foreground requests queue behind one. */
+  /** Processes pages one after another; without {@code readsFullPages}, up to the first full one. */
   private static Promise<Unit> runReader(PageProcessor processor, Deque<Cursor> queue, BooleanSupplier finished, boolean readsFullPages) {
     return Promise.repeatWhile(() ->
         finished.getAsBoolean()
@@ -87,12 +92,11 @@ public final class ScanWorker {
               }));
   }
 
-  private PageProcessor createProcessor(ScanTask task) {
+  private PageProcessor createProcessor(ScanTask task, PartitionAccess access) {
     Schema schema = fetcher.getSchemas().findSchema(task.catalogVersion());
     if (schema == null) {
       throw new UnreachableException("this node lacks catalog version " + task.catalogVersion());
     }
-    var access = new PartitionAccess(gateway, task.catalogVersion());
     return switch (task.work()) {
       case Work.Backfill work ->
           new Backfiller(access, schema.getTable(work.tableId()), work.indexIds());
