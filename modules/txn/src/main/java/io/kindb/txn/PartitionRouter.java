@@ -31,7 +31,7 @@ public final class PartitionRouter {
   private List<PartitionRoute> activeRoutes = new ArrayList<>();
 
   private boolean sweepScheduled;
- private long requestCount;
+  private long requestCount;
 
   public PartitionRouter(EventLoop loop, ClusterView cluster) {
     this.loop = loop;
@@ -54,7 +54,7 @@ public final class PartitionRouter {
    */
   public Promise<PartitionResponse> send(
       int partitionId, PartitionRequest request, long deadlineMillis) {
- requestCount++;
+    requestCount++;
     PartitionRoute route = getRoute(partitionId);
     if (!route.active) {
       route.active = true;

@@ -20,7 +20,6 @@ import io.kindb.txn.Gateway;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +34,9 @@ public final class JobRunner {
   private static final long CHECKPOINT_INTERVAL_MILLIS = 2_000;
 
   /** In a job's progress, a pass over the data counts as this many versions. */
- private static final double WORK_WEIGHT = 20;
+  private static final double WORK_WEIGHT = 20;
 
- private final Gateway gateway;
+  private final Gateway gateway;
   private final Leadership leadership;
   private final PartitionBroadcast broadcast;
   private @Nullable WorkCoordinator runningWork;
@@ -89,9 +88,14 @@ public final class JobRunner {
     long version = leadership.getState().getCatalogVersion();
     return broadcast
         .rollOutVersion(version)
-        .then(_ -> leadership.runIfActive(() -> runWorks(getJob().getStep().works(), getJob().progress())))
         .then(
-            _ -> leadership.runIfActive(() -> getJob().isAtLastStep() ? finishJob(version) : Promise.done()))
+            _ ->
+                leadership.runIfActive(
+                    () -> runWorks(getJob().getStep().works(), getJob().progress())))
+        .then(
+            _ ->
+                leadership.runIfActive(
+                    () -> getJob().isAtLastStep() ? finishJob(version) : Promise.done()))
         .then(_ -> leadership.propose(new MetadataCommand.CompleteStep(version)));
   }
 
@@ -178,9 +182,8 @@ public final class JobRunner {
     };
   }
 
-  
   private double computeProgress(Job job) {
-    
+
     double total = 0;
     double completed = 0;
     for (int index = 0; index < job.steps().size(); index++) {

@@ -49,7 +49,8 @@ public final class JobSubmitter implements SchemaChanger {
 
   @Override
   public Promise<Boolean> cancelChange(long jobId) {
-    return client.sendForStatement(new MetadataRequest.CancelJob(jobId), SqlState.SERIALIZATION_FAILURE)
+    return client
+        .sendForStatement(new MetadataRequest.CancelJob(jobId), SqlState.SERIALIZATION_FAILURE)
         .map(MetadataResponse.Done.class::isInstance);
   }
 
@@ -71,7 +72,9 @@ public final class JobSubmitter implements SchemaChanger {
       if (cancellation.isDone()) {
         return Promise.failed(JobQueue.createCancellationError());
       }
-      return client.sendForStatement(new MetadataRequest.AcquireTurn(requestId), SqlState.SERIALIZATION_FAILURE)
+      return client
+          .sendForStatement(
+              new MetadataRequest.AcquireTurn(requestId), SqlState.SERIALIZATION_FAILURE)
           .then(
               response ->
                   response instanceof MetadataResponse.TurnGranted(long version)
@@ -101,7 +104,8 @@ public final class JobSubmitter implements SchemaChanger {
     }
 
     private Promise<Boolean> startJob(JobHeader header, List<Step> steps) {
-      return client.sendForStatement(
+      return client
+          .sendForStatement(
               new MetadataRequest.StartJob(header, steps), SqlState.STATEMENT_COMPLETION_UNKNOWN)
           .then(
               response -> {
@@ -124,7 +128,9 @@ public final class JobSubmitter implements SchemaChanger {
     }
 
     private Promise<Optional<JobResult>> pollJob(long jobId) {
-      return client.sendForStatement(new MetadataRequest.AwaitJob(jobId), SqlState.STATEMENT_COMPLETION_UNKNOWN)
+      return client
+          .sendForStatement(
+              new MetadataRequest.AwaitJob(jobId), SqlState.STATEMENT_COMPLETION_UNKNOWN)
           .map(
               response ->
                   switch (response) {

@@ -1,5 +1,4 @@
 package io.kindb.control.job;
-import io.kindb.control.scan.Pace;
 
 import io.kindb.control.async.Tasks;
 import io.kindb.control.image.Member;
@@ -7,6 +6,7 @@ import io.kindb.control.metadata.Job;
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.metadata.Leadership;
 import io.kindb.control.plan.Work;
+import io.kindb.control.scan.Pace;
 import io.kindb.control.scan.ScanTask;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.runtime.Promise;
@@ -27,7 +27,7 @@ final class WorkCoordinator {
   private static final long FIRST_TASK_TIMEOUT_MILLIS = 5_000;
   private static final long MAX_TASK_TIMEOUT_MILLIS = 60_000;
   private static final long RETRY_DELAY_MILLIS = 100;
- private static final long IDLE_MILLIS = 1_500;
+  private static final long IDLE_MILLIS = 1_500;
 
   private record Worker(int nodeId, int loopIndex) {}
 
@@ -39,7 +39,7 @@ final class WorkCoordinator {
   private final BitSet completedPartitionIds;
   private @Nullable JobError error;
   private boolean interrupted;
- private long lastForegroundMillis;
+  private long lastForegroundMillis;
 
   WorkCoordinator(Gateway gateway, Leadership leadership, Work work, BitSet completedPartitionIds) {
     this.gateway = gateway;
@@ -48,7 +48,7 @@ final class WorkCoordinator {
     this.completedPartitionIds = completedPartitionIds;
     broadcast = new PartitionBroadcast(leadership, gateway.router());
     catalogVersion = leadership.getState().getCatalogVersion();
- lastForegroundMillis = gateway.loop().getMonotonicMillis();
+    lastForegroundMillis = gateway.loop().getMonotonicMillis();
   }
 
   /** Completes when the work is done, has found an error, or the job was cancelled. */
@@ -122,8 +122,10 @@ final class WorkCoordinator {
       error = error == null ? result.error() : error;
       return false;
     }
-    if (result.foregroundActive()) { lastForegroundMillis = gateway.loop().getMonotonicMillis(); }
- cursors.forEach(cursor -> completedPartitionIds.set(cursor.partitionId()));
+    if (result.foregroundActive()) {
+      lastForegroundMillis = gateway.loop().getMonotonicMillis();
+    }
+    cursors.forEach(cursor -> completedPartitionIds.set(cursor.partitionId()));
     cursors.clear();
     cursors.addAll(result.remainingCursors());
     cursors.forEach(cursor -> completedPartitionIds.clear(cursor.partitionId()));
@@ -138,9 +140,13 @@ final class WorkCoordinator {
         .then(_ -> distributeCursors(cursors, timeoutMillis));
   }
 
-  /** Entries go to all partitions, so all workers yield while any of them sees foreground traffic. */
+  /**
+   * Entries go to all partitions, so all workers yield while any of them sees foreground traffic.
+   */
   private Pace selectPace() {
-    return gateway.loop().getMonotonicMillis() - lastForegroundMillis < IDLE_MILLIS ? Pace.YIELDING : Pace.FULL_SPEED;
+    return gateway.loop().getMonotonicMillis() - lastForegroundMillis < IDLE_MILLIS
+        ? Pace.YIELDING
+        : Pace.FULL_SPEED;
   }
 
   private boolean isStopped() {

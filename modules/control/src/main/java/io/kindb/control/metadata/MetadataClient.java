@@ -1,6 +1,4 @@
 package io.kindb.control.metadata;
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
 
 import io.kindb.control.async.Tasks;
 import io.kindb.control.image.ImageFetcher;

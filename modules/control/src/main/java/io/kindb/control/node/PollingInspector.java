@@ -1,6 +1,5 @@
 package io.kindb.control.node;
 
-import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.NodeStatus;
@@ -58,7 +57,8 @@ final class PollingInspector implements ClusterInspector {
 
   @Override
   public Promise<List<SchemaChangeStatus>> listSchemaChanges() {
-    return client.sendForStatement(new MetadataRequest.ListJobs(), SqlState.SERIALIZATION_FAILURE)
+    return client
+        .sendForStatement(new MetadataRequest.ListJobs(), SqlState.SERIALIZATION_FAILURE)
         .map(response -> ((MetadataResponse.Jobs) response).jobs());
   }
 

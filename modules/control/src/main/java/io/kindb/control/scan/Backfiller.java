@@ -75,8 +75,10 @@ final class Backfiller implements PageProcessor {
 
   @Override
   public Promise<Unit> flush() {
-    int concurrency = access.computeConcurrency(pages.size(), pages.stream().mapToInt(List::size).sum());
- return access.runInBatches(entryKeys, key -> key, this::writeEntries)
+    int concurrency =
+        access.computeConcurrency(pages.size(), pages.stream().mapToInt(List::size).sum());
+    return access
+        .runInBatches(entryKeys, key -> key, this::writeEntries)
         .then(_ -> Tasks.runForEach(pages, concurrency, this::recheckPage));
   }
 

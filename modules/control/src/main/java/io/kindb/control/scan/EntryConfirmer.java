@@ -4,7 +4,6 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
-import io.kindb.control.async.Tasks;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -32,7 +31,10 @@ record EntryConfirmer(PartitionAccess access, TableSchema table) {
     var rows = new ArrayList<Row>();
     var staleEntryKeys = new ArrayList<byte[]>();
     var responses = new ArrayList<PartitionResponse.Rows>();
-    return access.runInBatches(entryKeys, this::getRowKey,
+    return access
+        .runInBatches(
+            entryKeys,
+            this::getRowKey,
             batch ->
                 access
                     .getRows(batch.stream().map(this::getRowKey).toList())

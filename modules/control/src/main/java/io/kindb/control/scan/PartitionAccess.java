@@ -1,5 +1,4 @@
 package io.kindb.control.scan;
-import java.util.HashMap;
 
 import io.kindb.catalog.Keys;
 import io.kindb.control.async.Tasks;
@@ -24,6 +23,7 @@ import io.kindb.txn.Gateway;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -37,15 +37,19 @@ final class PartitionAccess {
   /** The keys of one request. A partition's event loop handles that many in about a millisecond. */
   static final int PAGE_SIZE = 256;
 
-
   static final int REQUEST_CONCURRENCY = 16;
   private static final int MAX_ATTEMPT_COUNT = 40;
   private static final long RETRY_DELAY_MILLIS = 25;
 
   private final Gateway gateway;
-  private final FenceTag tag; private final Pace pace; private final long initialRouterRequestCount; private long requestCount;
+  private final FenceTag tag;
+  private final Pace pace;
+  private final long initialRouterRequestCount;
+  private long requestCount;
 
-  PartitionAccess(Gateway gateway, long catalogVersion, Pace pace) { this.pace = pace; initialRouterRequestCount = gateway.router().getRequestCount();
+  PartitionAccess(Gateway gateway, long catalogVersion, Pace pace) {
+    this.pace = pace;
+    initialRouterRequestCount = gateway.router().getRequestCount();
     this.gateway = gateway;
     tag = FenceTag.forTransaction(catalogVersion);
   }
@@ -61,13 +65,19 @@ final class PartitionAccess {
     return new Cursor(Keys.getPartitionId(startKey), startKey);
   }
 
-  /** Returns how many of {@code batchCount} batches, of {@code keyCount} keys in all, may run at once. */
+  /**
+   * Returns how many of {@code batchCount} batches, of {@code keyCount} keys in all, may run at
+   * once.
+   */
   int computeConcurrency(int batchCount, int keyCount) {
     return Math.max(1, pace.keysInProgress * batchCount / Math.max(1, keyCount));
   }
 
   /** Runs {@code task} on key-ordered batches of one partition each, with few keys in progress. */
-  <T> Promise<Unit> runInBatches(Collection<T> elements, Function<T, byte[]> keyGetter, Function<List<T>, Promise<Unit>> task) {
+  <T> Promise<Unit> runInBatches(
+      Collection<T> elements,
+      Function<T, byte[]> keyGetter,
+      Function<List<T>, Promise<Unit>> task) {
     var batches = new ArrayList<List<T>>();
     var openBatches = new HashMap<Integer, List<T>>();
     for (T element : elements) {
@@ -80,13 +90,18 @@ final class PartitionAccess {
       batch.add(element);
     }
     int concurrency = computeConcurrency(batches.size(), elements.size());
-    return Tasks.runForEach(batches, concurrency, batch -> {
-      batch.sort(Comparator.comparing(keyGetter, Bytes.ORDER));
-      return task.apply(batch);
-    });
+    return Tasks.runForEach(
+        batches,
+        concurrency,
+        batch -> {
+          batch.sort(Comparator.comparing(keyGetter, Bytes.ORDER));
+          return task.apply(batch);
+        });
   }
 
-  Pace getPace() { return pace; }
+  Pace getPace() {
+    return pace;
+  }
 
   /** Returns how many requests the loop has sent for others since this object was created. */
   long countForegroundRequests() {
@@ -126,7 +141,9 @@ final class PartitionAccess {
   }
 
   Promise<Unit> removeEntries(List<byte[]> entryKeys) {
-    return runInBatches(entryKeys, key -> key,
+    return runInBatches(
+        entryKeys,
+        key -> key,
         batch ->
             send(
                     Keys.getPartitionId(batch.getFirst()),
@@ -181,7 +198,8 @@ final class PartitionAccess {
   }
 
   /** Each attempt sends one request. */
- private <T> Promise<T> retry(int attemptNumber, Supplier<Promise<Optional<T>>> attempt) { requestCount++;
+  private <T> Promise<T> retry(int attemptNumber, Supplier<Promise<Optional<T>>> attempt) {
+    requestCount++;
     return attempt
         .get()
         .then(

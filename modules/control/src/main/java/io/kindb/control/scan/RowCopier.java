@@ -7,7 +7,6 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
-import io.kindb.control.async.Tasks;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.integrity.RowEvaluator;
 import io.kindb.partition.protocol.Condition;
@@ -70,8 +69,7 @@ final class RowCopier implements PageProcessor {
 
   @Override
   public Promise<Unit> flush() {
-    return access.runInBatches(rowsByKey.values(), Row::key,
-        this::insertRows);
+    return access.runInBatches(rowsByKey.values(), Row::key, this::insertRows);
   }
 
   private Promise<Unit> insertRows(List<Row> rows) {

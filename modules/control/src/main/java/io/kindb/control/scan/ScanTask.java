@@ -25,5 +25,6 @@ public record ScanTask(long catalogVersion, Work work, Pace pace, List<Cursor> c
    *
    * @param foregroundActive whether the event loop also served clients or cascades meanwhile
    */
-  public record Result(List<Cursor> remainingCursors, boolean foregroundActive, @Nullable JobError error) {}
+  public record Result(
+      List<Cursor> remainingCursors, boolean foregroundActive, @Nullable JobError error) {}
 }

@@ -1,6 +1,4 @@
 package io.kindb.control.scan;
-import java.util.Deque;
-import java.util.function.BooleanSupplier;
 
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -17,7 +15,9 @@ import io.kindb.runtime.UnreachableException;
 import io.kindb.txn.Gateway;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
 /** Executes the {@link ScanTask}s that are sent to one event loop. */
@@ -47,11 +47,14 @@ public final class ScanWorker {
   }
 
   private Promise<ScanTask.Result> executeTask(ScanTask task) {
- var access = new PartitionAccess(gateway, task.catalogVersion(), task.pace());
+    var access = new PartitionAccess(gateway, task.catalogVersion(), task.pace());
     return fetcher
         .waitForCatalog(gateway.loop(), task.catalogVersion(), CATALOG_TIMEOUT_MILLIS)
         .then(_ -> processCursors(createProcessor(task, access), task))
-        .map(remainingCursors -> new ScanTask.Result(remainingCursors, access.countForegroundRequests() > IDLE_REQUEST_COUNT, null))
+        .map(
+            remainingCursors ->
+                new ScanTask.Result(
+                    remainingCursors, access.countForegroundRequests() > IDLE_REQUEST_COUNT, null))
         .recover(
             failure ->
                 failure instanceof UnreachableException
@@ -71,9 +74,13 @@ public final class ScanWorker {
   private Promise<List<Cursor>> processCursors(PageProcessor processor, ScanTask task) {
     long deadlineMillis = gateway.loop().getMonotonicMillis() + TASK_DURATION_MILLIS;
     var queue = new ArrayDeque<>(task.cursors());
-    BooleanSupplier finished = () -> queue.isEmpty() || processor.isBufferFull() || gateway.loop().getMonotonicMillis() >= deadlineMillis;
+    BooleanSupplier finished =
+        () ->
+            queue.isEmpty()
+                || processor.isBufferFull()
+                || gateway.loop().getMonotonicMillis() >= deadlineMillis;
     boolean yielding = task.pace() == Pace.YIELDING;
- int readerCount = yielding && queue.getFirst().startKey().length > 0 ? 1 : READER_COUNT;
+    int readerCount = yielding && queue.getFirst().startKey().length > 0 ? 1 : READER_COUNT;
     var readers = new ArrayList<Promise<Unit>>();
     for (int index = 0; index < readerCount; index++) {
       readers.add(runReader(processor, queue, finished, index == 0 || !yielding));
@@ -81,15 +88,25 @@ public final class ScanWorker {
     return Promise.all(readers).then(_ -> processor.flush()).map(_ -> List.copyOf(queue));
   }
 
-  /** Processes pages one after another; without {@code readsFullPages}, up to the first full one. */
-  private static Promise<Unit> runReader(PageProcessor processor, Deque<Cursor> queue, BooleanSupplier finished, boolean readsFullPages) {
-    return Promise.repeatWhile(() ->
-        finished.getAsBoolean()
-            ? Promise.of(false)
-            : processor.processPage(queue.removeFirst()).map(next -> {
-                next.ifPresent(queue::addFirst);
-                return readsFullPages || next.isEmpty();
-              }));
+  /**
+   * Processes pages one after another; without {@code readsFullPages}, up to the first full one.
+   */
+  private static Promise<Unit> runReader(
+      PageProcessor processor,
+      Deque<Cursor> queue,
+      BooleanSupplier finished,
+      boolean readsFullPages) {
+    return Promise.repeatWhile(
+        () ->
+            finished.getAsBoolean()
+                ? Promise.of(false)
+                : processor
+                    .processPage(queue.removeFirst())
+                    .map(
+                        next -> {
+                          next.ifPresent(queue::addFirst);
+                          return readsFullPages || next.isEmpty();
+                        }));
   }
 
   private PageProcessor createProcessor(ScanTask task, PartitionAccess access) {

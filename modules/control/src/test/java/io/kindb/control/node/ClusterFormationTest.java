@@ -91,11 +91,15 @@ class ClusterFormationTest {
   @Test
   void changeIsInForceOnThreeHundredNodesWithinASecond() {
     TestCluster cluster = TestCluster.createInitialized(1, 300, 256);
-    Promise<Unit> change = cluster.nodes.getLast().changeSchema(editor -> editor.createTable("p", "id"));
+    Promise<Unit> change =
+        cluster.nodes.getLast().changeSchema(editor -> editor.createTable("p", "id"));
     cluster.simulation.runFor(1_000);
     assertThat(change.getValue()).isEqualTo(Unit.VALUE);
-    assertThat(cluster.nodes).allMatch(node -> node.schemas.findLatestSchema().findTable("p") != null);
-    assertThat(cluster.nodes).filteredOn(node -> node.getReplicaStatus(Replica.METADATA_GROUP_ID) != null).hasSize(5);
+    assertThat(cluster.nodes)
+        .allMatch(node -> node.schemas.findLatestSchema().findTable("p") != null);
+    assertThat(cluster.nodes)
+        .filteredOn(node -> node.getReplicaStatus(Replica.METADATA_GROUP_ID) != null)
+        .hasSize(5);
   }
 
   @Test
