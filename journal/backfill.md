@@ -8,8 +8,9 @@ participants per row. Confirming every entry afterwards would cost a random read
 instead scans the same ranges again, and confirms only the entries of rows whose version changed. The
 full pass runs only after a task was interrupted or the metadata leader changed.
 
-I believed that the random workload tests covered this. Removing the second scan, and separately the
-full pass, failed none of those that I ran. `BackfillRaceTest` scripts both races and fails without each.
+I believed that the random workload tests covered this. Removing the full pass failed 2 of 12 fault
+tests, but removing the second scan did not fail the test of backfills under load. `BackfillRaceTest`
+scripts both races, and fails without either mechanism.
 
 ## Yielding
 

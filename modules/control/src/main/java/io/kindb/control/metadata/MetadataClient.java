@@ -1,5 +1,7 @@
 package io.kindb.control.metadata;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.image.ImageFetcher;
 import io.kindb.replication.Replica;
@@ -39,6 +41,16 @@ public final class MetadataClient {
                 ? sendOnce(request)
                 : Promise.failed(
                     new UnreachableException("the metadata group has no reachable leader")));
+  }
+
+  /** As {@link #send}, but fails with a {@link SqlException} of {@code stateIfUnreachable}. */
+  public Promise<MetadataResponse> sendForStatement(
+      MetadataRequest request, SqlState stateIfUnreachable) {
+    return send(request)
+        .recover(
+            failure ->
+                Promise.failed(
+                    new SqlException(stateIfUnreachable, String.valueOf(failure.getMessage()))));
   }
 
   /**

@@ -9,6 +9,7 @@ import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
