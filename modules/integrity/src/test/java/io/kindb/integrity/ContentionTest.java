@@ -41,6 +41,32 @@ class ContentionTest extends IntegrityTestBase {
   }
 
   @Test
+  void transactionBlocksQueueForRowOnceItIsKnownToBeContended() {
+    startTracker();
+    StatementBody<Integer> increment =
+        updateColumn("workspaces", List.of(1), "counter", counter -> counter + 1);
+    runSessions(_ -> increment);
+    var commits = new ArrayList<Promise<Unit>>();
+    for (int index = 0; index < SESSION_COUNT; index++) {
+      TestClient session = index % 2 == 0 ? client : otherClient;
+      Transaction block = session.database.beginTransaction(IsolationLevel.READ_COMMITTED);
+      commits.add(
+          block
+              .executeStatement(session.getSettings(), increment)
+              .then(_ -> block.commit(session.getSettings())));
+    }
+    await(Promise.all(commits));
+    assertThat(selectAll("workspaces")).contains("[1, 440]");
+
+    client.begin();
+    client.execute(increment);
+    Promise<Integer> besideIdleBlock = otherClient.start(increment);
+    cluster.simulation.runFor(1_100);
+    assertThat(besideIdleBlock.getValue()).isEqualTo(1);
+    client.awaitError(SqlState.SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @Test
   void upsertsOfAbsentRowAllSucceed() {
     startTracker();
     runSessions(_ -> Statements.upsertCounter("workspaces", 3));

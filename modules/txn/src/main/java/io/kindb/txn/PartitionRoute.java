@@ -11,7 +11,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request follows a few redirects by itself. Beyond that the leader is <i>missing</i>:
  * requests are parked while the replicas are pinged, so the cost of a failover does not grow with
- * the number or size of the requests. The other replicas are also pinged while the leader is
- * silent, with its calls left open. So a paused or isolated leader is replaced as soon as it has a
- * successor, and one that is only slow gets no duplicates.
+ * the number or size of the requests. The other replicas are also pinged while the leader's node
+ * answers nothing, not even a ping, with its calls left open. So a paused or isolated leader is
+ * replaced as soon as it has a successor, and one that is only slow gets no duplicates.
  */
 final class PartitionRoute {
   /** A request that a leader answers at once. */
@@ -55,20 +56,27 @@ final class PartitionRoute {
   private final EventLoop loop;
   private final ClusterView cluster;
   private final int partitionId;
-  private final Set<Delivery> deliveries = new LinkedHashSet<>();
+  private final IntFunction<NodeActivity> activities;
+  private final SequencedSet<Delivery> deliveries = new LinkedHashSet<>();
 
   /** When each node was sent the latest ping that it has not answered. */
   private final Map<Integer, Long> pingMillisByNodeId = new HashMap<>();
 
   private int leaderNodeId;
   private boolean leaderMissing;
+
+  /** No request has an earlier deadline. */
+  private long nextDeadlineMillis = Long.MAX_VALUE;
+
   private long nextPingMillis = Long.MIN_VALUE;
   private long pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
 
   /** Whether the router sweeps this route. */
   boolean active;
 
-  PartitionRoute(EventLoop loop, ClusterView cluster, int partitionId) {
+  PartitionRoute(
+      EventLoop loop, ClusterView cluster, int partitionId, IntFunction<NodeActivity> activities) {
+    this.activities = activities;
     this.loop = loop;
     this.cluster = cluster;
     this.partitionId = partitionId;
@@ -94,6 +102,7 @@ final class PartitionRoute {
     var delivery =
         new Delivery(new PartitionRequest.Envelope(partitionId, request), deadlineMillis);
     deliveries.add(delivery);
+    nextDeadlineMillis = Math.min(nextDeadlineMillis, deadlineMillis);
     if (leaderMissing || getLeaderNodeId() == Network.NO_NODE) {
       searchLeader();
     } else {
@@ -104,26 +113,52 @@ final class PartitionRoute {
 
   /** Fails the requests that are past their deadline, and pings if the others are not answered. */
   void checkProgress(long nowMillis) {
+    if (nowMillis >= nextDeadlineMillis) {
+      failExpiredRequests(nowMillis);
+    }
+    if (!deliveries.isEmpty() && (leaderMissing || checkSilence(nowMillis))) {
+      pingReplicas();
+    }
+  }
+
+  /**
+   * Returns whether the leader's node is silent. Halfway there it is pinged, once for all its
+   * partitions, since it may only be holding long polls.
+   */
+  private boolean checkSilence(long nowMillis) {
+    long waitMillis = nowMillis - deliveries.getFirst().callMillis;
+    if (waitMillis < SILENCE_MILLIS / 2) {
+      return false;
+    }
+    NodeActivity activity = activities.apply(leaderNodeId);
+    if (activity.lastResponseMillis <= nowMillis - SILENCE_MILLIS / 2
+        && nowMillis >= activity.nextPingMillis) {
+      activity.nextPingMillis = nowMillis + SILENCE_MILLIS / 2;
+      call(
+          leaderNodeId,
+          new PartitionRequest.Envelope(partitionId, PING),
+          CALL_TIMEOUT_MILLIS,
+          (_, _) -> {});
+    }
+    return waitMillis >= SILENCE_MILLIS
+        && activity.lastResponseMillis <= nowMillis - SILENCE_MILLIS;
+  }
+
+  private void failExpiredRequests(long nowMillis) {
     var expired = new ArrayList<Delivery>(0);
-    boolean silent = false;
+    nextDeadlineMillis = Long.MAX_VALUE;
     for (Delivery delivery : deliveries) {
       if (nowMillis >= delivery.deadlineMillis) {
         expired.add(delivery);
       } else {
-        silent |= leaderMissing || nowMillis - delivery.callMillis >= SILENCE_MILLIS;
+        nextDeadlineMillis = Math.min(nextDeadlineMillis, delivery.deadlineMillis);
       }
     }
     for (Delivery delivery : expired) {
+      String problem = leaderMissing ? "has no reachable leader" : "did not answer in time";
       deliveries.remove(delivery);
       delivery.result.fail(
-          new UnreachableException(
-              "partition %d %s"
-                  .formatted(
-                      partitionId,
-                      leaderMissing ? "has no reachable leader" : "did not answer in time")));
-    }
-    if (silent) {
-      pingReplicas();
+          new UnreachableException("partition %d %s".formatted(partitionId, problem)));
     }
   }
 
@@ -133,8 +168,11 @@ final class PartitionRoute {
     delivery.callMillis = loop.getMonotonicMillis();
     // A later call waits longer, so that a slow request is not repeated until its deadline.
     long timeoutMillis = delivery.callCount++ == 0 ? CALL_TIMEOUT_MILLIS : 2 * CALL_TIMEOUT_MILLIS;
-    call(nodeId, delivery.envelope, timeoutMillis)
-        .onComplete((response, _) -> handleResponse(delivery, nodeId, response));
+    call(
+        nodeId,
+        delivery.envelope,
+        timeoutMillis,
+        (response, _) -> handleResponse(delivery, nodeId, response));
   }
 
   private void handleResponse(Delivery delivery, int nodeId, @Nullable PartitionResponse response) {
@@ -196,16 +234,18 @@ final class PartitionRoute {
       return;
     }
     pingMillisByNodeId.put(nodeId, nowMillis);
-    call(nodeId, new PartitionRequest.Envelope(partitionId, PING), CALL_TIMEOUT_MILLIS)
-        .onComplete(
-            (response, _) -> {
-              pingMillisByNodeId.remove(nodeId, nowMillis);
-              if (response != null && !(response instanceof PartitionResponse.NotLeader)) {
-                adoptLeader(nodeId);
-              } else if (followsSuggestion) {
-                pingNode(getSuggestedLeader(response), false);
-              }
-            });
+    call(
+        nodeId,
+        new PartitionRequest.Envelope(partitionId, PING),
+        CALL_TIMEOUT_MILLIS,
+        (response, _) -> {
+          pingMillisByNodeId.remove(nodeId, nowMillis);
+          if (response != null && !(response instanceof PartitionResponse.NotLeader)) {
+            adoptLeader(nodeId);
+          } else if (followsSuggestion) {
+            pingNode(getSuggestedLeader(response), false);
+          }
+        });
   }
 
   private void adoptLeader(int nodeId) {
@@ -218,10 +258,20 @@ final class PartitionRoute {
     }
   }
 
-  private Promise<PartitionResponse> call(
-      int nodeId, PartitionRequest.Envelope envelope, long timeoutMillis) {
-    return loop.getMessenger()
-        .call(PartitionRequest.SERVICE, nodeId, partitionId, envelope, timeoutMillis);
+  private void call(
+      int nodeId,
+      PartitionRequest.Envelope envelope,
+      long timeoutMillis,
+      Promise.Callback<PartitionResponse> callback) {
+    loop.getMessenger()
+        .call(PartitionRequest.SERVICE, nodeId, partitionId, envelope, timeoutMillis)
+        .onComplete(
+            (response, failure) -> {
+              if (response != null) {
+                activities.apply(nodeId).lastResponseMillis = loop.getMonotonicMillis();
+              }
+              callback.accept(response, failure);
+            });
   }
 
   private static int getSuggestedLeader(@Nullable PartitionResponse response) {

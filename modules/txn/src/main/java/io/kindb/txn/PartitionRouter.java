@@ -9,7 +9,9 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public final class PartitionRouter {
   /** The routes that have had a request since the last sweep, or still have one. */
   private List<PartitionRoute> activeRoutes = new ArrayList<>();
 
+  private final Map<Integer, NodeActivity> activityByNodeId = new HashMap<>();
   private boolean sweepScheduled;
   private long requestCount;
 
@@ -113,10 +116,14 @@ public final class PartitionRouter {
     }
     PartitionRoute route = routes[partitionId];
     if (route == null) {
-      route = new PartitionRoute(loop, cluster, partitionId);
+      route = new PartitionRoute(loop, cluster, partitionId, this::getActivity);
       routes[partitionId] = route;
     }
     return route;
+  }
+
+  private NodeActivity getActivity(int nodeId) {
+    return activityByNodeId.computeIfAbsent(nodeId, _ -> new NodeActivity());
   }
 
   /** One timer serves all requests, and none runs while the router is idle. */

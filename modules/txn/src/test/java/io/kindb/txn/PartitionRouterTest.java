@@ -42,7 +42,7 @@ class PartitionRouterTest {
   }
 
   @Test
-  void slowLeaderGetsNoDuplicate() {
+  void longPollsCauseNoDuplicatesAndFewPings() {
     cluster.leaderScript =
         _ ->
             cluster
@@ -51,8 +51,10 @@ class PartitionRouterTest {
                 .getEventLoop(0)
                 .sleep(2_000)
                 .map(_ -> PartitionResponse.DONE);
-    cluster.simulation.await(router.send(1, REQUEST));
-    assertThat(cluster.received).hasSize(1);
+    cluster.simulation.await(
+        Parallel.forEachPartition(100, partitionId -> router.send(partitionId, REQUEST)));
+    assertThat(cluster.received).hasSize(100);
+    assertThat(cluster.pingCount).isLessThanOrEqualTo(20);
   }
 
   @Test

@@ -25,6 +25,7 @@ final class ScriptedCluster implements ClusterView {
   final Gateway gateway;
   int leaderNodeId = 1;
   long pingDelayMillis;
+  int pingCount;
   Function<Received, Promise<PartitionResponse>> leaderScript =
       _ -> Promise.of(PartitionResponse.DONE);
 
@@ -77,7 +78,9 @@ final class ScriptedCluster implements ClusterView {
   private Promise<PartitionResponse> answer(int nodeId, PartitionRequest.Envelope envelope) {
     var request = new Received(nodeId, envelope.partitionId(), envelope.request());
     boolean ping = request.request().equals(PartitionRoute.PING);
-    if (!ping) {
+    if (ping) {
+      pingCount++;
+    } else {
       received.add(request);
     }
     if (nodeId != leaderNodeId) {

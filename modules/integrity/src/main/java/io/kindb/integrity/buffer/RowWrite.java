@@ -14,6 +14,16 @@ public sealed interface RowWrite {
   /** Returns the key of the row that the write finds, or for an insert the key that it takes. */
   byte[] getKey();
 
+  /** Returns the row that the write replaces or locks, if it has read one. */
+  default @Nullable Row getOldRow() {
+    return switch (this) {
+      case Put put -> put.oldRow();
+      case Delete delete -> delete.row();
+      case Lock lock -> lock.row();
+      case BlindDelete _ -> null;
+    };
+  }
+
   /** Stores {@code row}. It is an insert if {@code oldRow} is null. */
   record Put(TableSchema table, @Nullable Row oldRow, Row row, byte[] payload) implements RowWrite {
     @Override

@@ -6,7 +6,6 @@ import io.kindb.integrity.IsolationLevel;
 import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.Transaction;
-import io.kindb.integrity.constraint.ChainMonitor;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
@@ -17,23 +16,19 @@ import java.util.Optional;
 
 /** Runs transactions on the cluster's partitions. One event loop owns each instance. */
 public final class ClusterDatabase implements Database {
-  private final Gateway gateway;
-  private final NodeResources resources;
-  private final ChainMonitor chains;
+  private final LoopResources resources;
   private final SequenceGenerator sequences;
   private final AdvisoryLocks advisoryLocks;
 
   public ClusterDatabase(Gateway gateway, NodeResources resources) {
-    this.gateway = gateway;
-    this.resources = resources;
-    chains = new ChainMonitor(gateway, resources.getErrors());
+    this.resources = new LoopResources(gateway, resources);
     sequences = new SequenceGenerator(gateway, resources.getSequenceCache());
     advisoryLocks = new AdvisoryLocks(gateway);
   }
 
   @Override
   public <T> Promise<T> executeAutocommit(StatementSettings settings, StatementBody<T> body) {
-    var state = new TransactionState(gateway, resources, chains, IsolationLevel.READ_COMMITTED);
+    var state = new TransactionState(resources, IsolationLevel.READ_COMMITTED);
     return new StatementRun<>(state, StatementKind.AUTOCOMMIT, settings, body)
         .execute()
         .andFinally(state::close);
@@ -41,7 +36,7 @@ public final class ClusterDatabase implements Database {
 
   @Override
   public Transaction beginTransaction(IsolationLevel isolationLevel) {
-    return new TransactionBlock(new TransactionState(gateway, resources, chains, isolationLevel));
+    return new TransactionBlock(new TransactionState(resources, isolationLevel));
   }
 
   @Override

@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Repeats attempts at one statement until one succeeds or fails for good.
  *
- * <p>The first attempt is optimistic: it deletes by key and inserts without reading. Later attempts
- * read first. The body is run again only if what it read may have changed; otherwise its writes are
- * reused, so a refused INSERT does not draw from its sequences twice. After a write conflict, an
- * autocommit statement queues for its rows with intents, so a contended row cannot starve it.
+ * <p>The first attempt is optimistic: it deletes by key and inserts without reading. If that fails,
+ * later attempts read first. The body is run again only if what it read may have changed; otherwise
+ * its writes are reused, so a refused INSERT does not draw from its sequences twice. After a write
+ * conflict, an autocommit statement queues for its rows with intents, so a contended row cannot
+ * starve it.
  */
 final class StatementRun<T> {
   private static final int MAX_CONTENDED_ROW_COUNT = 4_096;
@@ -129,7 +130,13 @@ final class StatementRun<T> {
           case IN_BLOCK -> !writes.getWrites().isEmpty();
           case RECHECK, COMMIT -> true;
         };
-    return hasWork ? getWriteAttempt(schema).execute(attempt, optimistic) : Promise.done();
+    if (!hasWork) {
+      return Promise.done();
+    }
+    boolean canQueue = contendedRows.isEmpty() && !attempt.isRetryDisabled() && !isRepeatableRead();
+    Promise<Unit> queued =
+        canQueue ? state.leaseContendedRows(schema, writes.getWrites()) : Promise.done();
+    return queued.then(_ -> getWriteAttempt(schema).execute(attempt, optimistic));
   }
 
   /** What was derived from the catalog alone needs a partition's confirmation (I13). */
@@ -189,10 +196,7 @@ final class StatementRun<T> {
 
       return canRunBody && !isRepeatableRead();
     }
-    optimistic &=
-        reason == Reason.STALE_CATALOG
-            || reason == Reason.PARTITION_BEHIND
-            || reason == Reason.OVERLOADED;
+    optimistic &= reason != Reason.CHECK_CONFLICT && reason != Reason.ROW_BUSY;
     if (reason == Reason.WRITE_CONFLICT) {
       allowsBlindDeletes = false;
       contendedRows =

@@ -2,6 +2,7 @@ package io.kindb.integrity.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -12,20 +13,21 @@ import io.kindb.integrity.IsolationLevel;
 import io.kindb.integrity.buffer.RowDelta;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.buffer.WriteBuffer;
-import io.kindb.integrity.constraint.ChainMonitor;
-import io.kindb.integrity.constraint.ConstraintErrors;
 import io.kindb.integrity.constraint.ConstraintTiming;
 import io.kindb.integrity.constraint.PendingCascades;
 import io.kindb.integrity.constraint.WriteApplier;
 import io.kindb.integrity.constraint.WriteScope;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.RowLeases;
 import io.kindb.txn.read.KeyReader;
 import io.kindb.txn.read.Snapshot;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -39,31 +41,27 @@ import org.jspecify.annotations.Nullable;
  * or under REPEATABLE READ a table that it goes on to read.
  */
 final class TransactionState {
+  private static final int MAX_LEASES_PER_STATEMENT = 16;
   private static final Codec<Table> TABLE_CODEC = RecordCodec.create(Table.class);
 
   private final Gateway gateway;
-  private final ConstraintErrors errors;
-  private final ChainMonitor chains;
+  private final LoopResources resources;
   private final WriteBuffer buffer;
   private final @Nullable Snapshot repeatableSnapshot;
   private ConstraintTiming timing = ConstraintTiming.DECLARED;
   private @Nullable Schema bufferSchema;
   private @Nullable Schema snapshotSchema;
   private @Nullable TransactionId age;
+  private @Nullable RowLeases leases;
   private Promise<Unit> expansion = Promise.done();
 
   private boolean usedConflictLookup;
   private boolean closed;
 
-  TransactionState(
-      Gateway gateway,
-      NodeResources resources,
-      ChainMonitor chains,
-      IsolationLevel isolationLevel) {
-    this.chains = chains;
-    this.gateway = gateway;
-    errors = resources.getErrors();
-    buffer = resources.createWriteBuffer();
+  TransactionState(LoopResources resources, IsolationLevel isolationLevel) {
+    this.resources = resources;
+    gateway = resources.gateway();
+    buffer = resources.node().createWriteBuffer();
     repeatableSnapshot =
         isolationLevel == IsolationLevel.REPEATABLE_READ ? new Snapshot(gateway, true) : null;
   }
@@ -72,8 +70,8 @@ final class TransactionState {
     return gateway;
   }
 
-  ChainMonitor getChains() {
-    return chains;
+  LoopResources getResources() {
+    return resources;
   }
 
   WriteBuffer getBuffer() {
@@ -121,7 +119,8 @@ final class TransactionState {
 
   WriteScope createWriteScope(Schema schema, Cancellation cancellation) {
     var keys = new KeyReader(gateway, schema, null, createCancellationCheck(cancellation));
-    return new WriteScope(schema, buffer, keys, errors, gateway.loop().getRandom());
+    return new WriteScope(
+        schema, buffer, keys, resources.node().getErrors(), gateway.loop().getRandom());
   }
 
   /** Moves the buffered writes to {@code schema}, or throws SQLSTATE 40001. */
@@ -166,8 +165,40 @@ final class TransactionState {
         schema, cancellation, cascades -> writes.stream().anyMatch(cascades::affectsWrite));
   }
 
+  /** Queues for those committed rows of {@code writes} on which conflicts are likely. */
+  Promise<Unit> leaseContendedRows(Schema schema, List<RowWrite> writes) {
+    var rows = new ArrayList<Row>(0);
+    for (RowWrite write : writes) {
+      Row row = write.getOldRow();
+      if (row != null
+          && rows.size() < MAX_LEASES_PER_STATEMENT
+          && resources.contendedKeys().isContended(row.key())
+          && buffer.findChange(row.key()) == null) {
+        rows.add(row);
+      }
+    }
+    if (rows.isEmpty()) {
+      return Promise.done();
+    }
+    if (leases == null) {
+      leases = new RowLeases(gateway, resources.contendedKeys(), getAge());
+    }
+    return leases.leaseRows(FenceTag.forTransaction(schema.getVersion()), rows);
+  }
+
+  /** Records one change of the committed transaction. */
+  void recordCommit(Schema schema, RowDelta delta) {
+    resources.chains().recordCommit(schema, delta);
+    if (leases != null) {
+      leases.recordConsumed(delta.change().key());
+    }
+  }
+
   void close() {
     closed = true;
+    if (leases != null) {
+      leases.release();
+    }
     buffer.close();
     if (repeatableSnapshot != null) {
       repeatableSnapshot.close();

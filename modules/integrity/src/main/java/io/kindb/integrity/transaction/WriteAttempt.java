@@ -157,7 +157,7 @@ final class WriteAttempt {
         kind == StatementKind.IN_BLOCK ? startPosition : 0,
         state.getTiming(),
         kind == StatementKind.COMMIT ? _ -> state.hasUsedConflictLookup() : body::assumedAbsent,
-        state.getChains());
+        state.getResources().chains());
   }
 
   private Promise<Unit> commit(ConstraintChecker check) {
@@ -192,7 +192,7 @@ final class WriteAttempt {
     var cascadeRoots = new ArrayList<byte[]>(0);
     for (RowDelta delta : deltas) {
       intents.recordConsumed(delta.change().key());
-      state.getChains().recordCommit(scope.schema(), delta);
+      state.recordCommit(scope.schema(), delta);
       if (result.mayCascade()
           && delta.change().kind().createsTombstone()
           && Edges.hasCascadeSteps(delta.table())) {
@@ -213,6 +213,9 @@ final class WriteAttempt {
     RowChange change = key == null ? null : scope.buffer().findChange(key);
     if (change == null || (change.base() == null && change.kind() == Kind.PUT)) {
       return RetryException.forAbort(aborted.reason(), key);
+    }
+    if (change.base() != null) {
+      state.getResources().contendedKeys().recordConflict(change.key());
     }
     boolean invalidated =
         switch (aborted.reason()) {

@@ -1,0 +1,17 @@
+package io.kindb.integrity.transaction;
+
+import io.kindb.integrity.constraint.ChainMonitor;
+import io.kindb.txn.ContendedKeys;
+import io.kindb.txn.Gateway;
+
+/** What the transactions of one event loop share. */
+record LoopResources(
+    Gateway gateway, NodeResources node, ChainMonitor chains, ContendedKeys contendedKeys) {
+  LoopResources(Gateway gateway, NodeResources node) {
+    this(
+        gateway,
+        node,
+        new ChainMonitor(gateway, node.getErrors()),
+        new ContendedKeys(gateway.loop()));
+  }
+}
