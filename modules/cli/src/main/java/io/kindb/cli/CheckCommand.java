@@ -16,13 +16,19 @@ final class CheckCommand extends HostCommand {
   @Override
   void execute() {
     int violationCount = 0;
+    boolean complete = true;
     try (Connection connection =
             SqlConnections.connect(host, credentialOptions.readCredentials().password());
         Statement statement = connection.createStatement();
         ResultSet violations = statement.executeQuery("SELECT * FROM kindb.check")) {
       while (violations.next()) {
-        printLine("%s", formatRow(violations));
-        violationCount++;
+        if (violations.getString("kind").equals("unchecked_replicas")) {
+          printLine("The audit is incomplete: %s", violations.getString("detail"));
+          complete = false;
+        } else {
+          printLine("%s", formatRow(violations));
+          violationCount++;
+        }
       }
     } catch (SQLException exception) {
       throw new CommandException(
@@ -31,7 +37,7 @@ final class CheckCommand extends HostCommand {
     if (violationCount > 0) {
       throw new CommandException("the audit found %d violations", violationCount);
     }
-    printLine("The cluster is clean.");
+    printLine("%s", complete ? "The cluster is clean." : "The other replicas are clean.");
   }
 
   private static String formatRow(ResultSet row) throws SQLException {

@@ -70,7 +70,9 @@ final class TestCluster {
     var services =
         new PartitionHost.Services(
             _ -> {}, new ParticipantRecovery(gateway), new CascadeDriver(gateway));
-    var host = new PartitionHost(process, loop, schemas, services, 64 << 20);
+    var host =
+        new PartitionHost(
+            process, loop, schemas, services, new PartitionHost.MemoryLimits(64 << 20, 64 << 20));
     hostsByNodeId.put(nodeId, host);
     ReplicationNode replication =
         ReplicationNode.open(

@@ -5,6 +5,7 @@ import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.LoopContext;
 import io.kindb.partition.leader.OutcomeHorizon;
 import io.kindb.partition.leader.PartitionLeader;
+import io.kindb.partition.leader.PreparedBudget;
 import io.kindb.partition.leader.StaleEntryCollector;
 import io.kindb.partition.leader.StaleEntryQueue;
 import io.kindb.partition.leader.StepScheduler;
@@ -43,6 +44,15 @@ public final class PartitionHost implements StateMachine.Factory {
       TransactionResolver resolver,
       CascadeExecutor cascadeExecutor) {}
 
+  /**
+   * One loop's shares of the heap.
+   *
+   * @param historyBytes bounds the before-images, and also the stale entries of the partitions that
+   *     the loop leads
+   * @param preparedBytes bounds the writes of large prepared transactions
+   */
+  public record MemoryLimits(long historyBytes, long preparedBytes) {}
+
   /** The unfinished work that the replicas hold. All counts return to 0 in an idle cluster. */
   public record Backlog(
       int preparedCount, int tombstoneCount, int outcomeCount, int staleEntryCount) {}
@@ -55,16 +65,13 @@ public final class PartitionHost implements StateMachine.Factory {
   private final long startTimestamp;
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
 
-  /**
-   * Must be called on {@code loop}. {@code historyBytes} bounds the loop's before-images, and also
-   * the stale entries of the partitions that it leads.
-   */
+  /** Must be called on {@code loop}. */
   public PartitionHost(
       NodeRuntime runtime,
       EventLoop loop,
       SchemaRegistry schemas,
       Services services,
-      long historyBytes) {
+      MemoryLimits limits) {
     context =
         new LoopContext(
             loop,
@@ -73,14 +80,15 @@ public final class PartitionHost implements StateMachine.Factory {
             services.catalogRefresher,
             services.resolver,
             services.cascadeExecutor,
-            new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
+            new HistoryBudget(limits.historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
+            new PreparedBudget(limits.preparedBytes),
             new PinRegistry(loop),
             new StepScheduler(loop),
             new StaleEntryCollector(
                 loop,
                 services.cascadeExecutor,
                 this::listStaleEntryQueues,
-                historyBytes / STALE_ENTRY_BYTES),
+                limits.historyBytes / STALE_ENTRY_BYTES),
             new OutcomeHorizon());
     startTimestamp = runtime.getClock().nextTimestamp();
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);

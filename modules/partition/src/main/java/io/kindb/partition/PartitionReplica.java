@@ -1,6 +1,7 @@
 package io.kindb.partition;
 
 import io.kindb.partition.leader.PartitionLeader;
+import io.kindb.partition.leader.PreparedBudget;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionFormat;
@@ -15,6 +16,7 @@ final class PartitionReplica implements StateMachine {
   private final PartitionHost host;
   private final Replica replica;
   private final PartitionState state;
+  private final PreparedBudget preparedBudget;
   private @Nullable PartitionLeader leader;
   private @Nullable ReplicaChecksum checksum;
 
@@ -22,6 +24,8 @@ final class PartitionReplica implements StateMachine {
     this.host = host;
     this.replica = replica;
     state = new PartitionState(replica.getGroupId(), replica.getStorage(), serializedState);
+    preparedBudget = host.getContext().preparedBudget();
+    preparedBudget.resetReplica(state);
   }
 
   @Nullable PartitionLeader findLeader() {
@@ -51,6 +55,7 @@ final class PartitionReplica implements StateMachine {
       effect = PartitionFormat.EFFECT_CODEC.decode(command);
       state.apply(effect);
     }
+    preparedBudget.recordEffect(state, effect);
     // While the log is replayed after a restart, storage may be ahead of the entry.
     if (effect instanceof Effect.ComputeChecksum(long checksumId)
         && checksumId > host.getStartTimestamp()) {
@@ -74,12 +79,14 @@ final class PartitionReplica implements StateMachine {
     leader = null;
     if (previous != null) {
       previous.close();
+      preparedBudget.resetReplica(state);
     }
   }
 
   @Override
   public void close() {
     onLeadershipLost();
+    preparedBudget.removeReplica(state);
     host.removeReplica(replica.getGroupId(), this);
   }
 }

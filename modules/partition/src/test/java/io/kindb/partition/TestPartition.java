@@ -58,7 +58,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
             getEventLoop(),
             schemas,
             new PartitionHost.Services(_ -> {}, this, this),
-            1 << 20);
+            new PartitionHost.MemoryLimits(1 << 20, 1 << 20));
     machine = host.createStateMachine(this, null);
     machine.onLeadershipGained();
   }

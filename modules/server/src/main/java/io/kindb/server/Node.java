@@ -77,7 +77,7 @@ public final class Node implements AutoCloseable {
               loop,
               schemas,
               services,
-              options.getHistoryBytes() / runtime.getEventLoops().size()));
+              options.computePartitionLimits(runtime.getEventLoops().size())));
       sessionFactories.add(sql.createSessionFactory(gateway));
     }
   }

@@ -1,6 +1,7 @@
 package io.kindb.server;
 
 import io.kindb.control.ControlOptions;
+import io.kindb.partition.PartitionHost;
 import io.kindb.replication.ReplicationOptions;
 
 /**
@@ -9,9 +10,9 @@ import io.kindb.replication.ReplicationOptions;
  * @param heapBytes the heap that the node's caches and buffers take their shares of
  */
 public record NodeOptions(ControlOptions control, ReplicationOptions replication, long heapBytes) {
-  /** Returns the limit on the before-images of all loops, which serve snapshot reads. */
-  long getHistoryBytes() {
-    return heapBytes / 16;
+  /** Returns one loop's limits on before-images and on prepared transactions. */
+  PartitionHost.MemoryLimits computePartitionLimits(int loopCount) {
+    return new PartitionHost.MemoryLimits(heapBytes / 16 / loopCount, heapBytes / 10 / loopCount);
   }
 
   /** Returns the limit on the uncommitted writes of all transactions. */

@@ -83,7 +83,9 @@ final class TestNode {
               new ParticipantRecovery(loopGateway),
               new CascadeDriver(loopGateway));
       gateways.add(loopGateway);
-      partitionHosts.add(new PartitionHost(process, loop, schemas, services, 8 << 20));
+      partitionHosts.add(
+          new PartitionHost(
+              process, loop, schemas, services, new PartitionHost.MemoryLimits(8 << 20, 8 << 20)));
     }
     gateway = gateways.getLast();
     database = new ClusterDatabase(gateway, new NodeResources(EVALUATOR, 64 << 20));

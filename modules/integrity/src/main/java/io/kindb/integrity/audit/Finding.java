@@ -13,6 +13,8 @@ public record Finding(
     ORPHAN,
     MISSING_INDEX_ENTRY,
     DUPLICATE_KEY,
-    REPLICA_DIVERGENCE
+    REPLICA_DIVERGENCE,
+    /** Not a defect: some replicas did not answer, so they may have diverged unnoticed. */
+    UNCHECKED_REPLICAS
   }
 }

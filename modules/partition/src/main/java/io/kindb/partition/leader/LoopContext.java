@@ -20,6 +20,7 @@ public record LoopContext(
     TransactionResolver resolver,
     CascadeExecutor cascadeExecutor,
     HistoryBudget historyBudget,
+    PreparedBudget preparedBudget,
     PinRegistry pins,
     StepScheduler stepScheduler,
     StaleEntryCollector staleEntryCollector,

@@ -223,8 +223,8 @@ final class Participant {
     }
     long timestamp = leadership.nextTimestamp();
     Mutation mutation = attempt.pending.getMutation();
-    attempt.pending.publish(timestamp);
     if (request.participantIds().length == 1) {
+      attempt.pending.publish(timestamp);
       markDecided(attempt);
       leadership.propose(
           new Effect.Commit(attempt.id, timestamp, mutation),
@@ -234,9 +234,8 @@ final class Participant {
                 new PartitionResponse.Committed(timestamp, mutation.startsCascade()));
           });
     } else {
-      attempt.phase = Attempt.Phase.PREPARED;
-      scheduleRecovery(attempt);
-      leadership.propose(
+      proposeYesVote(
+          attempt,
           new Effect.Prepare(
               attempt.id,
               request.age(),
@@ -244,9 +243,22 @@ final class Participant {
               timestamp,
               attempt.participantIds,
               locks,
-              mutation),
-          () -> attempt.vote.complete(new PartitionResponse.Prepared(timestamp)));
+              mutation));
     }
+  }
+
+  private void proposeYesVote(Attempt attempt, Effect.Prepare prepare) {
+    PreparedBudget budget = leadership.context.preparedBudget();
+    if (!budget.admitPrepare(leadership.state, prepare, leadership.getMonotonicMillis())) {
+      voteNo(attempt, new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1));
+      return;
+    }
+    attempt.pending.publish(prepare.voteTimestamp());
+    attempt.phase = Attempt.Phase.PREPARED;
+    scheduleRecovery(attempt);
+    leadership.propose(
+        prepare,
+        () -> attempt.vote.complete(new PartitionResponse.Prepared(prepare.voteTimestamp())));
   }
 
   private void voteNo(Attempt attempt, PartitionResponse.Aborted vote) {

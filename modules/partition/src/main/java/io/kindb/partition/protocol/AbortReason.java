@@ -16,7 +16,7 @@ public enum AbortReason {
   INTENT_LOST,
   PARTITION_BEHIND,
   SENDER_BEHIND,
-  /** The cascade backlog is too large to accept another cascading delete (I11). */
+  /** The cascade backlog (I11), or the size of the prepared transactions, is at its limit. */
   OVERLOADED,
   /** The attempt was aborted before this request arrived. */
   ALREADY_ABORTED

@@ -83,17 +83,28 @@ final class ClusterViews {
         .addColumn("error", TEXT, SchemaChangeStatus::error);
   }
 
-  /** Each scan runs the audit, and has no rows if the cluster is clean. */
+  /** Each scan runs the audit, and has no rows if the whole cluster was checked and is clean. */
   private static RelationDefinition<?> defineCheck() {
     return new RelationDefinition<Finding>(
             Namespace.KINDB,
             "check",
-            (sources, _) -> sources.auditor().get().map(AuditReport::findings))
+            (sources, _) -> sources.auditor().get().map(ClusterViews::listCheckRows))
         .addColumn("kind", TEXT, finding -> finding.kind().name().toLowerCase(Locale.ROOT))
         .addColumn("table_name", TEXT, Finding::tableName)
         .addColumn("constraint_name", TEXT, Finding::constraintName)
         .addColumn("key", TEXT, Finding::key)
         .addColumn("detail", TEXT, Finding::detail);
+  }
+
+  private static List<Finding> listCheckRows(AuditReport report) {
+    var rows = new ArrayList<>(report.findings());
+    if (report.uncheckedReplicaCount() > 0) {
+      String detail =
+          "%d replicas were not compared, because they are down, behind or moving."
+              .formatted(report.uncheckedReplicaCount());
+      rows.add(new Finding(Finding.Kind.UNCHECKED_REPLICAS, "", "", "", detail));
+    }
+    return rows;
   }
 
   private static Promise<List<CascadeRow>> listCascades(

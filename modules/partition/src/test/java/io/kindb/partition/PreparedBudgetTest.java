@@ -1,0 +1,100 @@
+package io.kindb.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionRequest.Prepare;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Write;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+
+/** The test partition's budget is 1 MiB, and a row of these transactions counts as 350 bytes. */
+class PreparedBudgetTest extends PartitionTestBase {
+  private static final int TWO_THIRDS_ROW_COUNT = 2_000;
+  private static final int OVERSIZED_ROW_COUNT = 4_000;
+
+  private long nextRowId = 1;
+
+  @Test
+  void admitsOneTransactionBeyondTheBudget() {
+    prepare(insertRows(TWO_THIRDS_ROW_COUNT));
+    prepare(insertRows(OVERSIZED_ROW_COUNT));
+    assertThat(getAbortReason(insertRows(TWO_THIRDS_ROW_COUNT))).isEqualTo(AbortReason.OVERLOADED);
+  }
+
+  @Test
+  void neverRefusesSmallTransaction() {
+    prepare(insertRows(OVERSIZED_ROW_COUNT));
+    assertThat(partition.call(insertRows(10))).isInstanceOf(PartitionResponse.Prepared.class);
+  }
+
+  @Test
+  void countsVotesThatAreOnlyProposed() {
+    partition.send(insertRows(OVERSIZED_ROW_COUNT));
+    assertThat(getAbortReason(insertRows(TWO_THIRDS_ROW_COUNT))).isEqualTo(AbortReason.OVERLOADED);
+  }
+
+  @Test
+  void countsTransactionsOfSnapshotUntilTheyAreResolved() {
+    Prepare first = insertRows(OVERSIZED_ROW_COUNT);
+    long timestamp = prepare(first);
+    partition.replaceLeader();
+    Prepare second = insertRows(OVERSIZED_ROW_COUNT);
+    assertThat(getAbortReason(second)).isEqualTo(AbortReason.OVERLOADED);
+
+    partition.call(new PartitionRequest.Resolve(first.id(), timestamp));
+    partition.runFor(4);
+    assertThat(partition.call(createRetry(second))).isInstanceOf(PartitionResponse.Prepared.class);
+  }
+
+  @Test
+  void keepsExemptionForOldestRefusedTransaction() {
+    Prepare oldest = insertRows(OVERSIZED_ROW_COUNT);
+    Prepare holder = insertRows(OVERSIZED_ROW_COUNT);
+    long holderTimestamp = prepare(holder);
+    assertThat(getAbortReason(oldest)).isEqualTo(AbortReason.OVERLOADED);
+    partition.call(new PartitionRequest.Resolve(holder.id(), holderTimestamp));
+
+    Prepare youngest = insertRows(OVERSIZED_ROW_COUNT);
+    assertThat(getAbortReason(youngest)).isEqualTo(AbortReason.OVERLOADED);
+    Prepare retry = createRetry(oldest);
+    partition.call(new PartitionRequest.Resolve(retry.id(), prepare(retry)));
+    assertThat(partition.call(createRetry(youngest)))
+        .isInstanceOf(PartitionResponse.Prepared.class);
+  }
+
+  @Test
+  void endsExemptionOfTransactionThatStopsRetrying() {
+    Prepare abandoned = insertRows(OVERSIZED_ROW_COUNT);
+    prepare(abandoned);
+    partition.call(new PartitionRequest.Resolve(abandoned.id(), PartitionRequest.Resolve.ABORT));
+    partition.runFor(4);
+    assertThat(partition.call(insertRows(OVERSIZED_ROW_COUNT)))
+        .isInstanceOf(PartitionResponse.Prepared.class);
+  }
+
+  private Prepare insertRows(int rowCount) {
+    var conditions = new ArrayList<Condition>();
+    var writes = new ArrayList<Write>();
+    for (int index = 0; index < rowCount; index++) {
+      Prepare insert = insertParent(WITH_OTHERS, nextRowId++, 0);
+      conditions.addAll(insert.conditions());
+      writes.addAll(insert.writes());
+    }
+    return createPrepare(WITH_OTHERS, conditions, writes);
+  }
+
+  private Prepare createRetry(Prepare first) {
+    return new Prepare(
+        partition.createId(),
+        first.age(),
+        first.tag(),
+        first.participantIds(),
+        first.conditions(),
+        first.writes(),
+        first.resolved());
+  }
+}
