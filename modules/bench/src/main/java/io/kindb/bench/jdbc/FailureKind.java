@@ -1,6 +1,7 @@
 package io.kindb.bench.jdbc;
 
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 
 /** What an error says about the statement that raised it. */
 public enum FailureKind {
@@ -20,7 +21,11 @@ public enum FailureKind {
   public static final String DUPLICATE_TABLE = "42P07";
 
   public static FailureKind classifyException(SQLException exception) {
-    return switch (exception.getSQLState()) {
+    return classifySqlState(exception.getSQLState());
+  }
+
+  public static FailureKind classifySqlState(@Nullable String sqlState) {
+    return switch (sqlState) {
       case null -> PERMANENT;
       case "40001", "40P01" -> RETRYABLE;
       case "40003" -> OUTCOME_UNKNOWN;

@@ -5,7 +5,7 @@ import org.HdrHistogram.Histogram;
 
 /** Percentiles of a latency distribution, accurate to 1%. */
 public record LatencySummary(long count, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
-  static final String HEADER =
+  public static final String HEADER =
       String.format(
           Locale.ROOT,
           "  %-20s %10s %9s %9s %9s %9s%n",
@@ -16,7 +16,7 @@ public record LatencySummary(long count, double p50Ms, double p99Ms, double p999
           "p99.9",
           "max");
 
-  static LatencySummary summarizeMicros(Histogram histogram) {
+  public static LatencySummary summarizeMicros(Histogram histogram) {
     return new LatencySummary(
         histogram.getTotalCount(),
         histogram.getValueAtPercentile(50) / 1e3,
@@ -25,7 +25,7 @@ public record LatencySummary(long count, double p50Ms, double p99Ms, double p999
         histogram.getMaxValue() / 1e3);
   }
 
-  String formatLine(String label) {
+  public String formatLine(String label) {
     return String.format(
         Locale.ROOT,
         "  %-20s %,10d %9.2f %9.2f %9.2f %9.2f%n",

@@ -1,0 +1,117 @@
+package io.kindb.bench.history.check;
+
+import io.kindb.bench.history.HistoryEntry;
+import io.kindb.bench.history.HistoryEntry.LoadEnd;
+import io.kindb.bench.history.HistoryEntry.Round;
+import io.kindb.bench.history.HistoryEntry.RuleChange;
+import io.kindb.bench.history.HistoryEntry.RuleProbe;
+import io.kindb.bench.history.HistoryEntry.RuleProposal;
+import io.kindb.bench.history.model.Exchange;
+import io.kindb.bench.history.model.Family;
+import io.kindb.bench.history.model.Guarantee;
+import io.kindb.bench.history.model.Response;
+import io.kindb.bench.history.model.Rule;
+import io.kindb.bench.mix.LatencySummary;
+import io.kindb.bench.model.ViolationLog;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+
+/** Checks the entries of a history in the order of the file. */
+public final class HistoryChecker {
+  private final Map<Rule, RuleTimeline> timelines = new EnumMap<>(Rule.class);
+  private final Map<Family, FamilyChecker> familyCheckers = new HashMap<>();
+  private final SortedMap<String, SortedMap<String, Long>> responseCounts = new TreeMap<>();
+  private final SortedMap<Guarantee, Long> violationCounts = new TreeMap<>();
+  private final ViolationLog violations = new ViolationLog();
+  private final Histogram narrowCascadeMicros = new Histogram(3);
+  private final Histogram wideCascadeMicros = new Histogram(3);
+  private long lateConfirmationCount;
+  private long loadEndMicros = Long.MAX_VALUE;
+
+  public void checkEntry(HistoryEntry entry) {
+    switch (entry) {
+      case Round round -> checkRound(round);
+      case RuleProposal(Rule rule, int version, long timeMicros) ->
+          getTimeline(rule).recordProposal(version, timeMicros);
+      case RuleChange(Rule rule, int version, Response response) -> {
+        countResponse("DDL " + rule, response);
+        if (response.hasSucceeded()) {
+          getTimeline(rule).recordAcknowledgement(version, response.endMicros());
+        }
+      }
+      case RuleProbe probe -> checkProbe(probe);
+      case LoadEnd(long timeMicros) -> loadEndMicros = timeMicros;
+    }
+  }
+
+  /**
+   * Returns the report for the entries so far; {@code isFileComplete} says whether they are all.
+   */
+  public HistoryReport createReport(boolean isFileComplete) {
+    return new HistoryReport(
+        isFileComplete && loadEndMicros != Long.MAX_VALUE,
+        familyCheckers.size(),
+        familyCheckers.values().stream()
+            .filter(checker -> !checker.isVerifiedAfter(loadEndMicros))
+            .count(),
+        responseCounts,
+        LatencySummary.summarizeMicros(narrowCascadeMicros),
+        LatencySummary.summarizeMicros(wideCascadeMicros),
+        lateConfirmationCount,
+        violationCounts,
+        violations.getDescriptions());
+  }
+
+  private void checkRound(Round round) {
+    for (Exchange exchange : round.exchanges()) {
+      countResponse(exchange.request().getClass().getSimpleName(), exchange.response());
+    }
+    familyCheckers
+        .computeIfAbsent(
+            round.family(), family -> new FamilyChecker(family, getTimeline(Rule.ACTION)))
+        .checkRound(round.exchanges(), micros -> recordCascade(round.family(), micros))
+        .ifPresent(violation -> recordViolation(violation.guarantee(), violation.description()));
+  }
+
+  private void checkProbe(RuleProbe entry) {
+    Response response = entry.response();
+    countResponse("Probe", response);
+    if (!response.wasRefused()
+        && !response.hasUnknownOutcome()
+        && getTimeline(entry.probe().getRule())
+            .listVersions(response)
+            .equals(List.of(entry.version()))
+        && !response.sqlState().equals(entry.probe().getExpectedSqlState())) {
+      recordViolation(
+          Guarantee.CURRENT_RULES,
+          entry + " expected SQLSTATE " + entry.probe().getExpectedSqlState());
+    }
+  }
+
+  private void recordCascade(Family family, long durationMicros) {
+    (family.width() == 1 ? narrowCascadeMicros : wideCascadeMicros).recordValue(durationMicros);
+    if (durationMicros > CascadeTimer.DEADLINE_MICROS) {
+      lateConfirmationCount++;
+    }
+  }
+
+  private void recordViolation(Guarantee guarantee, String description) {
+    violationCounts.merge(guarantee, 1L, Long::sum);
+    violations.recordViolation(guarantee + ": " + description);
+  }
+
+  private void countResponse(String requestType, Response response) {
+    responseCounts
+        .computeIfAbsent(requestType, _ -> new TreeMap<>())
+        .merge(response.sqlState(), 1L, Long::sum);
+  }
+
+  private RuleTimeline getTimeline(Rule rule) {
+    return timelines.computeIfAbsent(rule, _ -> new RuleTimeline());
+  }
+}

@@ -1,0 +1,30 @@
+package io.kindb.bench.history.model;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.jspecify.annotations.Nullable;
+
+/** A statement or transaction on one family. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(FamilyRequest.Insert.class),
+  @JsonSubTypes.Type(FamilyRequest.Reparent.class),
+  @JsonSubTypes.Type(FamilyRequest.Delete.class),
+  @JsonSubTypes.Type(FamilyRequest.Transfer.class),
+  @JsonSubTypes.Type(FamilyRequest.Read.class)
+})
+public sealed interface FamilyRequest {
+  record Insert(RowGroup group, @Nullable RowGroup parent) implements FamilyRequest {}
+
+  record Reparent(RowGroup group, RowGroup parent) implements FamilyRequest {}
+
+  record Delete(RowGroup group) implements FamilyRequest {}
+
+  /** A transaction that moves {@code amount} from the first account to the second. */
+  record Transfer(long amount) implements FamilyRequest {}
+
+  /**
+   * One statement that reads the whole family; its tasks by reference if {@code usesReverseIndex}.
+   */
+  record Read(boolean usesReverseIndex) implements FamilyRequest {}
+}

@@ -1,0 +1,274 @@
+package io.kindb.bench.history.check;
+
+import static io.kindb.bench.history.model.RowGroup.ACCOUNT_0;
+import static io.kindb.bench.history.model.RowGroup.ACCOUNT_1;
+import static io.kindb.bench.history.model.RowGroup.APPROVAL;
+import static io.kindb.bench.history.model.RowGroup.COMMENT_0;
+import static io.kindb.bench.history.model.RowGroup.INVOICE;
+import static io.kindb.bench.history.model.RowGroup.LINK_0;
+import static io.kindb.bench.history.model.RowGroup.NOTE_0;
+import static io.kindb.bench.history.model.RowGroup.PROJECT_0;
+import static io.kindb.bench.history.model.RowGroup.PROJECT_1;
+import static io.kindb.bench.history.model.RowGroup.TASK_0;
+import static io.kindb.bench.history.model.RowGroup.TASK_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.bench.history.HistoryEntry;
+import io.kindb.bench.history.model.Exchange;
+import io.kindb.bench.history.model.Family;
+import io.kindb.bench.history.model.FamilyRequest;
+import io.kindb.bench.history.model.FamilyRequest.Delete;
+import io.kindb.bench.history.model.FamilyRequest.Insert;
+import io.kindb.bench.history.model.FamilyRequest.Read;
+import io.kindb.bench.history.model.FamilyRequest.Reparent;
+import io.kindb.bench.history.model.FamilyRequest.Transfer;
+import io.kindb.bench.history.model.Guarantee;
+import io.kindb.bench.history.model.Probe;
+import io.kindb.bench.history.model.Response;
+import io.kindb.bench.history.model.RowGroup;
+import io.kindb.bench.history.model.RowStates;
+import io.kindb.bench.history.model.Rule;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each history starts with both accounts, both projects and one task of the first project. */
+class HistoryCheckerTest {
+  private static final Family FAMILY = new Family(1, 1);
+  private static final RowStates ROOTS =
+      Stream.of(ACCOUNT_0, ACCOUNT_1, PROJECT_0, PROJECT_1)
+          .reduce(
+              RowStates.ALL_ABSENT,
+              (rows, root) -> attachGroup(rows, root, null),
+              (first, _) -> first);
+  private static final RowStates INITIAL = attachGroup(ROOTS, TASK_0, PROJECT_0);
+  private static final RowStates ORPHANED = removeGroup(INITIAL, PROJECT_0);
+  private static final RowStates CASCADED = removeGroup(ORPHANED, TASK_0);
+
+  private final HistoryChecker checker = new HistoryChecker();
+  private long clockMicros;
+
+  @BeforeEach
+  void insertInitialRows() {
+    for (RowGroup root : List.of(ACCOUNT_0, ACCOUNT_1, PROJECT_0, PROJECT_1)) {
+      recordWrite(new Insert(root, null));
+    }
+    recordWrite(new Insert(TASK_0, PROJECT_0));
+  }
+
+  @Test
+  void acceptsAnAsynchronousCascadeAndTimesIt() {
+    recordWrite(new Delete(PROJECT_0));
+    recordRead(ORPHANED);
+    recordWrite(new Insert(COMMENT_0, TASK_0));
+    recordError(new Insert(TASK_1, PROJECT_0), "23503");
+    checker.checkEntry(new HistoryEntry.LoadEnd(clockMicros));
+    recordRead(CASCADED);
+
+    HistoryReport report = checker.createReport(true);
+    assertThat(report.hasPassed()).as(report.formatText()).isTrue();
+    assertThat(report.narrowCascades().count()).isOne();
+    assertThat(report.narrowCascades().maxMs()).isEqualTo(0.008);
+  }
+
+  @Test
+  void failsWithoutAFinalRead() {
+    recordRead(INITIAL);
+    checker.checkEntry(new HistoryEntry.LoadEnd(clockMicros));
+
+    assertThat(checker.createReport(true).unverifiedFamilyCount()).isOne();
+    assertThat(checker.createReport(true).hasPassed()).isFalse();
+  }
+
+  @Test
+  void rejectsALostInsert() {
+    recordRead(ROOTS);
+    assertViolations(Guarantee.SAVED_WRITES);
+  }
+
+  @Test
+  void rejectsALostReparenting() {
+    recordWrite(new Reparent(TASK_0, PROJECT_1));
+    recordRead(INITIAL);
+    assertViolations(Guarantee.SAVED_WRITES);
+  }
+
+  @Test
+  void rejectsARestrictedDeleteAndAConcurrentInsertThatBothSucceed() {
+    recordRace(new Insert(INVOICE, PROJECT_0), new Delete(PROJECT_0));
+    assertViolations(Guarantee.RESTRICT);
+  }
+
+  @Test
+  void rejectsARestrictingReferenceToADoomedRow() {
+    recordRace(new Insert(APPROVAL, TASK_0), new Delete(PROJECT_0));
+    assertViolations(Guarantee.RESTRICT);
+  }
+
+  @Test
+  void acceptsACascadingInsertThatIsConcurrentWithTheDelete() {
+    recordRace(new Delete(PROJECT_0), new Insert(TASK_1, PROJECT_0));
+    recordRead(CASCADED);
+    assertViolations();
+  }
+
+  @Test
+  void rejectsAChildAfterAnAcknowledgedDelete() {
+    recordWrite(new Delete(PROJECT_0));
+    recordWrite(new Insert(NOTE_0, PROJECT_0));
+    assertViolations(Guarantee.NO_NEW_CHILD);
+  }
+
+  @Test
+  void rejectsAnOrphanOnlyAfterTheDeadline() {
+    recordWrite(new Delete(PROJECT_0));
+    clockMicros += CascadeTimer.DEADLINE_MICROS - 1;
+    recordRead(ORPHANED);
+    assertViolations();
+    recordRead(ORPHANED);
+    assertViolations(Guarantee.CASCADE_COMPLETES);
+  }
+
+  @Test
+  void rejectsADoomedRowThatIsReparented() {
+    recordWrite(new Delete(PROJECT_0));
+    recordWrite(new Reparent(TASK_0, PROJECT_1));
+    assertViolations(Guarantee.CASCADE_COMPLETES);
+  }
+
+  @Test
+  void rejectsARemovedRowThatIsReadAgain() {
+    recordWrite(new Delete(PROJECT_0));
+    recordRead(CASCADED);
+    recordRead(ORPHANED);
+    assertViolations(Guarantee.NO_REAPPEARANCE);
+  }
+
+  @Test
+  void rejectsACascadeToARowThatWasReparented() {
+    recordRace(new Reparent(TASK_0, PROJECT_1), new Delete(PROJECT_0));
+    recordRead(CASCADED);
+    assertViolations(Guarantee.NO_WRONG_CASCADE);
+  }
+
+  @Test
+  void rejectsTheRemovalOfASetNullChild() {
+    recordWrite(new Insert(NOTE_0, PROJECT_0));
+    recordWrite(new Delete(PROJECT_0));
+    recordRead(CASCADED);
+    assertViolations(Guarantee.NO_WRONG_CASCADE);
+  }
+
+  @Test
+  void rejectsTheOldActionAfterAcknowledgedDdl() {
+    deleteLinkByCascadeAfterChangeToSetNull(Response.SUCCESS);
+    assertViolations(Guarantee.CURRENT_RULES);
+  }
+
+  @Test
+  void acceptsTheOldActionAfterDdlWithAnUnknownOutcome() {
+    deleteLinkByCascadeAfterChangeToSetNull("40003");
+    assertViolations();
+  }
+
+  @Test
+  void rejectsAProbeThatIsAnsweredUnderTheOldCheck() {
+    recordRuleChange(Rule.CHECK, Response.SUCCESS);
+    checker.checkEntry(
+        new HistoryEntry.RuleProbe(Probe.NEW_CHECK_REJECTS, 1, createResponse("40001", null)));
+    assertViolations();
+    checker.checkEntry(
+        new HistoryEntry.RuleProbe(
+            Probe.NEW_CHECK_REJECTS, 1, createResponse(Response.SUCCESS, null)));
+    assertViolations(Guarantee.CURRENT_RULES);
+  }
+
+  @Test
+  void rejectsARefusedInsertThatTookEffect() {
+    recordError(new Insert(TASK_1, PROJECT_0), "40001");
+    recordRead(attachGroup(INITIAL, TASK_1, PROJECT_0));
+    assertViolations(Guarantee.REFUSAL_CHANGES_NOTHING);
+  }
+
+  @Test
+  void acceptsAnUnknownOutcomeThatTakesEffectLateButNotItsReversal() {
+    recordError(new Delete(PROJECT_0), "08006");
+    recordRead(INITIAL);
+    recordRead(CASCADED);
+    assertViolations();
+    recordRead(INITIAL);
+    assertViolations(Guarantee.NO_REAPPEARANCE);
+  }
+
+  @Test
+  void rejectsHalfOfATransfer() {
+    recordError(new Transfer(2), "40003");
+    recordExchange(
+        new Read(false), createResponse(Response.SUCCESS, new Response.Snapshot(INITIAL, -2, 0)));
+    assertViolations(Guarantee.ATOMICITY);
+  }
+
+  @Test
+  void rejectsAForeignKeyErrorWithoutACause() {
+    recordError(new Delete(PROJECT_0), "23503");
+    assertViolations(Guarantee.CORRECT_ERRORS);
+  }
+
+  private void deleteLinkByCascadeAfterChangeToSetNull(String ddlSqlState) {
+    recordWrite(new Insert(LINK_0, PROJECT_0));
+    recordRuleChange(Rule.ACTION, ddlSqlState);
+    recordWrite(new Delete(PROJECT_0));
+    recordRead(CASCADED);
+  }
+
+  private void assertViolations(Guarantee... expected) {
+    assertThat(checker.createReport(true).violationCounts()).containsOnlyKeys(expected);
+  }
+
+  private void recordRuleChange(Rule rule, String sqlState) {
+    checker.checkEntry(new HistoryEntry.RuleProposal(rule, 1, ++clockMicros));
+    checker.checkEntry(new HistoryEntry.RuleChange(rule, 1, createResponse(sqlState, null)));
+  }
+
+  /** Records two successful requests with the same start and end. */
+  private void recordRace(FamilyRequest first, FamilyRequest second) {
+    Response firstResponse = createResponse(Response.SUCCESS, null);
+    clockMicros -= 2;
+    var exchanges =
+        List.of(
+            new Exchange(first, firstResponse),
+            new Exchange(second, createResponse(Response.SUCCESS, null)));
+    checker.checkEntry(new HistoryEntry.Round(FAMILY, exchanges));
+  }
+
+  private void recordWrite(FamilyRequest request) {
+    recordExchange(request, createResponse(Response.SUCCESS, null));
+  }
+
+  private void recordError(FamilyRequest request, String sqlState) {
+    recordExchange(request, createResponse(sqlState, null));
+  }
+
+  private void recordRead(RowStates rows) {
+    recordExchange(
+        new Read(false), createResponse(Response.SUCCESS, new Response.Snapshot(rows, 0, 0)));
+  }
+
+  private void recordExchange(FamilyRequest request, Response response) {
+    checker.checkEntry(new HistoryEntry.Round(FAMILY, List.of(new Exchange(request, response))));
+  }
+
+  private Response createResponse(String sqlState, Response.Snapshot snapshot) {
+    int rowCount = sqlState.equals(Response.SUCCESS) ? 1 : 0;
+    return new Response("host", ++clockMicros, ++clockMicros, sqlState, rowCount, snapshot, null);
+  }
+
+  private static RowStates attachGroup(RowStates rows, RowGroup group, RowGroup parent) {
+    return rows.replaceStates(group, RowStates.getReferenceState(group, parent));
+  }
+
+  private static RowStates removeGroup(RowStates rows, RowGroup group) {
+    return rows.replaceStates(group, RowStates.ABSENT);
+  }
+}
