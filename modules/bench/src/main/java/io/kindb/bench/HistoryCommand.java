@@ -45,7 +45,7 @@ final class HistoryCommand extends BenchSubcommand {
   @Option(
       names = "--width",
       converter = Converters.PositiveInteger.class,
-      description = "Rows in each of the eight child groups of a wide family.")
+      description = "Rows in each of the child groups of a wide family.")
   int width = 1000;
 
   @Option(

@@ -1,5 +1,6 @@
 package io.kindb.bench.history.client;
 
+import io.kindb.bench.history.model.DeleteAction;
 import io.kindb.bench.history.model.Family;
 import io.kindb.bench.history.model.FamilyRequest;
 import io.kindb.bench.history.model.FamilyRequest.Delete;
@@ -7,7 +8,6 @@ import io.kindb.bench.history.model.FamilyRequest.Insert;
 import io.kindb.bench.history.model.FamilyRequest.Read;
 import io.kindb.bench.history.model.FamilyRequest.Reparent;
 import io.kindb.bench.history.model.FamilyRequest.Transfer;
-import io.kindb.bench.history.model.HistoryTable;
 import io.kindb.bench.history.model.RowGroup;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,12 +45,9 @@ final class FamilyPlanner {
 
   Plan createPlan() {
     var setup = new ArrayList<Insert>();
-    for (RowGroup group : RowGroup.values()) {
+    for (RowGroup group : listGroups()) {
       if (group.getParents().isEmpty()) {
         setup.add(new Insert(group, null));
-      } else if (isWide
-          && (group.getTable() == HistoryTable.LINKS || group.getTable().isAlwaysRestricting())) {
-        continue;
       } else if (random.nextDouble() < getSetupProbability(group)) {
         insertedChildren.add(group);
         setup.add(new Insert(group, chooseParent(group, 0.75)));
@@ -61,6 +58,17 @@ final class FamilyPlanner {
     var delete = new Delete(isWide || random.nextInt(4) > 0 ? RowGroup.PROJECT_0 : RowGroup.TASK_0);
     return new Plan(
         setup, delete, chooseRequests(RACING_REQUEST_COUNT), chooseRequests(LATE_REQUEST_COUNT));
+  }
+
+  /** A wide family has no group that can restrict its delete. */
+  private List<RowGroup> listGroups() {
+    return Stream.of(RowGroup.values())
+        .filter(
+            group ->
+                !isWide
+                    || group.getTable().getAction(DeleteAction.RESTRICT) != DeleteAction.RESTRICT
+                    || group.getParents().isEmpty())
+        .toList();
   }
 
   private static double getSetupProbability(RowGroup group) {
