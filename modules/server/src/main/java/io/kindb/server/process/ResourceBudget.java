@@ -39,9 +39,7 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
     return getHeapBytes() - RESERVED_HEAP_BYTES;
   }
 
-  int getCompactionThreadCount() {
-    return Math.max(2, loopCount);
-  }
+
 
   int getSendBufferLimitBytes() {
     return Math.clamp(getHeapBytes() / 16 / loopCount, 8 << 20, 64 << 20);

@@ -53,7 +53,7 @@ final class Server implements AutoCloseable {
           RocksStorage.open(
               directory.getStoragePath(),
               budget.getStorageBytes(),
-              budget.getCompactionThreadCount());
+              budget.loopCount());
     } catch (RuntimeException exception) {
       runtime.close();
       throw exception;

@@ -19,12 +19,14 @@ final class RocksSession implements StorageSession {
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
   private final PrefixScanner prefixScanner;
-  private final PendingBatch batch = new PendingBatch();
+  private final ValueCache cache;
+private final PendingBatch batch = new PendingBatch();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final Runnable endOfTurnTask = this::submitAtEndOfTurn;
   private boolean submitScheduled;
 
-  RocksSession(EventLoop loop, RocksDB database, PrefixLimit prefixLimit) {
+  RocksSession(EventLoop loop, RocksDB database, PrefixLimit prefixLimit, long cacheBytes) {
+this.cache = new ValueCache(cacheBytes);
     this.loop = loop;
     this.database = database;
     this.prefixLimit = prefixLimit;
@@ -33,6 +35,17 @@ final class RocksSession implements StorageSession {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+byte[] value = cache.findValue(key);
+if (value == null) {
+value = readStoredValue(key);
+if (value != null) {
+cache.addValue(key, value);
+}
+}
+return value;
+}
+
+private byte @Nullable [] readStoredValue(byte[] key) {
     if (batch.mayAffectPrefix(key)) {
       submit();
     }
@@ -69,20 +82,23 @@ final class RocksSession implements StorageSession {
   @Override
   public void put(byte[] key, byte[] value) {
     prefixLimit.observeKey(key);
-    batch.addPut(key, value);
+    cache.replaceValue(key, value);
+batch.addPut(key, value);
     scheduleSubmit();
   }
 
   @Override
   public void delete(byte[] key) {
-    batch.addDelete(key);
+    cache.replaceValue(key, null);
+batch.addDelete(key);
     scheduleSubmit();
   }
 
   @Override
   public void deleteRange(byte[] startKey, byte[] endKey) {
     if (Arrays.compareUnsigned(startKey, endKey) < 0) {
-      batch.addDeleteRange(PrefixLimit.excludeMarker(startKey), endKey);
+      cache.removeRange(startKey, endKey);
+batch.addDeleteRange(PrefixLimit.excludeMarker(startKey), endKey);
       scheduleSubmit();
     }
   }
@@ -106,7 +122,8 @@ final class RocksSession implements StorageSession {
   }
 
   void close() {
-    prefixScanner.close();
+    cache.close();
+prefixScanner.close();
     writeOptions.close();
   }
 

@@ -25,9 +25,11 @@ public final class RocksStorage implements Storage {
   private final RocksConfiguration configuration;
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
+private final long sessionCacheBytes;
   private final Map<Integer, RocksSession> sessionsByLoopIndex = new ConcurrentHashMap<>();
 
-  private RocksStorage(RocksConfiguration configuration, RocksDB database) throws RocksDBException {
+  private RocksStorage(RocksConfiguration configuration, RocksDB database, long sessionCacheBytes) throws RocksDBException {
+this.sessionCacheBytes = sessionCacheBytes;
     this.configuration = configuration;
     this.database = database;
     this.prefixLimit = new PrefixLimit(database);
@@ -36,16 +38,17 @@ public final class RocksStorage implements Storage {
   /**
    * Opens the store in {@code directory}, creating it if it is absent.
    *
-   * @param memoryBudgetBytes the total size of the memtables and the block cache
+   * @param memoryBudgetBytes the total size of the memtables and the caches
    * @throws CorruptDataException if the files are damaged
    */
   public static RocksStorage open(
-      Path directory, long memoryBudgetBytes, int backgroundThreadCount) {
+      Path directory, long memoryBudgetBytes, int loopCount) {
     loadNativeLibrary(directory);
-    var configuration = new RocksConfiguration(memoryBudgetBytes, backgroundThreadCount);
+    long valueCacheBytes = memoryBudgetBytes / 3;
+var configuration = new RocksConfiguration(memoryBudgetBytes - valueCacheBytes, Math.max(2, loopCount));
     try {
       return new RocksStorage(
-          configuration, RocksDB.open(configuration.getOptions(), directory.toString()));
+          configuration, RocksDB.open(configuration.getOptions(), directory.toString()), valueCacheBytes / loopCount);
     } catch (RocksDBException exception) {
       configuration.close();
       String message = "cannot open the store in " + directory + ": " + exception.getMessage();
@@ -58,7 +61,7 @@ public final class RocksStorage implements Storage {
   @Override
   public StorageSession getSession(EventLoop loop) {
     return sessionsByLoopIndex.computeIfAbsent(
-        loop.getIndex(), _ -> new RocksSession(loop, database, prefixLimit));
+        loop.getIndex(), _ -> new RocksSession(loop, database, prefixLimit, sessionCacheBytes));
   }
 
   @Override
