@@ -1,11 +1,22 @@
 package io.kindb.storage;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One event loop's access to the store. Not thread-safe. Writes are collected in a batch that is
- * submitted at the end of the turn at the latest; reads always see the session's earlier writes.
- * A session may cache what it gets, so it must not get a key again that another session has written.
+ * submitted at the end of the turn at the latest; reads always see the session's earlier writes. A
+ * session may cache what it gets, so it must not get a key again that another session has written.
  */
 public interface StorageSession extends StorageReader {
+  /** Gets many keys that are unlikely to be read again. It is fastest if they are adjacent. */
+  default List<byte @Nullable []> getAll(List<byte[]> keys) {
+    var values = new ArrayList<byte @Nullable []>(keys.size());
+    keys.forEach(key -> values.add(get(key)));
+    return values;
+  }
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);

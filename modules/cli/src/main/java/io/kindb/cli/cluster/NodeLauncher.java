@@ -19,9 +19,9 @@ final class NodeLauncher {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   /** Huge pages speed up RocksDB's memory, but round up its size. */
-private static final long MIN_MEMORY_BYTES_FOR_HUGE_PAGES = 1L << 30;
+  private static final long MIN_MEMORY_BYTES_FOR_HUGE_PAGES = 1L << 30;
 
-private NodeLauncher() {}
+  private NodeLauncher() {}
 
   static Process launch(ResourceBudget budget, List<String> arguments, Path logFile)
       throws IOException {
@@ -41,9 +41,9 @@ private NodeLauncher() {}
     Map<String, String> environment = builder.environment();
     environment.keySet().removeAll(List.of("KINDB_PASSWORD", "KINDB_CLUSTER_SECRET"));
     environment.putIfAbsent("MALLOC_ARENA_MAX", "4");
-if (budget.memoryBytes() >= MIN_MEMORY_BYTES_FOR_HUGE_PAGES) {
-environment.putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
-}
+    if (budget.memoryBytes() >= MIN_MEMORY_BYTES_FOR_HUGE_PAGES) {
+      environment.putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+    }
     // As an argument, the class path could exceed what ProcessHandle.Info reports.
     environment.put("CLASSPATH", System.getProperty("java.class.path"));
     Process process = builder.start();

@@ -82,7 +82,10 @@ public final class PartitionLeader {
 
   private Promise<PartitionResponse> dispatchRequest(int sourceNodeId, PartitionRequest request) {
     return switch (request) {
-      case PartitionRequest.Read read -> reads.read(read);
+      case PartitionRequest.Read read -> {
+        leadership.context.stepScheduler().recordClientRead();
+        yield reads.read(read);
+      }
       case PartitionRequest.Prepare prepare -> participant.prepare(sourceNodeId, prepare);
       case PartitionRequest.Resolve resolve -> participant.resolve(resolve);
       case PartitionRequest.RecoverVote(TransactionId id) -> participant.recoverVote(id);

@@ -4,6 +4,7 @@ import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,14 @@ final class PendingMutation {
       rowsByKey.put(key, value);
     }
     return value;
+  }
+
+  /** Reads locked rows together, for later calls of {@link #readRow}. */
+  void prefetchRows(List<byte[]> keys) {
+    List<byte @Nullable []> values = leadership.storage.getAll(keys);
+    for (int index = 0; index < keys.size(); index++) {
+      rowsByKey.put(keys.get(index), values.get(index));
+    }
   }
 
   /** Makes reads at or after {@code timestamp} wait for this mutation. */

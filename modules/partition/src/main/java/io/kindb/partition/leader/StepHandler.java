@@ -177,6 +177,7 @@ final class StepHandler {
             run.request.depth(),
             false,
             pending.getMutation());
+    pending.prefetchRows(steps.stream().map(RowStep::rowKey).toList());
     for (RowStep step : steps) {
       evaluateStep(run, step, pending, deleter);
     }

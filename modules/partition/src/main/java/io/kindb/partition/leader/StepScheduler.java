@@ -26,6 +26,11 @@ public final class StepScheduler {
 
   private static final int MAX_RUNNING_STEP_COUNT = 256;
 
+  /** The limit while the loop serves no client, whose latency the lower one would protect. */
+  private static final int MAX_RUNNING_STEP_COUNT_WHEN_IDLE = 2_048;
+
+  private static final int IDLE_TICK_COUNT = 2;
+
   /** A batch that runs for longer is waiting for a lock or a dead node, and stops counting. */
   private static final long STALL_MILLIS = 50;
 
@@ -53,6 +58,7 @@ public final class StepScheduler {
   private final Set<Batch> runningBatches = new LinkedHashSet<>();
   private int runningStepCount;
   private int turnStepCount;
+  private int idleTickCount;
   private boolean scheduled;
 
   public StepScheduler(EventLoop loop) {
@@ -61,6 +67,7 @@ public final class StepScheduler {
 
   /** Stops counting the stalled batches. */
   public void handleTick() {
+    idleTickCount = Math.min(IDLE_TICK_COUNT, idleTickCount + 1);
     for (Batch batch : List.copyOf(runningBatches)) {
       if (loop.getMonotonicMillis() - batch.startMillis >= STALL_MILLIS) {
         finishBatch(batch);
@@ -82,6 +89,10 @@ public final class StepScheduler {
     return finished;
   }
 
+  void recordClientRead() {
+    idleTickCount = 0;
+  }
+
   boolean isOverloaded() {
     return !rotation.isEmpty()
         && loop.getMonotonicMillis() - rotation.firstEntry().getValue().waitStartMillis
@@ -96,7 +107,11 @@ public final class StepScheduler {
   }
 
   private boolean canStartBatch() {
-    return !rotation.isEmpty() && runningStepCount < MAX_RUNNING_STEP_COUNT;
+    return !rotation.isEmpty()
+        && runningStepCount
+            < (idleTickCount < IDLE_TICK_COUNT
+                ? MAX_RUNNING_STEP_COUNT
+                : MAX_RUNNING_STEP_COUNT_WHEN_IDLE);
   }
 
   private void runTurn() {

@@ -39,8 +39,6 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
     return getHeapBytes() - RESERVED_HEAP_BYTES;
   }
 
-
-
   int getSendBufferLimitBytes() {
     return Math.clamp(getHeapBytes() / 16 / loopCount, 8 << 20, 64 << 20);
   }

@@ -51,9 +51,7 @@ final class Server implements AutoCloseable {
     try {
       storage =
           RocksStorage.open(
-              directory.getStoragePath(),
-              budget.getStorageBytes(),
-              budget.loopCount());
+              directory.getStoragePath(), budget.getStorageBytes(), budget.loopCount());
     } catch (RuntimeException exception) {
       runtime.close();
       throw exception;

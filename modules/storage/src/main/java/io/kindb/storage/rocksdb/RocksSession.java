@@ -3,7 +3,9 @@ package io.kindb.storage.rocksdb;
 import io.kindb.runtime.EventLoop;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -15,18 +17,20 @@ import org.rocksdb.WriteOptions;
 final class RocksSession implements StorageSession {
   private static final int MAX_BATCH_BYTES = 128 << 10;
 
+  private static final int MIN_MULTI_GET_KEY_COUNT = 4;
+
   private final EventLoop loop;
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
   private final PrefixScanner prefixScanner;
   private final ValueCache cache;
-private final PendingBatch batch = new PendingBatch();
+  private final PendingBatch batch = new PendingBatch();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final Runnable endOfTurnTask = this::submitAtEndOfTurn;
   private boolean submitScheduled;
 
   RocksSession(EventLoop loop, RocksDB database, PrefixLimit prefixLimit, long cacheBytes) {
-this.cache = new ValueCache(cacheBytes);
+    this.cache = new ValueCache(cacheBytes);
     this.loop = loop;
     this.database = database;
     this.prefixLimit = prefixLimit;
@@ -35,17 +39,37 @@ this.cache = new ValueCache(cacheBytes);
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-byte[] value = cache.findValue(key);
-if (value == null) {
-value = readStoredValue(key);
-if (value != null) {
-cache.addValue(key, value);
-}
-}
-return value;
-}
+    byte[] value = cache.findValue(key);
+    if (value == null) {
+      value = readStoredValue(key);
+      if (value != null) {
+        cache.addValue(key, value);
+      }
+    }
+    return value;
+  }
 
-private byte @Nullable [] readStoredValue(byte[] key) {
+  @Override
+  public List<byte @Nullable []> getAll(List<byte[]> keys) {
+    if (keys.size() < MIN_MULTI_GET_KEY_COUNT) {
+      return StorageSession.super.getAll(keys);
+    }
+    submit();
+    try {
+      var values = new ArrayList<byte @Nullable []>(database.multiGetAsList(keys));
+      // A multi-get reports a failed read as an absent key, so a get has to tell the two apart.
+      for (int index = 0; index < keys.size(); index++) {
+        if (values.get(index) == null) {
+          values.set(index, database.get(keys.get(index)));
+        }
+      }
+      return values;
+    } catch (RocksDBException exception) {
+      throw RocksStorage.createError(exception);
+    }
+  }
+
+  private byte @Nullable [] readStoredValue(byte[] key) {
     if (batch.mayAffectPrefix(key)) {
       submit();
     }
@@ -83,14 +107,14 @@ private byte @Nullable [] readStoredValue(byte[] key) {
   public void put(byte[] key, byte[] value) {
     prefixLimit.observeKey(key);
     cache.replaceValue(key, value);
-batch.addPut(key, value);
+    batch.addPut(key, value);
     scheduleSubmit();
   }
 
   @Override
   public void delete(byte[] key) {
     cache.replaceValue(key, null);
-batch.addDelete(key);
+    batch.addDelete(key);
     scheduleSubmit();
   }
 
@@ -98,7 +122,7 @@ batch.addDelete(key);
   public void deleteRange(byte[] startKey, byte[] endKey) {
     if (Arrays.compareUnsigned(startKey, endKey) < 0) {
       cache.removeRange(startKey, endKey);
-batch.addDeleteRange(PrefixLimit.excludeMarker(startKey), endKey);
+      batch.addDeleteRange(PrefixLimit.excludeMarker(startKey), endKey);
       scheduleSubmit();
     }
   }
@@ -123,7 +147,7 @@ batch.addDeleteRange(PrefixLimit.excludeMarker(startKey), endKey);
 
   void close() {
     cache.close();
-prefixScanner.close();
+    prefixScanner.close();
     writeOptions.close();
   }
 

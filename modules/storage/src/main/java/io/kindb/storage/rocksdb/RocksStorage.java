@@ -25,11 +25,12 @@ public final class RocksStorage implements Storage {
   private final RocksConfiguration configuration;
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
-private final long sessionCacheBytes;
+  private final long sessionCacheBytes;
   private final Map<Integer, RocksSession> sessionsByLoopIndex = new ConcurrentHashMap<>();
 
-  private RocksStorage(RocksConfiguration configuration, RocksDB database, long sessionCacheBytes) throws RocksDBException {
-this.sessionCacheBytes = sessionCacheBytes;
+  private RocksStorage(RocksConfiguration configuration, RocksDB database, long sessionCacheBytes)
+      throws RocksDBException {
+    this.sessionCacheBytes = sessionCacheBytes;
     this.configuration = configuration;
     this.database = database;
     this.prefixLimit = new PrefixLimit(database);
@@ -41,14 +42,16 @@ this.sessionCacheBytes = sessionCacheBytes;
    * @param memoryBudgetBytes the total size of the memtables and the caches
    * @throws CorruptDataException if the files are damaged
    */
-  public static RocksStorage open(
-      Path directory, long memoryBudgetBytes, int loopCount) {
+  public static RocksStorage open(Path directory, long memoryBudgetBytes, int loopCount) {
     loadNativeLibrary(directory);
     long valueCacheBytes = memoryBudgetBytes / 3;
-var configuration = new RocksConfiguration(memoryBudgetBytes - valueCacheBytes, Math.max(2, loopCount));
+    var configuration =
+        new RocksConfiguration(memoryBudgetBytes - valueCacheBytes, Math.max(2, loopCount));
     try {
       return new RocksStorage(
-          configuration, RocksDB.open(configuration.getOptions(), directory.toString()), valueCacheBytes / loopCount);
+          configuration,
+          RocksDB.open(configuration.getOptions(), directory.toString()),
+          valueCacheBytes / loopCount);
     } catch (RocksDBException exception) {
       configuration.close();
       String message = "cannot open the store in " + directory + ": " + exception.getMessage();

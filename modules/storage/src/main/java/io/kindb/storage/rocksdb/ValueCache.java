@@ -1,22 +1,22 @@
 package io.kindb.storage.rocksdb;
 
-import java.util.Arrays;
-import io.kindb.runtime.Bytes;
-import org.jspecify.annotations.Nullable;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.kindb.runtime.Bytes;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One session's recently read values, outside the heap, where they cost the collector nothing. A hit
- * touches about three cache lines; a RocksDB get, even from its block cache, touches dozens.
+ * One session's recently read values, outside the heap, where they cost the collector nothing. A
+ * hit touches about three cache lines; a RocksDB get, even from its block cache, touches dozens.
  *
  * <p>The cache is set-associative with fixed-size slots, and holds only pairs that fit a slot. It
- * starts small and grows, empty, whenever it is half full. A range deletion advances the epoch
- * of its groups, which invalidates all their slots.
+ * starts small and grows, empty, whenever it is half full. A range deletion advances the epoch of
+ * its groups, which invalidates all their slots.
  */
 final class ValueCache implements AutoCloseable {
   private static final int SLOT_BYTES = 256;
@@ -108,7 +108,9 @@ final class ValueCache implements AutoCloseable {
     long keyOffset = offset + KEY_OFFSET;
     return slots.get(JAVA_INT, offset) == epochsByGroupId[getGroupId(key)]
         && Byte.toUnsignedInt(slots.get(JAVA_BYTE, offset + KEY_LENGTH_OFFSET)) == key.length
-        && MemorySegment.mismatch(slots, keyOffset, keyOffset + key.length, MemorySegment.ofArray(key), 0, key.length) < 0;
+        && MemorySegment.mismatch(
+                slots, keyOffset, keyOffset + key.length, MemorySegment.ofArray(key), 0, key.length)
+            < 0;
   }
 
   private void writeSlot(int slot, long hash, byte[] key, byte[] value) {
@@ -148,7 +150,9 @@ final class ValueCache implements AutoCloseable {
   private static long computeHash(byte[] key) {
     long hash = key.length;
     for (int offset = 0; offset < key.length && key.length >= Long.BYTES; offset += Long.BYTES) {
-      hash = HashCommon.murmurHash3(hash ^ Bytes.getLong(key, Math.min(offset, key.length - Long.BYTES)));
+      hash =
+          HashCommon.murmurHash3(
+              hash ^ Bytes.getLong(key, Math.min(offset, key.length - Long.BYTES)));
     }
     return key.length >= Long.BYTES ? hash : HashCommon.murmurHash3((long) Arrays.hashCode(key));
   }

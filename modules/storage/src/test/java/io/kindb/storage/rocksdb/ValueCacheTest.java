@@ -1,11 +1,12 @@
 package io.kindb.storage.rocksdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Arrays;
+
 import io.kindb.runtime.Bytes;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
+import java.util.Arrays;
 import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 
 class ValueCacheTest {
   @Test
