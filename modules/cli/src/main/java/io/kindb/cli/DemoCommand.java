@@ -15,8 +15,8 @@ import picocli.CommandLine.Option;
             + " a giant workspace is deleted and a node is killed. Check every answer.",
     showDefaultValues = true)
 final class DemoCommand extends Subcommand {
-  private static final int RATE_PER_PROCESSOR = 100;
-  private static final int MAX_DEFAULT_RATE = 2000;
+  private static final int RATE_PER_PROCESSOR = 40;
+  private static final int MAX_DEFAULT_RATE = 1000;
 
   @Option(names = "--port", description = "SQL port of the first of six nodes.")
   int basePort = 9433;

@@ -33,14 +33,15 @@ record DemoReport(
   void printTo(PrintWriter output) {
     output.printf(
         Locale.ROOT,
-        "%n%-34s %8s %9s %8s %9s %9s %8s%n",
+        "%n%-34s %8s %9s %8s %9s %9s %8s %8s%n",
         "Traffic during",
         "seconds",
         "requests",
         "p50 ms",
         "p99 ms",
         "max ms",
-        "retries");
+        "retries",
+        "unsent");
     phases.forEach((name, phase) -> printPhase(output, name, phase));
     long requestCount =
         phases.values().stream().mapToLong(phase -> phase.allRequests().count()).sum();
@@ -69,14 +70,15 @@ record DemoReport(
     LatencySummary latency = phase.allRequests();
     output.printf(
         Locale.ROOT,
-        "%-34s %8.1f %,9d %,8.1f %,9.1f %,9.1f %,8d%n",
+        "%-34s %8.1f %,9d %,8.1f %,9.1f %,9.1f %,8d %,8d%n",
         name,
         phase.seconds(),
         latency.count(),
         latency.p50Ms(),
         latency.p99Ms(),
         latency.maxMs(),
-        phase.events().retries());
+        phase.events().retries(),
+        phase.events().unsentRequests());
   }
 
   private static void printVerdict(
