@@ -114,6 +114,7 @@ final class MixCommand extends BenchSubcommand {
   }
 
   private MixReport runTrial(Mix mix, double trialRate) throws SQLException, InterruptedException {
+    printProgress("Starting a trial");
     MixReport report =
         mix.measureRate(trialRate, trafficOptions.getWarmup(), Duration.ofSeconds(durationSeconds));
     printProgress(
