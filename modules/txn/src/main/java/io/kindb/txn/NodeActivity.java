@@ -4,4 +4,12 @@ package io.kindb.txn;
 final class NodeActivity {
   long lastResponseMillis = Long.MIN_VALUE;
   long nextPingMillis = Long.MIN_VALUE;
+
+  /** Set by the first route that times the node out, so that the others need not wait as well. */
+  boolean silent;
+
+  void recordResponse(long nowMillis) {
+    lastResponseMillis = nowMillis;
+    silent = false;
+  }
 }

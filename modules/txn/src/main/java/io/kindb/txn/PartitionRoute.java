@@ -127,10 +127,10 @@ final class PartitionRoute {
    */
   private boolean checkSilence(long nowMillis) {
     long waitMillis = nowMillis - deliveries.getFirst().callMillis;
-    if (waitMillis < SILENCE_MILLIS / 2) {
-      return false;
-    }
     NodeActivity activity = activities.apply(leaderNodeId);
+    if (waitMillis < SILENCE_MILLIS / 2) {
+      return activity.silent;
+    }
     if (activity.lastResponseMillis <= nowMillis - SILENCE_MILLIS / 2
         && nowMillis >= activity.nextPingMillis) {
       activity.nextPingMillis = nowMillis + SILENCE_MILLIS / 2;
@@ -140,8 +140,9 @@ final class PartitionRoute {
           CALL_TIMEOUT_MILLIS,
           (_, _) -> {});
     }
-    return waitMillis >= SILENCE_MILLIS
-        && activity.lastResponseMillis <= nowMillis - SILENCE_MILLIS;
+    activity.silent |=
+        waitMillis >= SILENCE_MILLIS && activity.lastResponseMillis <= nowMillis - SILENCE_MILLIS;
+    return activity.silent;
   }
 
   private void failExpiredRequests(long nowMillis) {
@@ -268,7 +269,7 @@ final class PartitionRoute {
         .onComplete(
             (response, failure) -> {
               if (response != null) {
-                activities.apply(nodeId).lastResponseMillis = loop.getMonotonicMillis();
+                activities.apply(nodeId).recordResponse(loop.getMonotonicMillis());
               }
               callback.accept(response, failure);
             });

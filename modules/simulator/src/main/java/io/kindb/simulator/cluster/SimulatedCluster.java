@@ -144,6 +144,15 @@ public final class SimulatedCluster {
     disconnectClients(nodeIndex);
   }
 
+  /** Stops a node as SIGTERM does: it hands over its leaderships, and then its process ends. */
+  public void stopNode(int nodeIndex) {
+    RunningNode running = requireNonNull(runningNodes.get(nodeIndex));
+    running.ready = false;
+    simulation.runUntil(running.stopListeners::isEmpty);
+    simulation.await(running.node.handOverLeaderships());
+    killNode(nodeIndex);
+  }
+
   /** Kills a node's process. */
   public void killNode(int nodeIndex) {
     getMachine(nodeIndex).kill();
