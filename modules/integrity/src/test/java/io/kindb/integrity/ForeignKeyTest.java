@@ -53,6 +53,13 @@ class ForeignKeyTest extends IntegrityTestBase {
   }
 
   @Test
+  void clearingReferenceCommitsInRowPartitionAlone() {
+    startTracker();
+    client.execute(setColumn("tasks", 111, "assignee_id", null));
+    assertThat(client.gate.takeRequestNames()).containsExactly("GetRows", "Prepare");
+  }
+
+  @Test
   void deleteWithOnlyDirectBlockingEdgeIsOneRequest() {
     startTracker();
     assertThat(client.execute(deleteRow("tasks", 111))).isEqualTo(1);

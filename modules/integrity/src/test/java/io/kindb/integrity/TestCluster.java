@@ -121,7 +121,12 @@ final class TestCluster {
         () ->
             hostsByNodeId.values().stream()
                 .map(PartitionHost::computeBacklog)
-                .allMatch(backlog -> backlog.preparedCount() + backlog.tombstoneCount() == 0));
+                .allMatch(
+                    backlog ->
+                        backlog.preparedCount()
+                                + backlog.tombstoneCount()
+                                + backlog.staleEntryCount()
+                            == 0));
   }
 
   private SimulatedProcess startProcess(SimulatedNode node, int nodeId) {

@@ -30,8 +30,15 @@ public final class CommitRequest {
     getParticipant(write.key()).writes().add(write);
   }
 
-  public boolean isEmpty() {
-    return participants.isEmpty();
+  /**
+   * Removes an entry of the row {@code rowKey} without making its partition a participant. Unless
+   * it is one already, the row's partition removes the entry after the commit.
+   */
+  public void addLateEntryRemoval(byte[] entryKey, byte[] rowKey) {
+    Participant participant = participants.get(Keys.getPartitionId(entryKey));
+    (participant != null ? participant : getParticipant(rowKey))
+        .writes()
+        .add(new Write.RemoveEntry(entryKey));
   }
 
   FenceTag getTag() {

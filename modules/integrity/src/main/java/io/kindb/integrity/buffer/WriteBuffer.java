@@ -10,6 +10,8 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange.Kind;
 import io.kindb.txn.read.KeyRange;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +35,10 @@ public final class WriteBuffer {
   private final NavigableMap<byte[], Row> rowsByEntry = new TreeMap<>(KeyRange.LOGICAL_ORDER);
   private final SortedMap<Integer, List<IndexSchema>> searchedIndexesByTableId = new TreeMap<>();
   private final SortedMap<Integer, Integer> tombstoneCountsByTableId = new TreeMap<>();
+
+  /** Includes every table of the log. It spares the search for the parents of inserted rows. */
+  private final IntSet writtenTableIds = new IntArraySet();
+
   private int liveRowCount;
   private long rowCount;
   private long byteCount;
@@ -61,7 +67,7 @@ public final class WriteBuffer {
   }
 
   public @Nullable RowChange findChange(byte[] key) {
-    return latestChanges.get(key);
+    return writtenTableIds.contains(Keys.getRelationId(key)) ? latestChanges.get(key) : null;
   }
 
   /** Returns the last change of {@code key} among the first {@code size} changes. */
@@ -91,7 +97,7 @@ public final class WriteBuffer {
       @Nullable Row observedRow,
       RowWrite.@Nullable Put put,
       boolean rekeyed) {
-    RowChange previous = latestChanges.get(key);
+    RowChange previous = findChange(key);
     Row row = put != null ? put.row() : kind == Kind.LOCK ? observedRow : null;
     var change =
         new RowChange(
@@ -106,6 +112,7 @@ public final class WriteBuffer {
             log.size(),
             previous);
     log.add(change);
+    writtenTableIds.add(tableId);
     latestChanges.put(key, change);
     updateLookups(previous, false);
     updateLookups(change, true);

@@ -2,6 +2,7 @@ package io.kindb.integrity.constraint;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
@@ -13,15 +14,15 @@ import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.Write;
-import io.kindb.runtime.Bytes;
 import io.kindb.txn.CommitRequest;
 import io.kindb.txn.IntentSet;
 import io.kindb.txn.RetryException;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Map;
 
 /**
  * Collects the conditions that the checks rely on, and adds the buffered rows with their index
@@ -29,7 +30,8 @@ import java.util.TreeMap;
  * key-share lock, so the checks add none for such a row.
  */
 final class CommitPlan {
-  private final SortedMap<byte[], Condition> keyShareConditions = new TreeMap<>(Bytes.ORDER);
+  private final Map<byte[], Condition> keyShareConditions =
+      new Object2ObjectLinkedOpenCustomHashMap<>(4, ByteArrays.HASH_STRATEGY);
   private final List<Condition> rangeConditions = new ArrayList<>(0);
   private final List<byte[]> staleEntryKeys = new ArrayList<>(0);
 
@@ -79,10 +81,10 @@ final class CommitPlan {
     var request = new CommitRequest(FenceTag.forTransaction(schema.getVersion()));
     for (RowDelta delta : deltas) {
       request.addCondition(createRowCondition(delta, intents.getToken(delta.change().key())));
-      addWrites(request, delta);
     }
     keyShareConditions.values().forEach(request::addCondition);
     rangeConditions.forEach(request::addCondition);
+    deltas.forEach(delta -> addWrites(request, delta));
     staleEntryKeys.forEach(key -> request.addWrite(new Write.RemoveEntry(key)));
     return request;
   }
@@ -116,7 +118,10 @@ final class CommitPlan {
     }
   }
 
-  /** An index that is delete-only loses the old entry and gets no new one. */
+  /**
+   * An index that is delete-only loses the old entry and gets no new one. A UNIQUE entry is removed
+   * by the commit itself, since it would refuse the next writer of its key.
+   */
   private static void addEntryWrites(CommitRequest request, RowDelta delta) {
     Row oldRow = delta.oldRow();
     Row newRow = delta.getNewRow();
@@ -130,8 +135,10 @@ final class CommitPlan {
       byte[] oldEntry = oldRow == null ? null : index.computeEntryKey(oldRow);
       byte[] newEntry = newRow == null ? null : index.computeEntryKey(newRow);
       if (!Arrays.equals(oldEntry, newEntry)) {
-        if (oldEntry != null) {
+        if (oldEntry != null && index.getIndex().kind() == Index.Kind.UNIQUE) {
           request.addWrite(new Write.RemoveEntry(oldEntry));
+        } else if (oldEntry != null) {
+          request.addLateEntryRemoval(oldEntry, delta.change().key());
         }
         if (newEntry != null && index.getIndex().state().isWritable()) {
           request.addWrite(new Write.PutEntry(newEntry));

@@ -50,8 +50,13 @@ final class PrepareEvaluator {
     boolean overloaded =
         (pending.getMutation().startsCascade() && context.stepScheduler().isOverloaded())
             || (context.staleEntryCollector().isFull()
-                && request.writes().stream().anyMatch(Write.DeleteRow.class::isInstance));
+                && request.writes().stream().anyMatch(this::mayQueueStaleEntry));
     return overloaded ? new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1) : null;
+  }
+
+  private boolean mayQueueStaleEntry(Write write) {
+    return write instanceof Write.DeleteRow
+        || Keys.getPartitionId(write.key()) != leadership.getPartitionId();
   }
 
   private @Nullable AbortReason findViolation(Condition condition, PendingMutation pending) {

@@ -22,6 +22,7 @@ final class PendingBatch {
   private final long[] prefixFilter = new long[(1 << FILTER_INDEX_BITS) / Long.SIZE];
   private ByteWriter records = createBuffer();
   private int recordCount;
+  private boolean rangeDeletion;
 
   void addPut(byte[] key, byte[] value) {
     addRecord(PUT_RECORD, key);
@@ -35,7 +36,12 @@ final class PendingBatch {
   void addDeleteRange(byte[] startKey, byte[] endKey) {
     addRecord(DELETE_RANGE_RECORD, startKey);
     records.writeBytes(endKey);
+    rangeDeletion = true;
     Arrays.fill(prefixFilter, -1L);
+  }
+
+  boolean hasRangeDeletion() {
+    return rangeDeletion;
   }
 
   boolean isEmpty() {
@@ -60,6 +66,7 @@ final class PendingBatch {
     byte[] serialized = records.toByteArray();
     Bytes.setInt(serialized, Long.BYTES, Integer.reverseBytes(recordCount));
     recordCount = 0;
+    rangeDeletion = false;
     Arrays.fill(prefixFilter, 0);
     if (serialized.length > MAX_RETAINED_BYTES) {
       records = createBuffer();

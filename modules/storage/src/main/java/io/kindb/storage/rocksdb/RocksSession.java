@@ -16,6 +16,7 @@ import org.rocksdb.WriteOptions;
 /** One loop's session. A read that may depend on the pending batch submits the batch first. */
 final class RocksSession implements StorageSession {
   private static final int MAX_BATCH_BYTES = 128 << 10;
+  private static final int MIN_HINTED_BATCH_BYTES = 4 << 10;
 
   private static final int MIN_MULTI_GET_KEY_COUNT = 4;
 
@@ -25,7 +26,16 @@ final class RocksSession implements StorageSession {
   private final PrefixScanner prefixScanner;
   private final ValueCache cache;
   private final PendingBatch batch = new PendingBatch();
+
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+
+  /**
+   * The hint halves the cost of a large batch whose keys are in order. RocksDB crashes if a hinted
+   * batch contains a range deletion.
+   */
+  private final WriteOptions hintedWriteOptions =
+      new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+
   private final Runnable endOfTurnTask = this::submitAtEndOfTurn;
   private boolean submitScheduled;
 
@@ -132,8 +142,9 @@ final class RocksSession implements StorageSession {
     if (batch.isEmpty()) {
       return;
     }
+    boolean hinted = batch.getSizeBytes() >= MIN_HINTED_BATCH_BYTES && !batch.hasRangeDeletion();
     try (var nativeBatch = new WriteBatch(batch.drain())) {
-      database.write(writeOptions, nativeBatch);
+      database.write(hinted ? hintedWriteOptions : writeOptions, nativeBatch);
     } catch (RocksDBException exception) {
       throw RocksStorage.createError(exception);
     }
@@ -149,6 +160,7 @@ final class RocksSession implements StorageSession {
     cache.close();
     prefixScanner.close();
     writeOptions.close();
+    hintedWriteOptions.close();
   }
 
   private void scheduleSubmit() {
