@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A {@link RuntimeException} thrown by a transformation fails the derived promise. An {@link
  * Error}, and anything thrown by an {@link #onComplete} callback, propagates to the event loop.
  */
-public final class Promise<T> {
+public sealed class Promise<T> {
   /** Receives a result. Exactly one of the arguments is null. */
   public interface Callback<T> {
     void accept(@Nullable T value, @Nullable RuntimeException failure);
@@ -54,6 +54,9 @@ public final class Promise<T> {
 
   /** Waits for all promises, then yields their values in order or the first one's failure. */
   public static <T> Promise<List<T>> all(List<Promise<T>> promises) {
+    if (promises.size() == 1) {
+      return promises.getFirst().map(List::of);
+    }
     var combined = new Promise<List<T>>();
     int[] pendingCount = {promises.size() + 1};
     Callback<T> countDown =
@@ -144,15 +147,23 @@ public final class Promise<T> {
 
   /** Copies this promise's result to {@code target}. */
   public void forwardTo(Promise<T> target) {
-    onComplete(target::settle);
+    if (isDone()) {
+      target.settle(value, failure);
+    } else {
+      onComplete(target::settle);
+    }
   }
 
   public <R> Promise<R> map(Function<T, R> transformation) {
-    return then(result -> of(transformation.apply(result)));
+    var derived = new Mapping<>(transformation);
+    onComplete(derived);
+    return derived;
   }
 
   public <R> Promise<R> then(Function<T, Promise<R>> next) {
-    return handle(next, Promise::failed);
+    return isDone()
+        ? applyContinuation(value, failure, next, null)
+        : attach(new Continuation<>(next, null));
   }
 
   public Promise<T> recover(Function<RuntimeException, Promise<T>> fallback) {
@@ -168,18 +179,26 @@ public final class Promise<T> {
   /** Continues with {@code next} on success and with {@code fallback} on failure. */
   public <R> Promise<R> handle(
       Function<T, Promise<R>> next, Function<RuntimeException, Promise<R>> fallback) {
-    if (isDone()) {
-      return applyContinuation(next, fallback);
-    }
-    var derived = new Promise<R>();
-    onComplete((_, _) -> applyContinuation(next, fallback).forwardTo(derived));
-    return derived;
+    return isDone()
+        ? applyContinuation(value, failure, next, fallback)
+        : attach(new Continuation<>(next, fallback));
   }
 
-  private <R> Promise<R> applyContinuation(
-      Function<T, Promise<R>> next, Function<RuntimeException, Promise<R>> fallback) {
+  private <R> Promise<R> attach(Continuation<T, R> continuation) {
+    onComplete(continuation);
+    return continuation;
+  }
+
+  private static <T, R> Promise<R> applyContinuation(
+      @Nullable T value,
+      @Nullable RuntimeException failure,
+      Function<T, Promise<R>> next,
+      @Nullable Function<RuntimeException, Promise<R>> fallback) {
     try {
-      return failure == null ? next.apply(getValue()) : fallback.apply(failure);
+      if (failure == null) {
+        return next.apply(requireNonNull(value));
+      }
+      return fallback == null ? failed(failure) : fallback.apply(failure);
     } catch (RuntimeException exception) {
       return failed(exception);
     }
@@ -200,6 +219,48 @@ public final class Promise<T> {
     }
     if (later != null) {
       later.forEach(callback -> callback.accept(result, cause));
+    }
+  }
+
+  // A derived promise is its own callback, so that one step of a chain allocates one object.
+
+  private static final class Mapping<T, R> extends Promise<R> implements Callback<T> {
+    private final Function<T, R> transformation;
+
+    Mapping(Function<T, R> transformation) {
+      this.transformation = transformation;
+    }
+
+    @Override
+    public void accept(@Nullable T input, @Nullable RuntimeException cause) {
+      if (cause != null) {
+        fail(cause);
+        return;
+      }
+      R output;
+      try {
+        output = transformation.apply(requireNonNull(input));
+      } catch (RuntimeException exception) {
+        fail(exception);
+        return;
+      }
+      complete(output);
+    }
+  }
+
+  private static final class Continuation<T, R> extends Promise<R> implements Callback<T> {
+    private final Function<T, Promise<R>> next;
+    private final @Nullable Function<RuntimeException, Promise<R>> fallback;
+
+    Continuation(
+        Function<T, Promise<R>> next, @Nullable Function<RuntimeException, Promise<R>> fallback) {
+      this.next = next;
+      this.fallback = fallback;
+    }
+
+    @Override
+    public void accept(@Nullable T input, @Nullable RuntimeException cause) {
+      applyContinuation(input, cause, next, fallback).forwardTo(this);
     }
   }
 }

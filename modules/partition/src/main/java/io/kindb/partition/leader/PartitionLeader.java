@@ -10,9 +10,8 @@ import io.kindb.replication.Replica;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
-import java.util.LinkedHashSet;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Set;
 
 /** Answers a partition's requests for one period of leadership. */
 public final class PartitionLeader {
@@ -28,7 +27,9 @@ public final class PartitionLeader {
   private final Participant participant;
   private final StepHandler steps;
   private final StaleEntryQueue staleEntries;
-  private final Set<Promise<PartitionResponse>> openResponses = new LinkedHashSet<>();
+
+  /** Includes answered ones, until the next tick or until those before them are answered. */
+  private final ArrayDeque<Promise<PartitionResponse>> openResponses = new ArrayDeque<>();
 
   /** {@code state} must include every entry of earlier leaders. */
   public PartitionLeader(LoopContext context, Replica replica, PartitionState state) {
@@ -48,9 +49,10 @@ public final class PartitionLeader {
   /** The response completes with {@code NotLeader} if leadership ends first. */
   public Promise<PartitionResponse> handleRequest(int sourceNodeId, PartitionRequest request) {
     Promise<PartitionResponse> response = dispatchRequest(sourceNodeId, request);
-    if (!response.isDone() && openResponses.add(response)) {
-      response.onValue(_ -> openResponses.remove(response));
+    while (!openResponses.isEmpty() && openResponses.getFirst().isDone()) {
+      openResponses.remove();
     }
+    openResponses.add(response);
     return response;
   }
 
@@ -60,6 +62,7 @@ public final class PartitionLeader {
   }
 
   public void handleTick() {
+    openResponses.removeIf(Promise::isDone);
     intents.dropExpiredIntents();
     participant.handleTimeouts(Network.NO_NODE);
     sweeper.sweepIfDue();

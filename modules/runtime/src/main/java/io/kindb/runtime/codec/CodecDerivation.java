@@ -29,6 +29,9 @@ public final class CodecDerivation {
   /** The declared types of this derivation, including those whose components are being visited. */
   private final Map<Class<?>, Codec<Object>> codecsByType = new HashMap<>();
 
+  /** The types that are completely derived. Their handles are inlined into those of their users. */
+  private final Map<Class<?>, Handles> handlesByType = new HashMap<>();
+
   private CodecDerivation() {}
 
   public static Codec<?> getCodec(Class<?> type) {
@@ -46,7 +49,9 @@ public final class CodecDerivation {
     }
     var codec = new HandleCodec();
     codecsByType.put(type, codec);
-    codec.setHandles(type.isRecord() ? deriveRecord(type) : deriveNonRecord(type));
+    Handles handles = type.isRecord() ? deriveRecord(type) : deriveNonRecord(type);
+    codec.setHandles(handles);
+    handlesByType.put(type, handles);
     return codec;
   }
 
@@ -109,8 +114,9 @@ public final class CodecDerivation {
   /** Derives the handles of a component or a type argument. */
   private Handles deriveUse(AnnotatedType use) throws ReflectiveOperationException {
     Class<?> type = getRawType(use);
-    Handles scalar = use.isAnnotationPresent(Nullable.class) ? null : Handles.findScalar(type);
-    return scalar != null ? scalar : Handles.fromCodec(deriveUseCodec(use), type);
+    Codec<Object> codec = deriveUseCodec(use);
+    Handles inlined = use.isAnnotationPresent(Nullable.class) ? null : handlesByType.get(type);
+    return inlined != null ? inlined : Handles.fromCodec(codec, type);
   }
 
   @SuppressWarnings("unchecked")
