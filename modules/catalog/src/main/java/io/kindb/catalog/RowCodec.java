@@ -5,6 +5,7 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +30,12 @@ public final class RowCodec {
   private final boolean[] dropped;
   private final @Nullable Object[] missingValues;
 
-  RowCodec(Table table) {
-    int columnCount = table.columns().size();
+  RowCodec(List<Column> columns) {
+    int columnCount = columns.size();
     dataTypes = new DataType[columnCount];
     dropped = new boolean[columnCount];
     missingValues = new Object[columnCount];
-    for (Column column : table.columns()) {
+    for (Column column : columns) {
       DataType dataType = column.type().dataType();
       byte[] missingValue = column.missingValue();
       dataTypes[column.id()] = dataType;

@@ -28,7 +28,7 @@ public final class TableSchema {
 
   TableSchema(Table table, int partitionCount) {
     this.table = table;
-    rowCodec = new RowCodec(table);
+    rowCodec = new RowCodec(table.columns());
     List<Column> keyColumns =
         table.primaryKeyColumnIds().stream().map(table.columns()::get).toList();
     primaryKeyCodec = new KeyCodec(table.id(), keyColumns, false, false, partitionCount);

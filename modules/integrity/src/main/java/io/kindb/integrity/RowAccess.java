@@ -2,6 +2,7 @@ package io.kindb.integrity;
 
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Promise;
@@ -30,6 +31,12 @@ public interface RowAccess {
 
   /** Opens a cursor. It needs no closing: it ends with the attempt. */
   RowCursor scanRows(ScanRange range);
+
+  /**
+   * Opens an unordered scan of a primary-key range that may leave out the rows and columns which
+   * {@code projection} does not need.
+   */
+  ValueCursor scanValues(ScanRange range, RowProjection projection);
 
   /**
    * For ON CONFLICT: returns, for each proposed row, the row that has its key, or null. Unlike

@@ -3,10 +3,12 @@ package io.kindb.integrity.buffer;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.RowCursor;
 import io.kindb.integrity.ScanRange;
+import io.kindb.integrity.ValueCursor;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.read.KeyCursor;
 import io.kindb.txn.read.KeyRange;
@@ -121,6 +123,15 @@ public final class RowReader {
   /** Opens a scan. It sees the changes that are buffered now, and no later ones. */
   public RowCursor openCursor(ScanRange range) {
     return new MergedRowCursor(keys, buffer, range);
+  }
+
+  /** Projected rows have no keys, so they cannot be merged with buffered changes. */
+  public ValueCursor openValueCursor(ScanRange range, RowProjection projection) {
+    if (buffer.getSize() == 0) {
+      return new ProjectedCursor(keys, range, projection);
+    }
+    RowCursor cursor = openCursor(range);
+    return () -> cursor.fetchRows().map(rows -> rows.stream().map(Row::values).toList());
   }
 
   /** Reads the row of each entry, except for those that came with the entry. */

@@ -2,12 +2,14 @@ package io.kindb.integrity.transaction;
 
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.Cancellation;
 import io.kindb.integrity.RowAccess;
 import io.kindb.integrity.RowCursor;
 import io.kindb.integrity.ScanRange;
+import io.kindb.integrity.ValueCursor;
 import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.constraint.Edges;
@@ -69,6 +71,13 @@ final class BodyAttempt implements RowAccess {
   public RowCursor scanRows(ScanRange range) {
     Promise<RowCursor> cursor = prepareRead(range.table()).map(_ -> reader.openCursor(range));
     return cursor.isDone() ? cursor.getValue() : () -> cursor.then(RowCursor::fetchRows);
+  }
+
+  @Override
+  public ValueCursor scanValues(ScanRange range, RowProjection projection) {
+    Promise<ValueCursor> cursor =
+        prepareRead(range.table()).map(_ -> reader.openValueCursor(range, projection));
+    return () -> cursor.then(ValueCursor::fetchValues);
   }
 
   @Override

@@ -32,6 +32,7 @@ final class ReadHandler {
               case PartitionRequest.GetRows get ->
                   view.getRows(get.keys(), key -> leadership.state.findTombstone(key) != null);
               case PartitionRequest.ScanRows scan -> view.scanRows(scan);
+              case PartitionRequest.ProjectRows scan -> view.projectRows(scan);
               case PartitionRequest.ScanEntries scan -> view.scanEntries(scan);
             };
     if (request.time() instanceof ReadTime.Snapshot(long timestamp, long observedClock)) {

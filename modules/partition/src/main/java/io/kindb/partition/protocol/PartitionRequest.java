@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.catalog.RowProjection;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Tag;
@@ -38,6 +39,23 @@ public sealed interface PartitionRequest {
   record ScanRows(
       FenceTag tag, ReadTime time, byte[] startKey, byte[] endKey, boolean descending, int limit)
       implements Read {}
+
+  /**
+   * Reads the rows that {@code scan} does. Yields a {@code Page} of at most one item: the last key
+   * that was read, with the result of {@code projection} for all the rows.
+   */
+  @Tag(30)
+  record ProjectRows(ScanRows scan, RowProjection projection) implements Read {
+    @Override
+    public FenceTag tag() {
+      return scan.tag();
+    }
+
+    @Override
+    public ReadTime time() {
+      return scan.time();
+    }
+  }
 
   /**
    * Reads up to {@code limit} index entries. The result includes every entry that is valid at the

@@ -30,6 +30,7 @@ public final class PinnedState {
     return switch (request) {
       case PartitionRequest.GetRows get -> view.getRows(get.keys(), _ -> false);
       case PartitionRequest.ScanRows scan -> view.scanRows(scan);
+      case PartitionRequest.ProjectRows scan -> view.projectRows(scan);
       case PartitionRequest.ScanEntries scan -> view.scanEntries(scan);
     };
   }

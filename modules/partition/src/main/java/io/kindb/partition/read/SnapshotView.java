@@ -108,6 +108,16 @@ public final class SnapshotView {
         timestamp, observedClock, batch.keys, batch.values, batch.hasMore);
   }
 
+  public PartitionResponse.Page projectRows(PartitionRequest.ProjectRows request) {
+    PartitionResponse.Page page = scanRows(request.scan());
+    if (page.keys().isEmpty()) {
+      return page;
+    }
+    List<byte @Nullable []> result = List.of(request.projection().encodeRows(page.values()));
+    return new PartitionResponse.Page(
+        timestamp, observedClock, List.of(page.keys().getLast()), result, page.hasMore());
+  }
+
   public PartitionResponse.Page scanEntries(PartitionRequest.ScanEntries request) {
     Batch batch =
         scanRange(request.startKey(), request.endKey(), request.descending(), request.limit());

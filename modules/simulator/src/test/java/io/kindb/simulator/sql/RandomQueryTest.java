@@ -48,7 +48,7 @@ class RandomQueryTest {
   }
 
   private static ScriptTarget createCluster(long seed, SimulatedTarget.Protocol protocol) {
-    return new SimulatedTarget(SimulatedCluster.start(seed, 1, 3), protocol);
+    return new SimulatedTarget(SimulatedCluster.start(seed, 1, 4), protocol);
   }
 
   /** Returns each statement with its outcome. */

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The result for a group is the {@code retained} columns of its first row, extended with the
  * keys from {@code inputColumnCount} on and the result of each call at its index. So expressions
  * above this operator read grouped columns where those below it do.
+ *
+ * @param deterministic true if equal rows have equal keys and inputs
  */
 public record Aggregate(
     Operator input,
@@ -24,7 +26,8 @@ public record Aggregate(
     List<BoundExpression> keys,
     List<AggregateCall> calls,
     List<Integer> resultIndexes,
-    RetainedColumns retained)
+    RetainedColumns retained,
+    boolean deterministic)
     implements Operator {
   private record EvaluatedRow(
       @Nullable Object[] row,
@@ -40,13 +43,7 @@ public record Aggregate(
       groups.put(List.of(), createGroup(frame, Frame.EMPTY_ROW, Frame.EMPTY_ROW));
     }
     Promise<Unit> grouped =
-        input
-            .open(frame, NO_LIMIT)
-            .forEachBatch(
-                batch ->
-                    frame
-                        .evaluateRows(batch, row -> evaluateRow(frame, row))
-                        .map(rows -> addRows(frame, groups, rows)));
+        input.open(frame, NO_LIMIT).forEachBatch(batch -> addBatch(frame, groups, batch));
     return RowSource.defer(
         grouped.map(_ -> frame.createSource(groups.values(), this::finishGroup)));
   }
@@ -57,20 +54,44 @@ public record Aggregate(
     return new EvaluatedRow(row, frame.evaluateAll(keys, row), callInputs);
   }
 
-  private Unit addRows(
-      Frame frame, Map<List<@Nullable Object>, Group> groups, List<EvaluatedRow> rows) {
-    for (EvaluatedRow evaluated : rows) {
-      Group group =
-          groups.computeIfAbsent(
-              HashKeys.createKey(keys, evaluated.keyValues),
-              _ -> createGroup(frame, evaluated.row, evaluated.keyValues));
-      for (int index = 0; index < calls.size(); index++) {
-        if (evaluated.callInputs[index] != null) {
-          group.accumulators.get(index).add(evaluated.callInputs[index]);
-        }
+  /** A projected scan repeats one array for equal rows, so each run of those is evaluated once. */
+  @SuppressWarnings("ReferenceEquality")
+  private Promise<Unit> addBatch(
+      Frame frame, Map<List<@Nullable Object>, Group> groups, List<@Nullable Object[]> batch) {
+    var runRows = new ArrayList<@Nullable Object[]>();
+    int[] runLengths = new int[batch.size()];
+    for (@Nullable Object[] row : batch) {
+      if (!deterministic || runRows.isEmpty() || runRows.getLast() != row) {
+        runRows.add(row);
+      }
+      runLengths[runRows.size() - 1]++;
+    }
+    return frame
+        .evaluateRows(runRows, row -> evaluateRow(frame, row))
+        .map(
+            rows -> {
+              for (int index = 0; index < rows.size(); index++) {
+                addRow(frame, groups, rows.get(index), runLengths[index]);
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  private void addRow(
+      Frame frame,
+      Map<List<@Nullable Object>, Group> groups,
+      EvaluatedRow evaluated,
+      int repeatCount) {
+    Group group =
+        groups.computeIfAbsent(
+            HashKeys.createKey(keys, evaluated.keyValues),
+            _ -> createGroup(frame, evaluated.row, evaluated.keyValues));
+    for (int index = 0; index < calls.size(); index++) {
+      @Nullable Object[] inputs = evaluated.callInputs[index];
+      for (int count = 0; inputs != null && count < repeatCount; count++) {
+        group.accumulators.get(index).add(inputs);
       }
     }
-    return Unit.VALUE;
   }
 
   private Group createGroup(

@@ -1,6 +1,7 @@
 package io.kindb.sql.execution;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.integrity.RowCursor;
 import io.kindb.integrity.ScanRange;
@@ -10,6 +11,7 @@ import io.kindb.sql.expression.ComparisonOperator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +27,16 @@ public record IndexScan(
     @Nullable Bound upperBound,
     ScanRange.Order order)
     implements AccessPath {
-  /** One end of the range. */
+  /** A comparison of a column with a value, such as one end of the range. */
   public record Bound(Column column, ComparisonOperator operator, BoundExpression value) {
     /** Returns null if the value is NULL. */
     ScanRange.@Nullable Bound evaluate(Frame frame, @Nullable Object[] row) {
       Object boundValue = value.evaluate(row, frame);
       return boundValue == null ? null : new ScanRange.Bound(boundValue, operator.acceptsOrder(0));
+    }
+
+    String describe() {
+      return column.name() + " " + operator.getSymbol() + " ?";
     }
   }
 
@@ -45,19 +51,70 @@ public record IndexScan(
   }
 
   private RowSource openForRow(Frame frame, @Nullable Object[] row, long rowLimit) {
+    return openRanges(frame, row, rowLimit, range -> openRange(frame, range));
+  }
+
+  /**
+   * Returns the rows of the ranges that this scan has for {@code row}, each read by {@code opener}.
+   */
+  RowSource openRanges(
+      Frame frame, @Nullable Object[] row, long rowLimit, Function<ScanRange, RowSource> opener) {
     List<@Nullable Object[]> prefixes = prefix.evaluatePrefixes(frame, row);
     ScanRange.Bound lower = lowerBound == null ? null : lowerBound.evaluate(frame, row);
     ScanRange.Bound upper = upperBound == null ? null : upperBound.evaluate(frame, row);
     if ((lower == null && lowerBound != null) || (upper == null && upperBound != null)) {
       return RowSource.EMPTY;
     }
-    int expectedRowCount = (int) Math.min(rowLimit, ScanRange.ALL_ROWS);
-    Function<@Nullable Object[], RowSource> opener =
+    int rowCount = (int) Math.min(rowLimit, ScanRange.ALL_ROWS);
+    List<@Nullable Object[]> firstValues =
+        lower == null || upper == null ? null : listFirstValues(frame, lower, upper);
+    if (firstValues == null) {
+      return openPrefixes(
+          frame,
+          prefixes,
+          values ->
+              opener.apply(
+                  new ScanRange(source.table(), index, values, lower, upper, order, rowCount)));
+    }
+    if (index == null && source.table().getPrimaryKeyCodec().getColumnCount() == 1) {
+      return KeyLookup.openKeys(frame, source, firstValues);
+    }
+    return openPrefixes(
+        frame,
+        firstValues,
         values ->
-            openRange(
-                frame,
-                new ScanRange(
-                    source.table(), index, values, lower, upper, order, expectedRowCount));
+            opener.apply(
+                new ScanRange(source.table(), index, values, null, null, order, rowCount)));
+  }
+
+  /**
+   * A range of the first column spans all partitions. If it holds fewer integers than there are
+   * partitions, returns those in scan order, each of which is in one partition; otherwise null.
+   */
+  private @Nullable List<@Nullable Object[]> listFirstValues(
+      Frame frame, ScanRange.Bound lower, ScanRange.Bound upper) {
+    if (!prefix.values().isEmpty()
+        || (index != null && index.getIndex().kind() == Index.Kind.LOCAL)
+        || !(lower.value() instanceof Long low && upper.value() instanceof Long high)
+        || Long.compareUnsigned(high - low, frame.getRowAccess().getSchema().getPartitionCount())
+            >= 0
+        || high < low) {
+      return null;
+    }
+    List<@Nullable Object[]> values =
+        LongStream.rangeClosed(low, high)
+            .filter(
+                value ->
+                    (lower.inclusive() || value != low) && (upper.inclusive() || value != high))
+            .mapToObj(value -> new Object[] {value})
+            .toList();
+    return order == ScanRange.Order.DESCENDING ? values.reversed() : values;
+  }
+
+  private static RowSource openPrefixes(
+      Frame frame,
+      List<@Nullable Object[]> prefixes,
+      Function<@Nullable Object[], RowSource> opener) {
     if (prefixes.size() == 1) {
       return opener.apply(prefixes.getFirst());
     }
@@ -78,8 +135,7 @@ public record IndexScan(
     List<String> conditions = prefix.describeConditions();
     Stream.of(lowerBound, upperBound)
         .filter(Objects::nonNull)
-        .forEach(
-            bound -> conditions.add(bound.column.name() + " " + bound.operator.getSymbol() + " ?"));
+        .forEach(bound -> conditions.add(bound.describe()));
     String tableName = source.table().getTable().name();
     if (conditions.isEmpty() && order == ScanRange.Order.UNORDERED) {
       return PlanDescription.of("Seq Scan on " + tableName);

@@ -11,16 +11,18 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     return RowSource.defer(
-        frame.evaluateOnce(row -> openKeys(frame, key.evaluatePrefixes(frame, row))));
+        frame.evaluateOnce(row -> openKeys(frame, source, key.evaluatePrefixes(frame, row))));
   }
 
-  private RowSource openKeys(Frame frame, List<@Nullable Object[]> keys) {
+  /** Returns the rows that have {@code keys}, in that order. */
+  static RowSource openKeys(Frame frame, TableSource source, List<@Nullable Object[]> keys) {
     if (keys.isEmpty()) {
       return RowSource.EMPTY;
     }
     if (keys.size() > RowSource.BATCH_SIZE) {
       return ConcatenatedSource.of(
-          Batches.splitIntoChunks(keys, RowSource.BATCH_SIZE), chunk -> openKeys(frame, chunk));
+          Batches.splitIntoChunks(keys, RowSource.BATCH_SIZE),
+          chunk -> openKeys(frame, source, chunk));
     }
     return RowSource.ofBatch(
         frame.getRowAccess().getRows(source.table(), keys).map(source::convertRows));
@@ -30,7 +32,7 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
   public Promise<List<RowSource>> openForRows(Frame frame, List<@Nullable Object[]> outerRows) {
     if (key.hasMultipleValues()) {
       return frame.evaluateRows(
-          outerRows, row -> openKeys(frame, key.evaluatePrefixes(frame, row)));
+          outerRows, row -> openKeys(frame, source, key.evaluatePrefixes(frame, row)));
     }
     return frame
         .evaluateRows(outerRows, row -> key.evaluatePrefixes(frame, row))

@@ -12,6 +12,7 @@ import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSetCall;
+import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The aggregate, window and set-returning calls of one query block. Each call gets a column after
@@ -82,6 +84,13 @@ final class CallCollector {
     return aggregateIndexes.isEmpty() && windowIndexes.isEmpty() && setCallIndexes.isEmpty();
   }
 
+  /** Returns the expressions that the aggregates evaluate for each input row. */
+  List<BoundExpression> listAggregatedExpressions() {
+    return aggregateIndexes.keySet().stream()
+        .flatMap(call -> Stream.concat(call.inputs().stream(), Stream.of(call.filter())))
+        .toList();
+  }
+
   /** Returns the expressions that the window and set-returning calls evaluate after grouping. */
   List<BoundExpression> listGroupedExpressions() {
     var expressions = new ArrayList<BoundExpression>();
@@ -98,13 +107,20 @@ final class CallCollector {
 
   Operator planAggregates(
       Operator input, int inputColumnCount, List<BoundExpression> keys, BitSet groupedColumns) {
+    boolean deterministic =
+        Stream.concat(keys.stream(), listAggregatedExpressions().stream())
+            .noneMatch(
+                expression ->
+                    expression.isVolatile()
+                        || expression.containsMatch(BoundSlot.class::isInstance));
     return new Aggregate(
         input,
         inputColumnCount,
         keys,
         List.copyOf(aggregateIndexes.keySet()),
         List.copyOf(aggregateIndexes.values()),
-        new RetainedColumns(groupedColumns, columnCount));
+        new RetainedColumns(groupedColumns, columnCount),
+        deterministic);
   }
 
   /** {@code readColumns} are those that the calls and the operators above them read. */

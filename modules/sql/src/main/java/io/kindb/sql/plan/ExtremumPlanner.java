@@ -55,7 +55,8 @@ record ExtremumPlanner(PlanContext context, JoinTree tree, List<BoundExpression>
         new DesiredOrder(
             List.of(new RowOrder.Key(column.index(), column.type(), descending, descending)), true);
     JoinPlanner.Partial rows =
-        new JoinPlanner(context, tree.range().end()).planTree(tree, conditions, order);
+        new JoinPlanner(context, tree.range().end(), tree.getColumns())
+            .planTree(tree, conditions, order);
     return rows.ordered() ? new Limit(rows.operator(), ONE, ZERO) : null;
   }
 }

@@ -6,10 +6,12 @@ import io.kindb.sql.execution.ColumnRange;
 import io.kindb.sql.execution.Filter;
 import io.kindb.sql.execution.FullJoin;
 import io.kindb.sql.execution.HashInput;
+import io.kindb.sql.execution.IndexScan;
 import io.kindb.sql.execution.Join;
 import io.kindb.sql.execution.LateralInput;
 import io.kindb.sql.execution.LookupInput;
 import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.ProjectedScan;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.execution.Widen;
 import io.kindb.sql.expression.BoundAnd;
@@ -65,8 +67,11 @@ final class JoinPlanner {
 
   private final PlanContext context;
   private final int columnCount;
+  private final BitSet readColumns;
 
-  JoinPlanner(PlanContext context, int columnCount) {
+  /** {@code readColumns} are those that any expression of the query block reads. */
+  JoinPlanner(PlanContext context, int columnCount, BitSet readColumns) {
+    this.readColumns = readColumns;
     this.context = context;
     this.columnCount = columnCount;
   }
@@ -131,7 +136,7 @@ final class JoinPlanner {
           case JoinTree.Stored table -> {
             AccessPathChooser.Choice choice = choosePath(table, conjuncts, new BitSet(), order);
             yield new Partial(
-                Widen.of(choice.path(), tree.range(), columnCount),
+                Widen.of(projectScan(table, conjuncts, choice), tree.range(), columnCount),
                 tree.getColumns(),
                 removeAll(conjuncts, choice.appliedConjuncts()),
                 choice.ordered()
@@ -158,6 +163,22 @@ final class JoinPlanner {
                   AccessPathChooser.TABLE_ROWS);
         };
     return applyFilters(source);
+  }
+
+  /** An unordered scan of the rows themselves has the partitions drop what is not needed. */
+  private Operator projectScan(
+      JoinTree.Stored table, List<BoundExpression> conjuncts, AccessPathChooser.Choice choice) {
+    if (!(choice.path() instanceof IndexScan scan)
+        || scan.index() != null
+        || choice.ordered()
+        || table.source().includesHandle()) {
+      return choice.path();
+    }
+    return new ProjectedScan(
+        scan,
+        readColumns.get(table.range().start(), table.range().end()).stream().toArray(),
+        new Restrictions(context, table, conjuncts, new BitSet())
+            .listComparisons(choice.appliedConjuncts()));
   }
 
   /** Arguments that come only from an enclosing query need a frame, but no left row. */

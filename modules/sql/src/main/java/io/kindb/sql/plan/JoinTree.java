@@ -7,6 +7,7 @@ import io.kindb.sql.execution.TableSource;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A FROM clause whose names are resolved, and whose join order and access paths are still open. */
 sealed interface JoinTree {
@@ -33,6 +34,18 @@ sealed interface JoinTree {
           Math.min(leftRange.start(), rightRange.start()),
           Math.max(leftRange.end(), rightRange.end()));
     }
+  }
+
+  /** Returns the join conditions and lateral arguments. */
+  default List<BoundExpression> listExpressions() {
+    return switch (this) {
+      case Stored _ -> List.of();
+      case Derived derived -> derived.arguments;
+      case Joined join ->
+          Stream.of(join.left.listExpressions(), join.right.listExpressions(), join.conditions)
+              .flatMap(List::stream)
+              .toList();
+    };
   }
 
   default BitSet getColumns() {

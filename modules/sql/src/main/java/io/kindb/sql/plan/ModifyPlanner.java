@@ -33,7 +33,8 @@ final class ModifyPlanner {
     scope = from.scope();
     List<BoundExpression> conjuncts = new ClauseBinder(scope, "WHERE").bindConjuncts(where);
     Operator joined =
-        new JoinPlanner(environment.context(), fromBinder.getColumnCount())
+        new JoinPlanner(
+                environment.context(), fromBinder.getColumnCount(), from.tree().getColumns())
             .planTree(from.tree(), conjuncts, DesiredOrder.NONE)
             .operator();
     matchingRows =

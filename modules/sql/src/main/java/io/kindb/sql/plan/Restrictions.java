@@ -34,6 +34,7 @@ final class Restrictions {
   private final PlanContext context;
   private final JoinTree.Stored table;
   private final BitSet availableColumns;
+  private final List<Range> comparisons = new ArrayList<>();
   private final Map<Integer, Equality> equalities = new HashMap<>();
   private final Map<Integer, Range> lowerBounds = new HashMap<>();
   private final Map<Integer, Range> upperBounds = new HashMap<>();
@@ -60,6 +61,14 @@ final class Restrictions {
 
   @Nullable Range findUpperBound(int columnId) {
     return upperBounds.get(columnId);
+  }
+
+  /** Returns the comparisons with one value, apart from {@code appliedConjuncts}. */
+  List<IndexScan.Bound> listComparisons(List<BoundExpression> appliedConjuncts) {
+    return comparisons.stream()
+        .filter(range -> !appliedConjuncts.contains(range.conjunct))
+        .map(Range::bound)
+        .toList();
   }
 
   /** Returns whether all matching rows have the same value in the column. */
@@ -131,6 +140,7 @@ final class Restrictions {
       return;
     }
     var range = new Range(conjunct, new IndexScan.Bound(column, operator, value));
+    comparisons.add(range);
     switch (operator) {
       case EQUAL -> addEquality(conjunct, operand, new KeyValues.Single(value));
       case GREATER, GREATER_OR_EQUAL -> lowerBounds.putIfAbsent(column.id(), range);

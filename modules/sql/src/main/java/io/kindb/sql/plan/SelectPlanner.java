@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Plans one SELECT block with its ORDER BY, LIMIT and locking clauses. The operators are, from the
@@ -62,12 +63,13 @@ final class SelectPlanner {
     boolean grouped =
         !calls.getAggregates().isEmpty() || !select.groupBy().isEmpty() || select.having() != null;
     boolean plainRows = !grouped && calls.isEmpty();
+    List<BoundExpression> keys = select.groupBy().stream().map(this::bindGroupingKey).toList();
     JoinPlanner.Partial source =
-        new JoinPlanner(context, fromBinder.getColumnCount())
+        new JoinPlanner(context, fromBinder.getColumnCount(), collectReadColumns(keys, having))
             .planTree(
                 from.tree(), conjuncts, plainRows ? translateOrder(order) : DesiredOrder.NONE);
     boolean ordered = source.ordered() && plainRows && !translateOrder(order).keys().isEmpty();
-    Operator operator = grouped ? planGrouping(source.operator(), having) : source.operator();
+    Operator operator = grouped ? planGrouping(source.operator(), keys, having) : source.operator();
     List<UnaryOperator<Operator>> locks = planLocks(plainRows && distinctColumns.isEmpty());
     BitSet readColumns = context.collectColumns(outputs.getValues());
     readColumns.or(context.collectColumns(calls.listGroupedExpressions()));
@@ -81,6 +83,14 @@ final class SelectPlanner {
       operator = lock.apply(operator);
     }
     return QueryPlan.of(operator, outputs.getVisibleColumns());
+  }
+
+  private BitSet collectReadColumns(List<BoundExpression> keys, List<BoundExpression> having) {
+    var expressions = new ArrayList<>(from.tree().listExpressions());
+    Stream.of(conjuncts, keys, having, outputs.getValues(), calls.listGroupedExpressions())
+        .forEach(expressions::addAll);
+    expressions.addAll(calls.listAggregatedExpressions());
+    return context.collectColumns(expressions);
   }
 
   /** Expresses an order of the outputs in terms of the FROM clause, if all its keys are columns. */
@@ -125,8 +135,8 @@ final class SelectPlanner {
     return columns;
   }
 
-  private Operator planGrouping(Operator input, List<BoundExpression> having) {
-    List<BoundExpression> keys = select.groupBy().stream().map(this::bindGroupingKey).toList();
+  private Operator planGrouping(
+      Operator input, List<BoundExpression> keys, List<BoundExpression> having) {
     var grouping = new Grouping(from, fromBinder.getColumnCount(), keys);
     Operator extremeRows =
         keys.isEmpty()

@@ -24,6 +24,6 @@ public sealed interface KeyCursor permits PartitionCursor, MergingCursor, Parall
     }
     return ordered
         ? new MergingCursor(reader, cursors, range.getScanOrder())
-        : new ParallelCursor(reader, cursors);
+        : new ParallelCursor(reader, cursors, range.projection() != null);
   }
 }

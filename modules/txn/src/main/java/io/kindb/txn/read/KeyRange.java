@@ -1,6 +1,7 @@
 package io.kindb.txn.read;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowProjection;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -15,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  * keys have {@link KeyCodec#ANY_PARTITION}, the range spans all partitions.
  *
  * @param rowTableId for index entries, the indexed table; 0 for rows
+ * @param projection if not null, each page of rows is read as one item that holds its result
  */
-public record KeyRange(byte[] startKey, byte[] endKey, boolean descending, int rowTableId) {
+public record KeyRange(
+    byte[] startKey,
+    byte[] endKey,
+    boolean descending,
+    int rowTableId,
+    @Nullable RowProjection projection) {
   private static final int PARTITION_ID_LENGTH = 2;
 
   /** Orders keys by relation and columns, whatever their partitions. */
@@ -24,6 +31,14 @@ public record KeyRange(byte[] startKey, byte[] endKey, boolean descending, int r
       (first, second) ->
           Arrays.compareUnsigned(
               first, PARTITION_ID_LENGTH, first.length, second, PARTITION_ID_LENGTH, second.length);
+
+  public KeyRange(byte[] startKey, byte[] endKey, boolean descending, int rowTableId) {
+    this(startKey, endKey, descending, rowTableId, null);
+  }
+
+  public KeyRange withProjection(RowProjection newProjection) {
+    return new KeyRange(startKey, endKey, descending, rowTableId, newProjection);
+  }
 
   /** Returns the ascending range of the keys that start with {@code prefix}. */
   public static KeyRange forPrefix(byte[] prefix, int rowTableId) {
@@ -44,7 +59,8 @@ public record KeyRange(byte[] startKey, byte[] endKey, boolean descending, int r
         replacePartition(startKey, partitionId),
         replacePartition(endKey, partitionId),
         descending,
-        rowTableId);
+        rowTableId,
+        projection);
   }
 
   /** Returns what remains to be scanned after {@code page}, or null if nothing does. */
@@ -54,8 +70,8 @@ public record KeyRange(byte[] startKey, byte[] endKey, boolean descending, int r
     }
     byte[] lastKey = page.keys().getLast();
     return descending
-        ? new KeyRange(startKey, lastKey, true, rowTableId)
-        : new KeyRange(Bytes.computeSuccessor(lastKey), endKey, false, rowTableId);
+        ? new KeyRange(startKey, lastKey, true, rowTableId, projection)
+        : new KeyRange(Bytes.computeSuccessor(lastKey), endKey, false, rowTableId, projection);
   }
 
   /** Returns the order in which a scan meets the keys. */
@@ -64,10 +80,12 @@ public record KeyRange(byte[] startKey, byte[] endKey, boolean descending, int r
   }
 
   PartitionRequest createRequest(FenceTag tag, ReadTime time, int limit) {
-    return rowTableId == 0
-        ? new PartitionRequest.ScanRows(tag, time, startKey, endKey, descending, limit)
-        : new PartitionRequest.ScanEntries(
-            tag, time, startKey, endKey, descending, limit, rowTableId);
+    if (rowTableId != 0) {
+      return new PartitionRequest.ScanEntries(
+          tag, time, startKey, endKey, descending, limit, rowTableId);
+    }
+    var scan = new PartitionRequest.ScanRows(tag, time, startKey, endKey, descending, limit);
+    return projection == null ? scan : new PartitionRequest.ProjectRows(scan, projection);
   }
 
   private static byte[] replacePartition(byte[] key, int partitionId) {

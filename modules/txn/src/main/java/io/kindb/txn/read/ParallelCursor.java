@@ -12,13 +12,19 @@ import java.util.List;
 final class ParallelCursor implements KeyCursor {
   private static final int PARTITIONS_PER_ROUND = 128;
   private static final int MAX_KEYS_PER_ROUND = 16_384;
+
+  /** Projected rows are small, and are decoded one page at a time. */
+  private static final int MAX_PROJECTED_KEYS_PER_ROUND = 65_536;
+
   private static final int MIN_PAGE_SIZE = 8;
 
   private final KeyReader reader;
+  private final int maxKeysPerRound;
   private final Deque<PartitionCursor> unfinishedCursors;
 
-  ParallelCursor(KeyReader reader, List<PartitionCursor> cursors) {
+  ParallelCursor(KeyReader reader, List<PartitionCursor> cursors, boolean projected) {
     this.reader = reader;
+    maxKeysPerRound = projected ? MAX_PROJECTED_KEYS_PER_ROUND : MAX_KEYS_PER_ROUND;
     unfinishedCursors = new ArrayDeque<>(cursors);
   }
 
@@ -31,7 +37,7 @@ final class ParallelCursor implements KeyCursor {
             _ ->
                 Promise.repeatWhile(
                     () ->
-                        readRound(Math.min(expectedCount, MAX_KEYS_PER_ROUND), keys)
+                        readRound(Math.min(expectedCount, maxKeysPerRound), keys)
                             .map(_ -> keys.isEmpty() && !unfinishedCursors.isEmpty())))
         .map(_ -> keys);
   }

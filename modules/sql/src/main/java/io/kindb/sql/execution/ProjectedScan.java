@@ -1,0 +1,70 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.RowProjection;
+import io.kindb.catalog.ValueCodec;
+import io.kindb.integrity.ValueCursor;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.sql.expression.ComparisonOperator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An unordered scan of a table's rows that has the partitions drop columns and rows. It may still
+ * emit both, so the conditions are applied again above it.
+ *
+ * @param columnIds the columns that the statement reads
+ */
+public record ProjectedScan(IndexScan scan, int[] columnIds, List<IndexScan.Bound> conditions)
+    implements Operator {
+  @Override
+  public RowSource open(Frame frame, long rowLimit) {
+    return RowSource.defer(
+        frame.evaluateOnce(
+            row -> {
+              RowProjection projection = createProjection(frame, row);
+              return scan.openRanges(
+                  frame,
+                  row,
+                  rowLimit,
+                  range -> {
+                    ValueCursor cursor = frame.getRowAccess().scanValues(range, projection);
+                    return () -> cursor.fetchValues().then(frame::emitBatch);
+                  });
+            }));
+  }
+
+  private RowProjection createProjection(Frame frame, @Nullable Object[] row) {
+    var encoded = new ArrayList<RowProjection.Condition>();
+    for (IndexScan.Bound condition : conditions) {
+      Object value = condition.value().evaluate(row, frame);
+      if (value != null) {
+        var key = new ByteWriter();
+        ValueCodec.writeKey(key, condition.column().type().dataType(), value);
+        ComparisonOperator operator = condition.operator();
+        encoded.add(
+            new RowProjection.Condition(
+                condition.column().id(),
+                key.toByteArray(),
+                operator.acceptsOrder(-1),
+                operator.acceptsOrder(0),
+                operator.acceptsOrder(1)));
+      }
+    }
+    return new RowProjection(scan.source().table().getTable().columns(), columnIds, encoded);
+  }
+
+  @Override
+  public PlanDescription describe() {
+    PlanDescription description = scan.describe();
+    var details = new ArrayList<>(description.details());
+    if (!conditions.isEmpty()) {
+      details.add(
+          conditions.stream()
+              .map(IndexScan.Bound::describe)
+              .collect(Collectors.joining(" AND ", "Partition Filter: ", "")));
+    }
+    return new PlanDescription(description.title(), details, List.of());
+  }
+}
