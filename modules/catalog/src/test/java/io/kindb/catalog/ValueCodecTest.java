@@ -66,7 +66,7 @@ class ValueCodecTest {
   }
 
   /** Small alphabets make common prefixes and equal values likely. */
-  private static Arbitrary<?> generateValues(DataType type) {
+  static Arbitrary<?> generateValues(DataType type) {
     return switch (type) {
       case BOOLEAN -> Arbitraries.of(true, false);
       case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> Arbitraries.longs();

@@ -1,4 +1,5 @@
 package io.kindb.server;
+import io.kindb.txn.ClusterView;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
@@ -111,7 +112,9 @@ public final class Node implements AutoCloseable {
     return sessionFactories.get(loop.getIndex());
   }
 
-  public PartitionHost getPartitionHost(EventLoop loop) {
+  public ClusterView getClusterView() { return control.getClusterView(); }
+
+public PartitionHost getPartitionHost(EventLoop loop) {
     return partitionHosts.get(loop.getIndex());
   }
 

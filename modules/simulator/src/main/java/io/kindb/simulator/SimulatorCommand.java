@@ -1,4 +1,6 @@
 package io.kindb.simulator;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.IntStream;
 
 import io.kindb.simulator.run.ClusterRun;
 import io.kindb.simulator.run.RunStatistics;
@@ -20,21 +22,28 @@ public final class SimulatorCommand implements Callable<Integer> {
   @Option(names = "--count", description = "The number of seeds. Default: ${DEFAULT-VALUE}.")
   private long seedCount = 1;
 
-  private final RunStatistics statistics = new RunStatistics();
-  private long failureCount;
+  @Option(names = "--fail-fast", description = "Starts no further seed after a failure.")
+private boolean failFast;
+
+private final RunStatistics statistics = new RunStatistics();
+  private long passCount; private long failureCount;
 
   @Override
   public Integer call() {
     // The log of one replayed seed helps to debug it; that of many seeds would be interleaved.
     System.setProperty("org.slf4j.simpleLogger.log.io.kindb", seedCount == 1 ? "info" : "off");
     var nextSeed = new AtomicLong(firstSeed);
-    LongStream.range(0, seedCount).parallel().forEach(_ -> runSeed(nextSeed.getAndIncrement()));
+    IntStream.rangeClosed(0, ForkJoinPool.getCommonPoolParallelism()).parallel().forEach(_ -> runSeeds(nextSeed));
     statistics.getCounts().forEach((name, count) -> System.out.printf("%,14d  %s%n", count, name));
-    System.out.printf("%d passed, %d failed%n", seedCount - failureCount, failureCount);
+    System.out.printf("%d passed, %d failed%n", passCount, failureCount);
     return failureCount == 0 ? 0 : 1;
   }
 
-  private void runSeed(long seed) {
+  private void runSeeds(AtomicLong nextSeed) { while (!isStopped()) { long seed = nextSeed.getAndIncrement(); if (seed >= firstSeed + seedCount) { return; } runSeed(seed); } }
+
+private synchronized boolean isStopped() { return failFast && failureCount > 0; }
+
+private void runSeed(long seed) {
     try {
       recordResult(seed, ClusterRun.runSeed(seed));
     } catch (RuntimeException | AssertionError | StackOverflowError failure) {
@@ -43,7 +52,7 @@ public final class SimulatorCommand implements Callable<Integer> {
   }
 
   private synchronized void recordResult(long seed, ClusterRun.Result result) {
-    statistics.addAll(result.statistics());
+    passCount++; statistics.addAll(result.statistics());
     if (seedCount == 1) {
       System.out.printf("seed %d has trace hash %016x%n", seed, result.traceHash());
     }

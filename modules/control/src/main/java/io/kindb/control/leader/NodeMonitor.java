@@ -1,4 +1,5 @@
 package io.kindb.control.leader;
+import java.util.stream.Stream;
 
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.image.ImageDelta;
@@ -45,7 +46,7 @@ final class NodeMonitor {
   /** Adds to {@code change} the members that have died, returned, moved or become removable. */
   void collectChanges(Topology topology, ImageDelta.TopologyChange change) {
     for (Member member : topology.members().values()) {
-      Member updated = computeMember(member, topology.settings());
+      Member updated = computeMember(member, topology);
       if (!updated.equals(member)) {
         change.members().add(updated);
       } else if (isUnneeded(member, topology) && topology.countAssignments(member.nodeId()) == 0) {
@@ -56,14 +57,15 @@ final class NodeMonitor {
   }
 
   /** Silence is counted from the start of this leadership, so an election makes no node dead. */
-  private Member computeMember(Member member, ClusterSettings settings) {
+  private Member computeMember(Member member, Topology topology) {
     Heartbeat heartbeat = heartbeats.get(member.nodeId());
     long silenceMillis =
         clock.getAsLong() - (heartbeat == null ? startMillis : heartbeat.timeMillis());
-    Member.State state =
-        switch (member.state()) {
+    // A delayed heartbeat can reactivate a member whose address another one has taken.
+boolean isSuperseded = silenceMillis >= LIVENESS_TIMEOUT_MILLIS && streamOthersAtAddress(member, topology).anyMatch(other -> isLive(other.nodeId()));
+Member.State state = switch (member.state()) {
           case ACTIVE ->
-              silenceMillis > 1_000L * settings.deadNodeTimeoutSeconds()
+              isSuperseded || silenceMillis > 1_000L * topology.settings().deadNodeTimeoutSeconds()
                   ? Member.State.DEAD
                   : Member.State.ACTIVE;
           case DEAD -> isLive(member.nodeId()) ? Member.State.ACTIVE : Member.State.DEAD;
@@ -73,15 +75,14 @@ final class NodeMonitor {
         member.nodeId(), heartbeat == null ? member.descriptor() : heartbeat.descriptor(), state);
   }
 
-  /** A dead node stays a member, so that it can return, unless a newer one has its address. */
+  /** A dead node stays a member, so that it can return, unless another one has its address. */
   private static boolean isUnneeded(Member member, Topology topology) {
     return switch (member.state()) {
       case ACTIVE -> false;
       case LEAVING -> true;
       case DEAD ->
-          topology.members().tailMap(member.nodeId() + 1).values().stream()
-              .anyMatch(
-                  newer -> newer.descriptor().address().equals(member.descriptor().address()));
-    };
-  }
+          streamOthersAtAddress(member, topology).anyMatch(other -> other.nodeId() > member.nodeId() || other.state() == Member.State.ACTIVE); }; }
+
+private static Stream<Member> streamOthersAtAddress(Member member, Topology topology) {
+return topology.members().values().stream().filter(other -> other.nodeId() != member.nodeId() && other.descriptor().address().equals(member.descriptor().address())); }
 }

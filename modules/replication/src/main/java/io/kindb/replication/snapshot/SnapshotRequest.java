@@ -6,7 +6,7 @@ import io.kindb.runtime.Service;
 import io.kindb.runtime.Tag;
 
 /** The steps of one transfer, in order. The response is false if the transfer is not to go on. */
-sealed interface SnapshotRequest {
+public sealed interface SnapshotRequest {
   Service<SnapshotRequest, Boolean> SERVICE =
       new Service<>(
           4, RecordCodec.create(SnapshotRequest.class), RecordCodec.create(Boolean.class));

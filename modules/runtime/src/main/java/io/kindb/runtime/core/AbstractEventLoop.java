@@ -1,4 +1,5 @@
 package io.kindb.runtime.core;
+import io.kindb.runtime.Messenger;
 
 import io.kindb.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -41,10 +42,9 @@ public abstract class AbstractEventLoop implements EventLoop {
     return random;
   }
 
-  @Override
-  public final LoopMessenger getMessenger() {
-    return messenger;
-  }
+  @Override public Messenger getMessenger() { return messenger; }
+
+ final LoopMessenger getLoopMessenger() { return messenger; }
 
   @Override
   public final void executeAtEndOfTurn(Runnable task) {

@@ -11,6 +11,6 @@ public interface NodeContext extends NodeRuntime {
 
   /** Returns the messenger of the loop that owns {@code shard}. */
   default LoopMessenger getMessenger(int shard) {
-    return ((AbstractEventLoop) getEventLoop(shard)).getMessenger();
+    return ((AbstractEventLoop) getEventLoop(shard)).getLoopMessenger();
   }
 }

@@ -87,10 +87,10 @@ public final class SimulatedNetwork {
     }
     long arrivalNanos = Math.max(previousArrivalNanos, drawArrivalNanos());
     if (drawOutcome(conditions.duplicateProbability())) {
-      simulation.scheduleAt(arrivalNanos + drawReorderNanos(), delivery);
+      simulation.scheduleAt(arrivalNanos + drawDelayNanos(conditions.maxDuplicateDelayMicros()), delivery);
     }
     boolean reordered = drawOutcome(conditions.reorderProbability());
-    simulation.scheduleAt(arrivalNanos + (reordered ? drawReorderNanos() : 0), delivery);
+    simulation.scheduleAt(arrivalNanos + (reordered ? drawDelayNanos(NetworkConditions.MAX_REORDER_MICROS) : 0), delivery);
     return arrivalNanos;
   }
 
@@ -122,8 +122,8 @@ public final class SimulatedNetwork {
   }
 
   /** Cubing makes most delays short and a few long. */
-  private long drawReorderNanos() {
+  private long drawDelayNanos(long maxDelayMicros) {
     double fraction = random.nextDouble();
-    return (long) (fraction * fraction * fraction * NetworkConditions.MAX_REORDER_MICROS * 1_000);
+    return (long) (fraction * fraction * fraction * maxDelayMicros * 1_000);
   }
 }

@@ -62,7 +62,7 @@ public final class SimulatedTransport implements Transport {
     var loop = (SimulatedLoop) process.getEventLoop(hello.sourceLoopIndex());
     var link = new SimulatedLink(loop, source, hello);
     link.remoteEnd = initiator;
-    link.connection = loop.getMessenger().acceptLink(hello, link);
+    link.connection = process.getMessenger(loop.getIndex()).acceptLink(hello, link);
     return link;
   }
 

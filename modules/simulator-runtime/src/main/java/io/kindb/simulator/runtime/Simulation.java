@@ -27,7 +27,7 @@ public final class Simulation {
   private final SimulatedNetwork network;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final List<SimulatedNode> nodes = new ArrayList<>();
-  private long nowNanos;
+  private CallObserver callObserver = (_, _, _, _) -> {}; private long nowNanos;
   private long scheduledEventCount;
   private long traceHash;
 
@@ -52,7 +52,9 @@ public final class Simulation {
     return network;
   }
 
-  public long getSeed() {
+  public void setCallObserver(CallObserver observer) { callObserver = observer; }
+
+public long getSeed() {
     return seed;
   }
 
@@ -126,7 +128,9 @@ public final class Simulation {
     return promise.getValue();
   }
 
-  EventLoop.Timer scheduleAt(long timeNanos, Runnable task) {
+  CallObserver getCallObserver() { return callObserver; }
+
+EventLoop.Timer scheduleAt(long timeNanos, Runnable task) {
     var event = new Event(timeNanos, scheduledEventCount++, task);
     events.add(event);
     return event;

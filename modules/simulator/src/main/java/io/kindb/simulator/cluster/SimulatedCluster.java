@@ -1,4 +1,6 @@
 package io.kindb.simulator.cluster;
+import org.jspecify.annotations.Nullable;
+import io.kindb.txn.ClusterView;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
@@ -30,7 +32,9 @@ import java.util.stream.IntStream;
  * As the real process does, a node with an invalid store joins again, empty, and a removed node
  * stops.
  */
-public final class SimulatedCluster {
+public final class SimulatedCluster { public static final int REPLICA_COUNT = 3;
+
+
   /**
    * Small sizes, so that short runs reach checkpoints, log truncation and multi-chunk snapshots.
    */
@@ -61,7 +65,7 @@ public final class SimulatedCluster {
     IntStream.range(0, nodeCount).forEach(cluster::startNode);
     AdminResponse response =
         cluster.simulation.await(
-            cluster.callAdmin(new AdminRequest.Initialize(partitionCount, 3, nodeCount)));
+            cluster.callAdmin(new AdminRequest.Initialize(partitionCount, REPLICA_COUNT, nodeCount)));
     checkInvariant(response instanceof AdminResponse.Initialized, "init answered %s", response);
     cluster.waitUntilReady();
     return cluster;
@@ -92,7 +96,10 @@ public final class SimulatedCluster {
     return getMachine(nodeIndex).getProcess().getNetwork().getLocalNodeId();
   }
 
-  /** Runs the simulation until every running node serves SQL. */
+  /** Returns a node's view of the placement, or null unless the node is ready. */
+public @Nullable ClusterView findClusterView(int nodeIndex) { RunningNode running = runningNodes.get(nodeIndex); return running != null && running.ready ? running.node.getClusterView() : null; }
+
+/** Runs the simulation until every running node serves SQL. */
   public void waitUntilReady() {
     simulation.runUntil(() -> runningNodes.values().stream().allMatch(running -> running.ready));
   }

@@ -35,7 +35,7 @@ public final class ClusterRun {
   private static final int TRANSFER_CLIENT_COUNT = 2;
   private static final long MAX_FAULT_PHASE_MILLIS = 120_000;
   private static final long CASCADE_DEADLINE_MILLIS = 60_000;
-  private static final long POLL_MILLIS = 500;
+  private static final long POLL_MILLIS = 100;
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -43,18 +43,17 @@ public final class ClusterRun {
   private final RunStatistics statistics = new RunStatistics();
   private final GeneratedSchema schema;
   private final RowSpaces spaces;
-  private final RowWorkload rows;
+  private final RowWorkload rows; private final FaultInjector faults; private final TenantWorkload tenants;
   private boolean clientsStopped;
 
   private ClusterRun(long seed) {
     var sizes = new SplittableRandom(seed);
-    cluster = SimulatedCluster.start(seed, sizes.nextInt(3, 5), sizes.nextInt(4, 13));
+    int partitionCount = sizes.nextInt(4, 17); cluster = SimulatedCluster.start(seed, sizes.nextInt(3, 5), partitionCount); new RarePathCounter(cluster, partitionCount, statistics).start();
     simulation = cluster.getSimulation();
     random = simulation.getRandom();
     schema = GeneratedSchema.generateSchema(random);
     spaces = new RowSpaces(simulation, schema);
-    rows = new RowWorkload(random, schema.model(), spaces, statistics);
-  }
+    rows = new RowWorkload(random, schema.model(), spaces, statistics); faults = new FaultInjector(cluster, statistics); tenants = new TenantWorkload(random, faults, statistics); }
 
   /** Throws if the run violates a promise or an internal invariant. */
   public static Result runSeed(long seed) {
@@ -70,7 +69,7 @@ public final class ClusterRun {
   private void createTables() {
     SimulatedConnection connection = cluster.connect(0);
     schema.listCreateStatements().forEach(connection::query);
-    TransferWorkload.listCreateStatements().forEach(connection::query);
+    TransferWorkload.listCreateStatements().forEach(connection::query); TenantWorkload.listCreateStatements().forEach(connection::query);
   }
 
   private void runClients() {
@@ -80,9 +79,8 @@ public final class ClusterRun {
     startClients(ROW_CLIENT_COUNT, 200, rows::runOperation, clients);
     startClients(TRANSFER_CLIENT_COUNT, 400, transfers::runOperation, clients);
     startClients(1, 4_000, changes::runChange, clients);
-    var faults = new FaultInjector(cluster, statistics);
-    faults.start();
-    simulation.tryRunUntil(this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
+    startClients(1, 1_500, tenants::runOperation, clients); faults.start();
+    pollUntil(this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
     faults.stop();
     waitUntil("the clients make progress", this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
     clientsStopped = true;
@@ -105,7 +103,7 @@ public final class ClusterRun {
     return statistics.getCount(RunStatistics.OPERATION) >= MIN_OPERATION_COUNT
         && statistics.getCount(RunStatistics.SCHEMA_CHANGE) > 0
         && statistics.getCount(RunStatistics.POWER_LOSS) > 0
-        && statistics.getCount(RunStatistics.NODE_ADDED) > 0;
+        && statistics.getCount(RunStatistics.MOVE) > 0;
   }
 
   private void checkRecovery() {
@@ -132,7 +130,7 @@ public final class ClusterRun {
                 .filter(cluster::isReady)
                 .min()
                 .orElseThrow());
-    rows.readFinalState(connection);
+    rows.readFinalState(connection); tenants.checkFinalState(connection);
     List<List<@Nullable Object>> findings = connection.query("SELECT * FROM kindb.check");
     checkInvariant(findings.isEmpty(), "the audit found %s", findings);
   }
@@ -150,16 +148,17 @@ public final class ClusterRun {
     return cluster.listBacklogs().stream().mapToInt(field).sum();
   }
 
-  private void waitUntil(String expectation, BooleanSupplier condition, long timeoutMillis) {
-    long deadlineMillis = simulation.getNowMillis() + timeoutMillis;
-    while (!condition.getAsBoolean()) {
-      checkInvariant(
-          simulation.getNowMillis() < deadlineMillis,
-          "expected that %s within %d ms; %s",
-          expectation,
-          timeoutMillis,
-          statistics.getCounts());
-      simulation.runFor(POLL_MILLIS);
-    }
-  }
+private void waitUntil(String expectation, BooleanSupplier condition, long timeoutMillis) {
+ checkInvariant(pollUntil(condition, timeoutMillis), "expected that %s within %d ms; %s", expectation, timeoutMillis, statistics.getCounts());
+}
+
+/** Returns false on a timeout. */
+private boolean pollUntil(BooleanSupplier condition, long timeoutMillis) {
+ long deadlineMillis = simulation.getNowMillis() + timeoutMillis;
+ while (!condition.getAsBoolean()) {
+  if (simulation.getNowMillis() >= deadlineMillis) { return false; }
+  simulation.runFor(POLL_MILLIS);
+ }
+ return true;
+}
 }

@@ -1,4 +1,5 @@
 package io.kindb.simulator.run;
+import java.util.List;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -17,11 +18,22 @@ final class FaultInjector {
   private static final int MAX_NODE_COUNT = 6;
   private static final int MAX_FAULT_MILLIS = 3_000;
 
+/** Outlasts the retention of outcomes and the gateways' timeouts. */
+private static final int MAX_LONG_FAULT_MILLIS = 20_000;
+
+/** The network between faults. The duplicates of the second one outlive the outcomes (I5). */
+private static final List<NetworkConditions> BASE_CONDITIONS = List.of(
+ NetworkConditions.RELIABLE,
+ new NetworkConditions(100, 1_000, 0, 0.02, 0, 25_000_000),
+ new NetworkConditions(100, 2_000, 0.002, 0.01, 0.01, NetworkConditions.MAX_REORDER_MICROS),
+ new NetworkConditions(500, 8_000, 0, 0, 0, 0));
+
+
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final RandomGenerator random;
   private final RunStatistics statistics;
-  private boolean diskFaultInjected;
+  private final NetworkConditions baseConditions; private final int initialNodeCount; private boolean diskFaultInjected;
   private boolean nodeDecommissioned;
   private boolean stopped;
 
@@ -29,17 +41,20 @@ final class FaultInjector {
     this.cluster = cluster;
     this.statistics = statistics;
     simulation = cluster.getSimulation();
-    random = simulation.getRandom();
+    random = simulation.getRandom(); baseConditions = BASE_CONDITIONS.get(random.nextInt(BASE_CONDITIONS.size())); initialNodeCount = cluster.getNodeCount();
   }
 
   /** Every run adds a node and cuts the power of one; the other faults are drawn. */
-  void start() {
+  void start() { simulation.getNetwork().setConditions(baseConditions);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), this::addNode);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), () -> crashNode(drawNode()));
     scheduleFault(random.nextInt(500, 5_000));
   }
 
-  /** Ends all faults and starts every node. */
+  /** Injects a fault during the statement that is about to be sent, or during its cascade. */
+void scheduleImminentFault() { simulation.schedule(random.nextLong(baseConditions.maxDelayMicros() * 15 / 1_000), this::injectFault); }
+
+/** Ends all faults and starts every node. */
   void stop() {
     stopped = true;
     simulation.getNetwork().heal();
@@ -54,40 +69,39 @@ final class FaultInjector {
     simulation.schedule(
         random.nextInt(maxGapMillis),
         () -> {
-          if (!stopped) {
-            injectFault(drawNode());
-            scheduleFault(maxGapMillis);
-          }
+          if (!stopped) { injectFault(); scheduleFault(maxGapMillis); }
         });
   }
 
-  private void injectFault(int nodeIndex) {
+  private void injectFault() { if (stopped) { return; } int nodeIndex = drawNode();
     SimulatedNode machine = cluster.getMachine(nodeIndex);
     SimulatedNetwork network = simulation.getNetwork();
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(18)) {
       case 0, 1, 2 -> crashNode(nodeIndex);
       case 3, 4 ->
           injectTemporaryFault(
-              "kill", () -> cluster.killNode(nodeIndex), () -> cluster.startNode(nodeIndex));
+              "fault: kill", () -> cluster.killNode(nodeIndex), () -> cluster.startNode(nodeIndex));
       case 5, 6 -> pauseNode(nodeIndex);
-      case 7 -> injectTemporaryFault("isolation", () -> network.isolate(machine), network::heal);
+      case 7 -> injectTemporaryFault("fault: isolation", () -> network.isolate(machine), network::heal);
       case 8 ->
           injectTemporaryFault(
-              "one-way partition",
+              "fault: one-way partition",
               () -> network.block(machine, cluster.getMachine(drawNode())),
               network::heal);
       case 9, 10 ->
           injectTemporaryFault(
-              "unreliable network",
+              "fault: unreliable network",
               () -> network.setConditions(NetworkConditions.UNRELIABLE),
-              () -> network.setConditions(NetworkConditions.RELIABLE));
+              () -> network.setConditions(stopped ? NetworkConditions.RELIABLE : baseConditions));
       case 11 -> {
-        statistics.countEvent("clock jump");
+        statistics.countEvent("fault: clock jump");
         machine.jumpClock(random.nextLong(-300_000, 300_000));
       }
       case 12 -> addNode();
       case 13 -> decommissionNode(nodeIndex);
       case 14 -> injectDiskFault(nodeIndex);
+case 15 -> injectTemporaryFault("fault: slow disk", () -> machine.setMaxBlockingLatencyMicros(50_000), () -> machine.setMaxBlockingLatencyMicros(1_000));
+case 16 -> injectTemporaryFault("fault: two-node partition", () -> network.partition(List.of(machine, cluster.getMachine(drawNode()))), network::heal);
       default -> IntStream.range(0, cluster.getNodeCount()).forEach(this::crashNode);
     }
   }
@@ -102,7 +116,7 @@ final class FaultInjector {
   private void pauseNode(int nodeIndex) {
     if (cluster.getMachine(nodeIndex).isRunning()) {
       injectTemporaryFault(
-          "pause", cluster.getMachine(nodeIndex)::pause, () -> resumeNode(nodeIndex));
+          "fault: pause", cluster.getMachine(nodeIndex)::pause, () -> resumeNode(nodeIndex));
     }
   }
 
@@ -114,15 +128,15 @@ final class FaultInjector {
 
   private void addNode() {
     if (cluster.getNodeCount() < MAX_NODE_COUNT) {
-      statistics.countEvent(RunStatistics.NODE_ADDED);
+      statistics.countEvent("fault: node added");
       cluster.addNode();
     }
   }
 
-  private void decommissionNode(int nodeIndex) {
-    if (!nodeDecommissioned && cluster.isReady(nodeIndex)) {
+  /** A new node is kept until a move has completed, because every run must have one. */
+private void decommissionNode(int nodeIndex) { boolean isNeeded = nodeIndex >= initialNodeCount && statistics.getCount(RunStatistics.MOVE) == 0; if (!nodeDecommissioned && !isNeeded && cluster.isReady(nodeIndex)) {
       nodeDecommissioned = true;
-      statistics.countEvent("decommission");
+      statistics.countEvent("fault: decommission");
       cluster.callAdmin(new AdminRequest.Decommission(cluster.getNodeId(nodeIndex)));
     }
   }
@@ -136,7 +150,7 @@ final class FaultInjector {
     SimulatedNode machine = cluster.getMachine(nodeIndex);
     SimulatedNode.DiskImage image = machine.copyDisk();
     boolean wipe = random.nextBoolean();
-    statistics.countEvent(wipe ? "empty disk" : "old disk");
+    statistics.countEvent(wipe ? "fault: empty disk" : "fault: old disk");
     simulation.schedule(
         random.nextInt(MAX_FAULT_MILLIS),
         () -> {
@@ -156,8 +170,9 @@ final class FaultInjector {
     statistics.countEvent(name);
     begin.run();
     simulation.schedule(
-        random.nextInt(random.nextBoolean() ? MAX_FAULT_MILLIS : MAX_FAULT_MILLIS / 10), end);
-  }
+        drawDurationMillis(), end); }
+
+private int drawDurationMillis() { int choice = random.nextInt(24); if (choice == 0) { return random.nextInt(MAX_LONG_FAULT_MILLIS); } return random.nextInt(choice < 12 ? MAX_FAULT_MILLIS : MAX_FAULT_MILLIS / 10); }
 
   private int drawNode() {
     return random.nextInt(cluster.getNodeCount());

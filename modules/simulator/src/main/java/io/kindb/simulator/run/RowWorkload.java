@@ -1,4 +1,6 @@
 package io.kindb.simulator.run;
+import io.kindb.simulator.cluster.SqlResult;
+import java.util.ArrayList;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -33,8 +35,7 @@ final class RowWorkload {
     RowSpace space = spaces.drawSpace();
     int choice = random.nextInt(100);
     if (choice < 8) {
-      return runTransaction(
-          client, space, Stream.generate(this::drawWrite).limit(random.nextInt(2, 4)).toList());
+      return runTransaction(client, space, drawTransaction());
     }
     int row = random.nextInt(model.getRowCount());
     int column = random.nextInt(model.parentTables().size());
@@ -69,40 +70,25 @@ final class RowWorkload {
     }
   }
 
-  /** Commits only if every write changes its row, so that the commit alone has to be linearized. */
-  private Promise<Unit> runTransaction(
-      Client client, RowSpace space, List<Operation.Write> writes) {
-    Consumer<Outcome> call = beginCall(space, new Operation.Transaction(writes));
-    Promise<Boolean> allApplied = client.execute("BEGIN").map(result -> result.error() == null);
-    for (Operation.Write write : writes) {
-      allApplied =
-          allApplied.then(
-              applied ->
-                  applied
-                      ? client
-                          .execute(space.formatStatement(write))
-                          .map(
-                              result ->
-                                  space.parseOutcome(write, result) instanceof Outcome.Applied)
-                      : Promise.of(false));
-    }
-    return allApplied.then(
-        applied ->
-            client
-                .execute(applied ? "COMMIT" : "ROLLBACK")
-                .map(
-                    result -> {
-                      Outcome outcome =
-                          applied
-                              ? space.parseOutcome(new Operation.Transaction(writes), result)
-                              : new Outcome.Refused();
-                      call.accept(
-                          outcome instanceof Outcome.Applied || outcome instanceof Outcome.Unknown
-                              ? outcome
-                              : new Outcome.Refused());
-                      return Unit.VALUE;
-                    }));
-  }
+/** The writes that changed a row must take effect together, between COMMIT and its response. */
+private Promise<Unit> runTransaction(Client client, RowSpace space, List<Operation.Write> writes) {
+ var appliedWrites = new ArrayList<Operation.Write>();
+ Promise<SqlResult> lastResult = client.execute("BEGIN");
+ for (Operation.Write write : writes) {
+  lastResult = lastResult.then(previous -> previous.error() != null ? Promise.of(previous) : client.execute(space.formatStatement(write)).map(result -> {
+    if (space.parseOutcome(write, result) instanceof Outcome.Applied) { appliedWrites.add(write); }
+    return result; }));
+ }
+ return lastResult.then(result -> result.error() == null ? commit(client, space, new Operation.Transaction(appliedWrites)) : client.execute("ROLLBACK").map(_ -> Unit.VALUE));
+}
+
+private Promise<Unit> commit(Client client, RowSpace space, Operation.Transaction transaction) {
+ Consumer<Outcome> call = beginCall(space, transaction);
+ return client.execute("COMMIT").map(result -> {
+  Outcome outcome = space.parseOutcome(transaction, result);
+  call.accept(outcome instanceof Outcome.Applied || outcome instanceof Outcome.Unknown ? outcome : new Outcome.Refused());
+  return Unit.VALUE; });
+}
 
   private Consumer<Outcome> beginCall(RowSpace space, Operation operation) {
     return space
@@ -111,18 +97,32 @@ final class RowWorkload {
         .andThen(outcome -> statistics.countOutcome(operation, outcome));
   }
 
-  private Operation.Write drawWrite() {
+  private List<Operation.Write> drawTransaction() {
+ List<Operation.Write> writes = Stream.generate(this::drawWrite).limit(random.nextInt(2, 5)).toList();
+ return mayDeleteOwnInsert(writes) ? drawTransaction() : writes;
+}
+
+/**
+ * A row that a transaction inserts and deletes again is never locked, so it has no linearization point.
+ * A final delete of another row leaves it to the cascade, after the commit.
+ */
+private static boolean mayDeleteOwnInsert(List<Operation.Write> writes) {
+ if (writes.size() == 2 && writes.getFirst() instanceof Operation.Insert insert && writes.getLast() instanceof Operation.Delete(int row)) { return insert.row() == row; }
+ return writes.stream().dropWhile(write -> !(write instanceof Operation.Insert)).anyMatch(Operation.Delete.class::isInstance);
+}
+
+private Operation.Write drawWrite() {
     int row = random.nextInt(model.getRowCount());
     int slot = random.nextInt(ModelSchema.COLUMNS_PER_TABLE);
     int choice = random.nextInt(100);
-    if (choice < 55) {
+    if (choice < 50) {
       return new Operation.Insert(
           row, nextTag++, List.of(drawReference(row, 0), drawReference(row, 1)));
     }
-    if (choice < 80) {
+    if (choice < 75) {
       return new Operation.SetReference(row, nextTag++, slot, drawReference(row, slot));
     }
-    return choice < 85 ? new Operation.SetTag(row, nextTag++) : new Operation.Delete(row);
+    return choice < 80 ? new Operation.SetTag(row, nextTag++) : new Operation.Delete(row);
   }
 
   /** A column without a constraint is nearly always NULL, so that adding one can succeed. */

@@ -10,8 +10,8 @@ import java.util.TreeMap;
 public final class RunStatistics {
   static final String OPERATION = "operation answered";
   static final String SCHEMA_CHANGE = "schema change";
-  static final String POWER_LOSS = "power loss";
-  static final String NODE_ADDED = "node added";
+  static final String POWER_LOSS = "fault: power loss";
+  static final String MOVE = "path: move completed";
 
   private final SortedMap<String, Long> countsByName = new TreeMap<>();
 
@@ -36,7 +36,7 @@ public final class RunStatistics {
   }
 
   void countOutcome(Operation operation, Outcome outcome) {
-    countEvent(operation.getClass().getSimpleName() + " -> " + outcome.getClass().getSimpleName());
+    countEvent("outcome: " + operation.getClass().getSimpleName() + " -> " + outcome.getClass().getSimpleName());
     if (!(outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown)) {
       countEvent(OPERATION);
     }

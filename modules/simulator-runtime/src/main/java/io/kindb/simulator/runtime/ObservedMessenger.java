@@ -1,0 +1,46 @@
+package io.kindb.simulator.runtime;
+
+import java.util.function.IntConsumer;
+import io.kindb.runtime.Messenger;
+import io.kindb.runtime.NodeAddress;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Service;
+import io.kindb.runtime.Topic;
+/** Reports the calls that a loop serves to the simulation's {@link CallObserver}. */
+record ObservedMessenger(Messenger delegate, Simulation simulation, SimulatedNode node) implements Messenger {
+  @Override
+  public <Q, R> void serve(Service<Q, R> service, RequestHandler<Q, R> handler) {
+    delegate.serve(
+        service,
+        (sourceNodeId, request) -> {
+          Promise<R> response = handler.handleRequest(sourceNodeId, request);
+          simulation.getCallObserver().observeCall(node, sourceNodeId, request, response);
+          return response;
+        });
+  }
+
+  @Override
+  public <M> void subscribe(Topic<M> topic, MessageHandler<M> handler) {
+    delegate.subscribe(topic, handler);
+  }
+
+  @Override
+  public <M> void send(Topic<M> topic, int nodeId, int shard, M message) {
+    delegate.send(topic, nodeId, shard, message);
+  }
+
+  @Override
+  public <Q, R> Promise<R> call(Service<Q, R> service, int nodeId, int shard, Q request, long timeoutMillis) {
+    return delegate.call(service, nodeId, shard, request, timeoutMillis);
+  }
+
+  @Override
+  public <Q, R> Promise<R> callAddress(Service<Q, R> service, NodeAddress address, Q request, long timeoutMillis) {
+    return delegate.callAddress(service, address, request, timeoutMillis);
+  }
+
+  @Override
+  public void addDisconnectListener(IntConsumer listener) {
+    delegate.addDisconnectListener(listener);
+  }
+}

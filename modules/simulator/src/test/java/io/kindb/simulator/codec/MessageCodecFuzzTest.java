@@ -1,0 +1,95 @@
+package io.kindb.simulator.codec;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.kindb.control.AdminRequest;
+import io.kindb.control.AdminResponse;
+import java.util.Arrays;
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.Codec;
+import io.kindb.partition.state.Effect;
+import io.kindb.control.image.ImageUpdate;
+import org.jspecify.annotations.Nullable;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.replication.raft.RaftMessage;
+import io.kindb.replication.raft.RaftMessageCodec;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.replication.snapshot.SnapshotRequest;
+import java.util.stream.Stream;
+/** Seeded fuzzing of the messages that nodes exchange and the entries that they replicate. */
+class MessageCodecFuzzTest {
+  record Format<T>(Class<T> type, Codec<T> codec) {
+    Format(Class<T> type) {
+      this(type, RecordCodec.create(type));
+    }
+
+    @Override
+    public String toString() {
+      return type.getName();
+    }
+  }
+
+  private static final int SEED_COUNT = 1_000;
+
+  static Stream<Format<?>> listFormats() {
+    return Stream.of(
+        new Format<>(RaftMessage.class, RaftMessageCodec.INSTANCE),
+        new Format<>(SnapshotRequest.class),
+        new Format<>(PartitionRequest.Envelope.class),
+        new Format<>(PartitionResponse.class),
+        new Format<>(Effect.class),
+        new Format<>(ImageUpdate.class),
+        new Format<>(AdminRequest.class),
+        new Format<>(AdminResponse.class));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFormats")
+  <T> void messagesRoundTrip(Format<T> format) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      T message = new RandomValues(new SplittableRandom(seed)).generateValue(format.type);
+      var reader = new ByteReader(format.codec.encode(message));
+      assertThat(format.codec.read(reader)).as("seed=%d", seed).usingRecursiveComparison().isEqualTo(message);
+      assertThat(reader.getRemaining()).as("seed=%d", seed).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFormats")
+  <T> void truncatedMessagesAreRefused(Format<T> format) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var random = new SplittableRandom(seed);
+      byte[] bytes = format.codec.encode(new RandomValues(random).generateValue(format.type));
+      assertThat(findDecoded(format, Arrays.copyOf(bytes, random.nextInt(bytes.length)))).as("seed=%d", seed).isNull();
+    }
+  }
+
+  /** A node survives a runtime exception of a decoder, but not an error such as a full heap. */
+  @ParameterizedTest
+  @MethodSource("listFormats")
+  <T> void corruptMessagesAreRefusedOrDecodedToValidOnes(Format<T> format) {
+    for (int seed = 0; seed < 10 * SEED_COUNT; seed++) {
+      var random = new SplittableRandom(seed);
+      byte[] bytes = format.codec.encode(new RandomValues(random).generateValue(format.type));
+      int start = random.nextInt(bytes.length);
+      Arrays.fill(bytes, start, Math.min(bytes.length, start + random.nextInt(5)), (byte) -1);
+      bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+      T decoded = findDecoded(format, bytes);
+      if (decoded != null) {
+        byte[] canonical = format.codec.encode(decoded);
+        assertThat(format.codec.encode(format.codec.decode(canonical))).as("seed=%d", seed).isEqualTo(canonical);
+      }
+    }
+  }
+
+  private static <T> @Nullable T findDecoded(Format<T> format, byte[] bytes) {
+    try {
+      return format.codec.decode(bytes);
+    } catch (RuntimeException _) {
+      return null;
+    }
+  }
+}
