@@ -1,18 +1,20 @@
 package io.kindb.catalog;
-import net.jqwik.api.Provide;
-import net.jqwik.api.Property;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Arbitrary;
-import net.jqwik.api.Arbitraries;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.kindb.runtime.ByteWriter;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
 import org.jspecify.annotations.Nullable;
+
 /** Properties of {@link RowCodec}, {@link KeyCodec} and {@link Keys}, for rows of random types. */
 class RowFormatTest {
   /** Two values of a column. Only the primary key, which is the first column, has no NULL. */
@@ -24,16 +26,21 @@ class RowFormatTest {
   private static final long UPDATE_STAMP = -13;
 
   @Property(seed = "1", tries = 2_000)
-  void rowsRoundTripWithTheirStamps(@ForAll("generateCells") List<Cell> cells, @ForAll long version) {
+  void rowsRoundTripWithTheirStamps(
+      @ForAll("generateCells") List<Cell> cells, @ForAll long version) {
     TableSchema table = createTable(cells, Index.Kind.UNIQUE);
     Row inserted = table.createRow(getValues(cells), INSERT_STAMP);
-    for (Row row : List.of(inserted, table.updateRow(inserted, getNewValues(cells), UPDATE_STAMP))) {
-      byte[] storedValue = RowCodec.createStoredValue(version, table.getRowCodec().encodePayload(row));
+    for (Row row :
+        List.of(inserted, table.updateRow(inserted, getNewValues(cells), UPDATE_STAMP))) {
+      byte[] storedValue =
+          RowCodec.createStoredValue(version, table.getRowCodec().encodePayload(row));
       Row decoded = table.getRowCodec().decodeRow(row.key(), storedValue);
 
       assertThat(decoded.values()).isEqualTo(row.values());
       assertThat(decoded.version()).isEqualTo(RowCodec.getVersion(storedValue)).isEqualTo(version);
-      assertThat(decoded.keyStamp()).isEqualTo(RowCodec.getKeyStamp(storedValue)).isEqualTo(row.keyStamp());
+      assertThat(decoded.keyStamp())
+          .isEqualTo(RowCodec.getKeyStamp(storedValue))
+          .isEqualTo(row.keyStamp());
       for (IndexSchema index : table.getIndexes()) {
         assertThat(index.computeEntryKey(decoded)).isEqualTo(index.computeEntryKey(row));
       }
@@ -46,8 +53,10 @@ class RowFormatTest {
     var missingValue = new ByteWriter();
     ValueCodec.writeValue(missingValue, DataType.TEXT, "default");
     var columns = new ArrayList<>(narrow.getTable().columns());
-    columns.add(TestTables.createColumn(cells.size(), DataType.TEXT, false, missingValue.toByteArray()));
-    var wide = new TableSchema(TestTables.createTable(TABLE_ID, columns, List.of()), PARTITION_COUNT);
+    columns.add(
+        TestTables.createColumn(cells.size(), DataType.TEXT, false, missingValue.toByteArray()));
+    var wide =
+        new TableSchema(TestTables.createTable(TABLE_ID, columns, List.of()), PARTITION_COUNT);
 
     @Nullable Object[] wideValues = Arrays.copyOf(getValues(cells), columns.size());
     assertThat(transcodeValues(wideValues, wide, narrow)).isEqualTo(getValues(cells));
@@ -62,7 +71,8 @@ class RowFormatTest {
     byte[] storedValue = RowCodec.createStoredValue(1, table.getRowCodec().encodePayload(row));
     for (int length = 0; length < storedValue.length; length++) {
       byte[] truncated = Arrays.copyOf(storedValue, length);
-      assertThatThrownBy(() -> table.getRowCodec().decodeRow(row.key(), truncated)).isInstanceOf(IndexOutOfBoundsException.class);
+      assertThatThrownBy(() -> table.getRowCodec().decodeRow(row.key(), truncated))
+          .isInstanceOf(IndexOutOfBoundsException.class);
     }
   }
 
@@ -73,7 +83,8 @@ class RowFormatTest {
     assertThat(Keys.getPartitionId(row.key())).isBetween(1, PARTITION_COUNT);
     for (IndexSchema index : table.getIndexes()) {
       byte[] entryKey = index.computeEntryKey(row);
-      byte[] prefix = index.getKeyCodec().encodePrefix(index.getKeyCodec().extractValues(row.values()));
+      byte[] prefix =
+          index.getKeyCodec().encodePrefix(index.getKeyCodec().extractValues(row.values()));
       if (prefix == null) {
         assertThat(entryKey).isNull();
         assertThat(kind).isEqualTo(Index.Kind.REVERSE);
@@ -81,7 +92,8 @@ class RowFormatTest {
       }
       boolean isLocal = Keys.getPartitionId(prefix) == KeyCodec.ANY_PARTITION;
       int partitionId = Keys.getPartitionId(isLocal ? row.key() : prefix);
-      assertThat(Keys.getEntryPrefix(entryKey)).isEqualTo(Keys.replaceHeader(prefix, partitionId, index.getIndex().id()));
+      assertThat(Keys.getEntryPrefix(entryKey))
+          .isEqualTo(Keys.replaceHeader(prefix, partitionId, index.getIndex().id()));
       assertThat(Keys.getRowKey(entryKey, TABLE_ID)).isEqualTo(row.key());
       assertThat(index.confirmEntry(entryKey, row)).isTrue();
     }
@@ -95,25 +107,43 @@ class RowFormatTest {
     Row restored = table.updateRow(updated, getValues(cells), 17);
     for (IndexSchema index : table.getIndexes()) {
       byte[] entryKey = index.computeEntryKey(inserted);
-      boolean isUnchanged = Arrays.equals(Keys.getEntryPrefix(entryKey), Keys.getEntryPrefix(index.computeEntryKey(updated)));
+      boolean isUnchanged =
+          Arrays.equals(
+              Keys.getEntryPrefix(entryKey), Keys.getEntryPrefix(index.computeEntryKey(updated)));
       assertThat(index.confirmEntry(entryKey, restored)).isEqualTo(isUnchanged);
     }
   }
 
   @Property(seed = "6")
-  void reverseEntriesLieBesideTheirParentWhateverTheIntegerWidth(@ForAll int parentId, @ForAll long childId) {
-    TableSchema parents = createTable(List.of(new Cell(DataType.BIGINT, 0L, 0L)), Index.Kind.REVERSE);
-    List<Cell> cells = List.of(new Cell(DataType.BIGINT, childId, null), new Cell(DataType.INTEGER, (long) parentId, null));
+  void reverseEntriesLieBesideTheirParentWhateverTheIntegerWidth(
+      @ForAll int parentId, @ForAll long childId) {
+    TableSchema parents =
+        createTable(List.of(new Cell(DataType.BIGINT, 0L, 0L)), Index.Kind.REVERSE);
+    List<Cell> cells =
+        List.of(
+            new Cell(DataType.BIGINT, childId, null),
+            new Cell(DataType.INTEGER, (long) parentId, null));
     TableSchema children = createTable(cells, Index.Kind.REVERSE);
-    byte[] entryKey = children.getIndexes().getFirst().computeEntryKey(children.createRow(getValues(cells), INSERT_STAMP));
-    assertThat(Keys.replaceHeader(Keys.getEntryPrefix(entryKey), Keys.getPartitionId(entryKey), TABLE_ID))
+    byte[] entryKey =
+        children
+            .getIndexes()
+            .getFirst()
+            .computeEntryKey(children.createRow(getValues(cells), INSERT_STAMP));
+    assertThat(
+            Keys.replaceHeader(
+                Keys.getEntryPrefix(entryKey), Keys.getPartitionId(entryKey), TABLE_ID))
         .isEqualTo(parents.createRow(new Object[] {(long) parentId}, INSERT_STAMP).key());
   }
 
   @Provide
   Arbitrary<List<Cell>> generateCells() {
     return Arbitraries.of(DataType.class)
-        .flatMap(type -> ValueCodecTest.generateValues(type).injectNull(0.2).tuple2().map(values -> new Cell(type, values.get1(), values.get2())))
+        .flatMap(
+            type ->
+                ValueCodecTest.generateValues(type)
+                    .injectNull(0.2)
+                    .tuple2()
+                    .map(values -> new Cell(type, values.get1(), values.get2())))
         .list()
         .ofMinSize(1)
         .ofMaxSize(20)
@@ -122,14 +152,22 @@ class RowFormatTest {
 
   /** Every column but the first has an index of {@code kind}. */
   private static TableSchema createTable(List<Cell> cells, Index.Kind kind) {
-    List<Index> indexes = IntStream.range(1, cells.size()).mapToObj(id -> TestTables.createIndex(TABLE_ID + id, kind, id)).toList();
+    List<Index> indexes =
+        IntStream.range(1, cells.size())
+            .mapToObj(id -> TestTables.createIndex(TABLE_ID + id, kind, id))
+            .toList();
     List<Column> columns = TestTables.createColumns(cells.stream().map(Cell::type).toList());
     return new TableSchema(TestTables.createTable(TABLE_ID, columns, indexes), PARTITION_COUNT);
   }
 
-  private static @Nullable Object[] transcodeValues(@Nullable Object[] values, TableSchema writer, TableSchema reader) {
+  private static @Nullable Object[] transcodeValues(
+      @Nullable Object[] values, TableSchema writer, TableSchema reader) {
     Row row = writer.createRow(values, INSERT_STAMP);
-    return reader.getRowCodec().decodeRow(row.key(), RowCodec.createStoredValue(1, writer.getRowCodec().encodePayload(row))).values();
+    return reader
+        .getRowCodec()
+        .decodeRow(
+            row.key(), RowCodec.createStoredValue(1, writer.getRowCodec().encodePayload(row)))
+        .values();
   }
 
   private static @Nullable Object[] getValues(List<Cell> cells) {

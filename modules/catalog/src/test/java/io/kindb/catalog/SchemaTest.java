@@ -1,14 +1,16 @@
 package io.kindb.catalog;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import java.util.stream.IntStream;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** The rules of the constraint graph. Each table has one reference column. */
 class SchemaTest {
   private static final int TABLE_COUNT = 4;
@@ -45,8 +47,10 @@ class SchemaTest {
   void olderOfTwoEqualConstraintsActs() {
     int olderId = addKey(2, 1, ReferentialAction.CASCADE);
     int newerId = addKey(2, 1, ReferentialAction.RESTRICT);
-    assertThat(createSchema().getEdge(olderId).getDeleteBehavior()).isEqualTo(DeleteBehavior.CASCADE);
-    assertThat(createSchema().getEdge(newerId).getDeleteBehavior()).isEqualTo(DeleteBehavior.IGNORE);
+    assertThat(createSchema().getEdge(olderId).getDeleteBehavior())
+        .isEqualTo(DeleteBehavior.CASCADE);
+    assertThat(createSchema().getEdge(newerId).getDeleteBehavior())
+        .isEqualTo(DeleteBehavior.IGNORE);
     assertThat(listTableIds(TableSchema::reachesBlockingEdge)).isEmpty();
   }
 
@@ -58,18 +62,24 @@ class SchemaTest {
     "PUBLIC_STRICT, CASCADE, true, true",
     "PUBLIC, CASCADE, true, false"
   })
-  void rolloutStateDecidesWhatDeletesAndWritersDo(ForeignKey.State state, DeleteBehavior behavior, boolean isEnforced, boolean isStrict) {
+  void rolloutStateDecidesWhatDeletesAndWritersDo(
+      ForeignKey.State state, DeleteBehavior behavior, boolean isEnforced, boolean isStrict) {
     int keyId = addKey(2, 1, ReferentialAction.CASCADE, state, null);
     Edge edge = createSchema().getEdge(keyId);
     assertThat(edge.getDeleteBehavior()).isEqualTo(behavior);
-    assertThat(edge.isEnforcedOnWrites()).isEqualTo(edge.isCascadeForWriters()).isEqualTo(isEnforced);
-    assertThat(edge.isBlockingForWriters()).isEqualTo(edge.allowsDanglingReferences()).isEqualTo(isStrict);
+    assertThat(edge.isEnforcedOnWrites())
+        .isEqualTo(edge.isCascadeForWriters())
+        .isEqualTo(isEnforced);
+    assertThat(edge.isBlockingForWriters())
+        .isEqualTo(edge.allowsDanglingReferences())
+        .isEqualTo(isStrict);
   }
 
   @Test
   void writersFollowBothActionsOfChangingEdge() {
     addKey(2, 1, ReferentialAction.CASCADE);
-    int keyId = addKey(3, 2, ReferentialAction.CASCADE, ForeignKey.State.PUBLIC, DeleteBehavior.RESTRICT);
+    int keyId =
+        addKey(3, 2, ReferentialAction.CASCADE, ForeignKey.State.PUBLIC, DeleteBehavior.RESTRICT);
     Edge edge = createSchema().getEdge(keyId);
     assertThat(edge.isBlockingForWriters()).isTrue();
     assertThat(edge.isCascadeForWriters()).isTrue();
@@ -80,10 +90,31 @@ class SchemaTest {
     return addKey(childId, parentId, action, ForeignKey.State.PUBLIC, null);
   }
 
-  private int addKey(int childId, int parentId, ReferentialAction action, ForeignKey.State state, @Nullable DeleteBehavior previous) {
+  private int addKey(
+      int childId,
+      int parentId,
+      ReferentialAction action,
+      ForeignKey.State state,
+      @Nullable DeleteBehavior previous) {
     int id = 100 + keys.size();
-    keys.add(new ForeignKey(id, "fk" + id, childId, List.of(1), parentId, List.of(0), parentId, TABLE_COUNT + childId, action,
-        ReferentialAction.NO_ACTION, List.of(1), previous, false, ForeignKey.Timing.NOT_DEFERRABLE, true, state));
+    keys.add(
+        new ForeignKey(
+            id,
+            "fk" + id,
+            childId,
+            List.of(1),
+            parentId,
+            List.of(0),
+            parentId,
+            TABLE_COUNT + childId,
+            action,
+            ReferentialAction.NO_ACTION,
+            List.of(1),
+            previous,
+            false,
+            ForeignKey.Timing.NOT_DEFERRABLE,
+            true,
+            state));
     return id;
   }
 
@@ -92,14 +123,17 @@ class SchemaTest {
   }
 
   private Schema createSchema() {
-    List<Table> tables = IntStream.rangeClosed(1, TABLE_COUNT).mapToObj(SchemaTest::createTable).toList();
+    List<Table> tables =
+        IntStream.rangeClosed(1, TABLE_COUNT).mapToObj(SchemaTest::createTable).toList();
     return new Schema(new Catalog(1, 200, tables, keys, List.of()), 8);
   }
 
   private static Table createTable(int id) {
     return TestTables.createTable(
         id,
-        List.of(TestTables.createColumn(0, DataType.BIGINT, true, null), TestTables.createColumn(1, DataType.BIGINT, id == NOT_NULL_TABLE_ID, null)),
+        List.of(
+            TestTables.createColumn(0, DataType.BIGINT, true, null),
+            TestTables.createColumn(1, DataType.BIGINT, id == NOT_NULL_TABLE_ID, null)),
         List.of(TestTables.createIndex(TABLE_COUNT + id, Index.Kind.REVERSE, 1)));
   }
 }

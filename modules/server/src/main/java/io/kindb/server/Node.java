@@ -1,5 +1,4 @@
 package io.kindb.server;
-import io.kindb.txn.ClusterView;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
@@ -15,6 +14,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.storage.Storage;
+import io.kindb.txn.ClusterView;
 import io.kindb.txn.Gateway;
 import io.kindb.txn.recovery.ParticipantRecovery;
 import java.util.ArrayList;
@@ -112,9 +112,11 @@ public final class Node implements AutoCloseable {
     return sessionFactories.get(loop.getIndex());
   }
 
-  public ClusterView getClusterView() { return control.getClusterView(); }
+  public ClusterView getClusterView() {
+    return control.getClusterView();
+  }
 
-public PartitionHost getPartitionHost(EventLoop loop) {
+  public PartitionHost getPartitionHost(EventLoop loop) {
     return partitionHosts.get(loop.getIndex());
   }
 

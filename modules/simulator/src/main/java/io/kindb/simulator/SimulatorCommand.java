@@ -1,12 +1,11 @@
 package io.kindb.simulator;
-import java.util.concurrent.ForkJoinPool;
-import java.util.stream.IntStream;
 
 import io.kindb.simulator.run.ClusterRun;
 import io.kindb.simulator.run.RunStatistics;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,27 +22,40 @@ public final class SimulatorCommand implements Callable<Integer> {
   private long seedCount = 1;
 
   @Option(names = "--fail-fast", description = "Starts no further seed after a failure.")
-private boolean failFast;
+  private boolean failFast;
 
-private final RunStatistics statistics = new RunStatistics();
-  private long passCount; private long failureCount;
+  private final RunStatistics statistics = new RunStatistics();
+  private long passCount;
+  private long failureCount;
 
   @Override
   public Integer call() {
     // The log of one replayed seed helps to debug it; that of many seeds would be interleaved.
     System.setProperty("org.slf4j.simpleLogger.log.io.kindb", seedCount == 1 ? "info" : "off");
     var nextSeed = new AtomicLong(firstSeed);
-    IntStream.rangeClosed(0, ForkJoinPool.getCommonPoolParallelism()).parallel().forEach(_ -> runSeeds(nextSeed));
+    IntStream.rangeClosed(0, ForkJoinPool.getCommonPoolParallelism())
+        .parallel()
+        .forEach(_ -> runSeeds(nextSeed));
     statistics.getCounts().forEach((name, count) -> System.out.printf("%,14d  %s%n", count, name));
     System.out.printf("%d passed, %d failed%n", passCount, failureCount);
     return failureCount == 0 ? 0 : 1;
   }
 
-  private void runSeeds(AtomicLong nextSeed) { while (!isStopped()) { long seed = nextSeed.getAndIncrement(); if (seed >= firstSeed + seedCount) { return; } runSeed(seed); } }
+  private void runSeeds(AtomicLong nextSeed) {
+    while (!isStopped()) {
+      long seed = nextSeed.getAndIncrement();
+      if (seed >= firstSeed + seedCount) {
+        return;
+      }
+      runSeed(seed);
+    }
+  }
 
-private synchronized boolean isStopped() { return failFast && failureCount > 0; }
+  private synchronized boolean isStopped() {
+    return failFast && failureCount > 0;
+  }
 
-private void runSeed(long seed) {
+  private void runSeed(long seed) {
     try {
       recordResult(seed, ClusterRun.runSeed(seed));
     } catch (RuntimeException | AssertionError | StackOverflowError failure) {
@@ -52,7 +64,8 @@ private void runSeed(long seed) {
   }
 
   private synchronized void recordResult(long seed, ClusterRun.Result result) {
-    passCount++; statistics.addAll(result.statistics());
+    passCount++;
+    statistics.addAll(result.statistics());
     if (seedCount == 1) {
       System.out.printf("seed %d has trace hash %016x%n", seed, result.traceHash());
     }

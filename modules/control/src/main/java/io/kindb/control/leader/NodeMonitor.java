@@ -1,7 +1,5 @@
 package io.kindb.control.leader;
-import java.util.stream.Stream;
 
-import io.kindb.control.ClusterSettings;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.NodeDescriptor;
@@ -10,6 +8,7 @@ import io.kindb.control.metadata.MetadataRequest;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /** Tracks heartbeats, and derives the members' states from them. */
 final class NodeMonitor {
@@ -62,8 +61,11 @@ final class NodeMonitor {
     long silenceMillis =
         clock.getAsLong() - (heartbeat == null ? startMillis : heartbeat.timeMillis());
     // A delayed heartbeat can reactivate a member whose address another one has taken.
-boolean isSuperseded = silenceMillis >= LIVENESS_TIMEOUT_MILLIS && streamOthersAtAddress(member, topology).anyMatch(other -> isLive(other.nodeId()));
-Member.State state = switch (member.state()) {
+    boolean isSuperseded =
+        silenceMillis >= LIVENESS_TIMEOUT_MILLIS
+            && streamOthersAtAddress(member, topology).anyMatch(other -> isLive(other.nodeId()));
+    Member.State state =
+        switch (member.state()) {
           case ACTIVE ->
               isSuperseded || silenceMillis > 1_000L * topology.settings().deadNodeTimeoutSeconds()
                   ? Member.State.DEAD
@@ -81,8 +83,18 @@ Member.State state = switch (member.state()) {
       case ACTIVE -> false;
       case LEAVING -> true;
       case DEAD ->
-          streamOthersAtAddress(member, topology).anyMatch(other -> other.nodeId() > member.nodeId() || other.state() == Member.State.ACTIVE); }; }
+          streamOthersAtAddress(member, topology)
+              .anyMatch(
+                  other ->
+                      other.nodeId() > member.nodeId() || other.state() == Member.State.ACTIVE);
+    };
+  }
 
-private static Stream<Member> streamOthersAtAddress(Member member, Topology topology) {
-return topology.members().values().stream().filter(other -> other.nodeId() != member.nodeId() && other.descriptor().address().equals(member.descriptor().address())); }
+  private static Stream<Member> streamOthersAtAddress(Member member, Topology topology) {
+    return topology.members().values().stream()
+        .filter(
+            other ->
+                other.nodeId() != member.nodeId()
+                    && other.descriptor().address().equals(member.descriptor().address()));
+  }
 }

@@ -86,6 +86,8 @@ final class TopologyManager {
                   && member.state() != Member.State.LEAVING
                   && canDecommission(topology, nodeId)) {
                 change.members().add(member.withState(Member.State.LEAVING));
+                listPredecessors(topology, member)
+                    .forEach(older -> change.members().add(older.withState(Member.State.LEAVING)));
               }
               return change;
             })
@@ -110,6 +112,16 @@ final class TopologyManager {
     return new AdminResponse.Refused(
         "without node %d, fewer than %d nodes would remain for the replicas; add a node or lower the replica count first"
             .formatted(nodeId, topology.settings().replicaCount()));
+  }
+
+  /** Returns the members that {@code member} has replaced, which would otherwise outlast it. */
+  private static List<Member> listPredecessors(Topology topology, Member member) {
+    return topology.members().headMap(member.nodeId()).values().stream()
+        .filter(
+            older ->
+                older.state() == Member.State.DEAD
+                    && older.descriptor().address().equals(member.descriptor().address()))
+        .toList();
   }
 
   private static boolean canDecommission(Topology topology, int nodeId) {

@@ -1,7 +1,4 @@
 package io.kindb.replication.wal;
-import java.util.SplittableRandom;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,8 +17,11 @@ import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class WriteAheadLogTest {
   private static final int SALT = 7;
@@ -123,28 +123,33 @@ final class WriteAheadLogTest {
   }
 
   /** A frame that one recovery has read must survive the next crash too. */
-@ParameterizedTest
-@ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-void randomCrashesKeepAPrefixWithEveryAcknowledgedRecord(long seed) {
- var random = new SplittableRandom(seed);
- restart(disk, 0);
- for (int round = 0; round < 150; round++) {
-  var appendedTexts = new ArrayList<>(recoveredTexts);
-  var durableTexts = new ArrayList<>(recoveredTexts);
-  for (int count = random.nextInt(6); count > 0; count--) {
-   String text = round + "x".repeat(random.nextInt(random.nextBoolean() ? 20 : 3 * SEGMENT_BYTES));
-   appendedTexts.add(text);
-   append(writer, text);
-   writer.runWhenDurable(() -> durableTexts.add(text));
-   simulation.runFor(random.nextInt(2));
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void randomCrashesKeepAPrefixWithEveryAcknowledgedRecord(long seed) {
+    var random = new SplittableRandom(seed);
+    restart(disk, 0);
+    for (int round = 0; round < 150; round++) {
+      var appendedTexts = new ArrayList<>(recoveredTexts);
+      var durableTexts = new ArrayList<>(recoveredTexts);
+      for (int count = random.nextInt(6); count > 0; count--) {
+        String text =
+            round + "x".repeat(random.nextInt(random.nextBoolean() ? 20 : 3 * SEGMENT_BYTES));
+        appendedTexts.add(text);
+        append(writer, text);
+        writer.runWhenDurable(() -> durableTexts.add(text));
+        simulation.runFor(random.nextInt(2));
+      }
+      if (random.nextInt(3) > 0) {
+        node.crash();
+      }
+      restart(disk, 0);
+      assertThat(recoveredTexts)
+          .hasSizeBetween(durableTexts.size(), appendedTexts.size())
+          .isEqualTo(appendedTexts.subList(0, recoveredTexts.size()));
+    }
   }
-  if (random.nextInt(3) > 0) { node.crash(); }
-  restart(disk, 0);
-  assertThat(recoveredTexts).hasSizeBetween(durableTexts.size(), appendedTexts.size()).isEqualTo(appendedTexts.subList(0, recoveredTexts.size()));
- }
-}
 
-private void restart(Disk walDisk, long replayPosition) {
+  private void restart(Disk walDisk, long replayPosition) {
     node.kill();
     EventLoop loop = node.start().getEventLoop(0);
     recoveredTexts.clear();

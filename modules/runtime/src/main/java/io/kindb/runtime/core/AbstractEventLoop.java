@@ -1,7 +1,7 @@
 package io.kindb.runtime.core;
-import io.kindb.runtime.Messenger;
 
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Messenger;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 
@@ -42,9 +42,14 @@ public abstract class AbstractEventLoop implements EventLoop {
     return random;
   }
 
-  @Override public Messenger getMessenger() { return messenger; }
+  @Override
+  public Messenger getMessenger() {
+    return messenger;
+  }
 
- final LoopMessenger getLoopMessenger() { return messenger; }
+  final LoopMessenger getLoopMessenger() {
+    return messenger;
+  }
 
   @Override
   public final void executeAtEndOfTurn(Runnable task) {

@@ -1,13 +1,15 @@
 package io.kindb.simulator.runtime;
 
-import java.util.function.IntConsumer;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Topic;
+import java.util.function.IntConsumer;
+
 /** Reports the calls that a loop serves to the simulation's {@link CallObserver}. */
-record ObservedMessenger(Messenger delegate, Simulation simulation, SimulatedNode node) implements Messenger {
+record ObservedMessenger(Messenger delegate, Simulation simulation, SimulatedNode node)
+    implements Messenger {
   @Override
   public <Q, R> void serve(Service<Q, R> service, RequestHandler<Q, R> handler) {
     delegate.serve(
@@ -30,12 +32,14 @@ record ObservedMessenger(Messenger delegate, Simulation simulation, SimulatedNod
   }
 
   @Override
-  public <Q, R> Promise<R> call(Service<Q, R> service, int nodeId, int shard, Q request, long timeoutMillis) {
+  public <Q, R> Promise<R> call(
+      Service<Q, R> service, int nodeId, int shard, Q request, long timeoutMillis) {
     return delegate.call(service, nodeId, shard, request, timeoutMillis);
   }
 
   @Override
-  public <Q, R> Promise<R> callAddress(Service<Q, R> service, NodeAddress address, Q request, long timeoutMillis) {
+  public <Q, R> Promise<R> callAddress(
+      Service<Q, R> service, NodeAddress address, Q request, long timeoutMillis) {
     return delegate.callAddress(service, address, request, timeoutMillis);
   }
 

@@ -1,6 +1,6 @@
 package io.kindb.simulator.runtime;
-import io.kindb.runtime.Messenger;
 
+import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.core.AbstractEventLoop;
 import java.util.ArrayDeque;
@@ -19,16 +19,22 @@ final class SimulatedLoop extends AbstractEventLoop {
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
-  private final Messenger messenger; private long busyUntilNanos;
+  private final Messenger messenger;
+  private long busyUntilNanos;
   private boolean turnPending;
 
   SimulatedLoop(
       Simulation simulation, SimulatedProcess process, int index, RandomGenerator random) {
     super(index, random, process);
     this.simulation = simulation;
-    this.process = process; messenger = new ObservedMessenger(super.getMessenger(), simulation, process.getNode()); }
+    this.process = process;
+    messenger = new ObservedMessenger(super.getMessenger(), simulation, process.getNode());
+  }
 
-@Override public Messenger getMessenger() { return messenger; }
+  @Override
+  public Messenger getMessenger() {
+    return messenger;
+  }
 
   @Override
   public void execute(Runnable task) {

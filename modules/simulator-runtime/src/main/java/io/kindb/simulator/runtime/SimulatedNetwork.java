@@ -87,10 +87,13 @@ public final class SimulatedNetwork {
     }
     long arrivalNanos = Math.max(previousArrivalNanos, drawArrivalNanos());
     if (drawOutcome(conditions.duplicateProbability())) {
-      simulation.scheduleAt(arrivalNanos + drawDelayNanos(conditions.maxDuplicateDelayMicros()), delivery);
+      simulation.scheduleAt(
+          arrivalNanos + drawDelayNanos(conditions.maxDuplicateDelayMicros()), delivery);
     }
     boolean reordered = drawOutcome(conditions.reorderProbability());
-    simulation.scheduleAt(arrivalNanos + (reordered ? drawDelayNanos(NetworkConditions.MAX_REORDER_MICROS) : 0), delivery);
+    simulation.scheduleAt(
+        arrivalNanos + (reordered ? drawDelayNanos(NetworkConditions.MAX_REORDER_MICROS) : 0),
+        delivery);
     return arrivalNanos;
   }
 

@@ -27,7 +27,8 @@ public final class Simulation {
   private final SimulatedNetwork network;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final List<SimulatedNode> nodes = new ArrayList<>();
-  private CallObserver callObserver = (_, _, _, _) -> {}; private long nowNanos;
+  private CallObserver callObserver = (_, _, _, _) -> {};
+  private long nowNanos;
   private long scheduledEventCount;
   private long traceHash;
 
@@ -52,9 +53,11 @@ public final class Simulation {
     return network;
   }
 
-  public void setCallObserver(CallObserver observer) { callObserver = observer; }
+  public void setCallObserver(CallObserver observer) {
+    callObserver = observer;
+  }
 
-public long getSeed() {
+  public long getSeed() {
     return seed;
   }
 
@@ -128,9 +131,11 @@ public long getSeed() {
     return promise.getValue();
   }
 
-  CallObserver getCallObserver() { return callObserver; }
+  CallObserver getCallObserver() {
+    return callObserver;
+  }
 
-EventLoop.Timer scheduleAt(long timeNanos, Runnable task) {
+  EventLoop.Timer scheduleAt(long timeNanos, Runnable task) {
     var event = new Event(timeNanos, scheduledEventCount++, task);
     events.add(event);
     return event;

@@ -1,6 +1,4 @@
 package io.kindb.simulator.cluster;
-import org.jspecify.annotations.Nullable;
-import io.kindb.txn.ClusterView;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
@@ -19,6 +17,7 @@ import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
 import io.kindb.sql.session.SessionFactory;
+import io.kindb.txn.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,14 +25,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of production nodes in one simulation. Nodes are named by the index of their machine.
  * As the real process does, a node with an invalid store joins again, empty, and a removed node
  * stops.
  */
-public final class SimulatedCluster { public static final int REPLICA_COUNT = 3;
-
+public final class SimulatedCluster {
+  public static final int REPLICA_COUNT = 3;
 
   /**
    * Small sizes, so that short runs reach checkpoints, log truncation and multi-chunk snapshots.
@@ -65,7 +65,8 @@ public final class SimulatedCluster { public static final int REPLICA_COUNT = 3;
     IntStream.range(0, nodeCount).forEach(cluster::startNode);
     AdminResponse response =
         cluster.simulation.await(
-            cluster.callAdmin(new AdminRequest.Initialize(partitionCount, REPLICA_COUNT, nodeCount)));
+            cluster.callAdmin(
+                new AdminRequest.Initialize(partitionCount, REPLICA_COUNT, nodeCount)));
     checkInvariant(response instanceof AdminResponse.Initialized, "init answered %s", response);
     cluster.waitUntilReady();
     return cluster;
@@ -97,9 +98,12 @@ public final class SimulatedCluster { public static final int REPLICA_COUNT = 3;
   }
 
   /** Returns a node's view of the placement, or null unless the node is ready. */
-public @Nullable ClusterView findClusterView(int nodeIndex) { RunningNode running = runningNodes.get(nodeIndex); return running != null && running.ready ? running.node.getClusterView() : null; }
+  public @Nullable ClusterView findClusterView(int nodeIndex) {
+    RunningNode running = runningNodes.get(nodeIndex);
+    return running != null && running.ready ? running.node.getClusterView() : null;
+  }
 
-/** Runs the simulation until every running node serves SQL. */
+  /** Runs the simulation until every running node serves SQL. */
   public void waitUntilReady() {
     simulation.runUntil(() -> runningNodes.values().stream().allMatch(running -> running.ready));
   }

@@ -61,7 +61,8 @@ final class Transition {
   }
 
   /**
-   * A transaction locks nothing before its commit, where only its final references need parents.
+   * A transaction locks nothing before its commit, where only its final references need parents. So
+   * a blocking reference does not refuse its delete if the referencing row is gone by then.
    */
   private boolean applyTransaction(List<Operation.Write> writes, Outcome outcome) {
     inTransaction = true;
@@ -153,7 +154,7 @@ final class Transition {
     if (outcome instanceof Outcome.ForeignKeyViolation) {
       return rows.get(root).isLive() && isBlocked(closure, NO_ROW);
     }
-    if (rows.get(root).equals(RowState.ABSENT) || isBlocked(closure, root)) {
+    if (rows.get(root).equals(RowState.ABSENT) || (!inTransaction && isBlocked(closure, root))) {
       return false;
     }
     // This cascade may overtake the earlier ones, which then complete before their rows are gone.

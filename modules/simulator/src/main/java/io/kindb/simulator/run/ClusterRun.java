@@ -43,17 +43,24 @@ public final class ClusterRun {
   private final RunStatistics statistics = new RunStatistics();
   private final GeneratedSchema schema;
   private final RowSpaces spaces;
-  private final RowWorkload rows; private final FaultInjector faults; private final TenantWorkload tenants;
+  private final RowWorkload rows;
+  private final FaultInjector faults;
+  private final TenantWorkload tenants;
   private boolean clientsStopped;
 
   private ClusterRun(long seed) {
     var sizes = new SplittableRandom(seed);
-    int partitionCount = sizes.nextInt(4, 17); cluster = SimulatedCluster.start(seed, sizes.nextInt(3, 5), partitionCount); new RarePathCounter(cluster, partitionCount, statistics).start();
+    int partitionCount = sizes.nextInt(4, 17);
+    cluster = SimulatedCluster.start(seed, sizes.nextInt(3, 5), partitionCount);
+    new RarePathCounter(cluster, partitionCount, statistics).start();
     simulation = cluster.getSimulation();
     random = simulation.getRandom();
     schema = GeneratedSchema.generateSchema(random);
     spaces = new RowSpaces(simulation, schema);
-    rows = new RowWorkload(random, schema.model(), spaces, statistics); faults = new FaultInjector(cluster, statistics); tenants = new TenantWorkload(random, faults, statistics); }
+    rows = new RowWorkload(random, schema.model(), spaces, statistics);
+    faults = new FaultInjector(cluster, statistics);
+    tenants = new TenantWorkload(random, faults, statistics);
+  }
 
   /** Throws if the run violates a promise or an internal invariant. */
   public static Result runSeed(long seed) {
@@ -69,7 +76,8 @@ public final class ClusterRun {
   private void createTables() {
     SimulatedConnection connection = cluster.connect(0);
     schema.listCreateStatements().forEach(connection::query);
-    TransferWorkload.listCreateStatements().forEach(connection::query); TenantWorkload.listCreateStatements().forEach(connection::query);
+    TransferWorkload.listCreateStatements().forEach(connection::query);
+    TenantWorkload.listCreateStatements().forEach(connection::query);
   }
 
   private void runClients() {
@@ -79,7 +87,8 @@ public final class ClusterRun {
     startClients(ROW_CLIENT_COUNT, 200, rows::runOperation, clients);
     startClients(TRANSFER_CLIENT_COUNT, 400, transfers::runOperation, clients);
     startClients(1, 4_000, changes::runChange, clients);
-    startClients(1, 1_500, tenants::runOperation, clients); faults.start();
+    startClients(1, 1_500, tenants::runOperation, clients);
+    faults.start();
     pollUntil(this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
     faults.stop();
     waitUntil("the clients make progress", this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
@@ -111,8 +120,10 @@ public final class ClusterRun {
         "every cascade completes",
         () -> countBacklog(PartitionHost.Backlog::tombstoneCount) == 0,
         CASCADE_DEADLINE_MILLIS);
-    waitUntil(
-        "every node is ready and every move completes", this::isSettled, CASCADE_DEADLINE_MILLIS);
+    checkInvariant(
+        pollUntil(this::isSettled, CASCADE_DEADLINE_MILLIS),
+        "expected that every node is ready and every move completes; %s",
+        fetchStatus());
     waitUntil(
         "every lock and outcome is forgotten",
         () ->
@@ -130,35 +141,59 @@ public final class ClusterRun {
                 .filter(cluster::isReady)
                 .min()
                 .orElseThrow());
-    rows.readFinalState(connection); tenants.checkFinalState(connection);
+    rows.readFinalState(connection);
+    tenants.checkFinalState(connection);
+    waitUntil(
+        "the audit compares every replica", () -> runAudit(connection), CASCADE_DEADLINE_MILLIS);
+  }
+
+  /**
+   * Throws if the audit finds a defect. Returns false if it skipped a replica, as it does during a
+   * move.
+   */
+  private static boolean runAudit(SimulatedConnection connection) {
     List<List<@Nullable Object>> findings = connection.query("SELECT * FROM kindb.check");
-    checkInvariant(findings.isEmpty(), "the audit found %s", findings);
+    checkInvariant(
+        findings.stream().allMatch(row -> "unchecked_replicas".equals(row.getFirst())),
+        "the audit found %s",
+        findings);
+    return findings.isEmpty();
   }
 
   private boolean isSettled() {
     return IntStream.range(0, cluster.getNodeCount())
             .allMatch(index -> cluster.isReady(index) || cluster.isRemoved(index))
-        && simulation.await(cluster.callAdmin(new AdminRequest.GetStatus()))
-            instanceof AdminResponse.Status status
+        && fetchStatus() instanceof AdminResponse.Status status
         && status.pendingMoveCount() == 0
         && status.nodes().stream().allMatch(node -> node.state().equals("live"));
+  }
+
+  private AdminResponse fetchStatus() {
+    return simulation.await(cluster.callAdmin(new AdminRequest.GetStatus()));
   }
 
   private int countBacklog(ToIntFunction<PartitionHost.Backlog> field) {
     return cluster.listBacklogs().stream().mapToInt(field).sum();
   }
 
-private void waitUntil(String expectation, BooleanSupplier condition, long timeoutMillis) {
- checkInvariant(pollUntil(condition, timeoutMillis), "expected that %s within %d ms; %s", expectation, timeoutMillis, statistics.getCounts());
-}
+  private void waitUntil(String expectation, BooleanSupplier condition, long timeoutMillis) {
+    checkInvariant(
+        pollUntil(condition, timeoutMillis),
+        "expected that %s within %d ms; %s",
+        expectation,
+        timeoutMillis,
+        statistics.getCounts());
+  }
 
-/** Returns false on a timeout. */
-private boolean pollUntil(BooleanSupplier condition, long timeoutMillis) {
- long deadlineMillis = simulation.getNowMillis() + timeoutMillis;
- while (!condition.getAsBoolean()) {
-  if (simulation.getNowMillis() >= deadlineMillis) { return false; }
-  simulation.runFor(POLL_MILLIS);
- }
- return true;
-}
+  /** Returns false on a timeout. */
+  private boolean pollUntil(BooleanSupplier condition, long timeoutMillis) {
+    long deadlineMillis = simulation.getNowMillis() + timeoutMillis;
+    while (!condition.getAsBoolean()) {
+      if (simulation.getNowMillis() >= deadlineMillis) {
+        return false;
+      }
+      simulation.runFor(POLL_MILLIS);
+    }
+    return true;
+  }
 }

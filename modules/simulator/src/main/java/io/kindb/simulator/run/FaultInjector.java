@@ -1,5 +1,4 @@
 package io.kindb.simulator.run;
-import java.util.List;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -7,6 +6,7 @@ import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.SimulatedNetwork;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -18,22 +18,25 @@ final class FaultInjector {
   private static final int MAX_NODE_COUNT = 6;
   private static final int MAX_FAULT_MILLIS = 3_000;
 
-/** Outlasts the retention of outcomes and the gateways' timeouts. */
-private static final int MAX_LONG_FAULT_MILLIS = 20_000;
+  /** Outlasts the retention of outcomes and the gateways' timeouts. */
+  private static final int MAX_LONG_FAULT_MILLIS = 20_000;
 
-/** The network between faults. The duplicates of the second one outlive the outcomes (I5). */
-private static final List<NetworkConditions> BASE_CONDITIONS = List.of(
- NetworkConditions.RELIABLE,
- new NetworkConditions(100, 1_000, 0, 0.02, 0, 25_000_000),
- new NetworkConditions(100, 2_000, 0.002, 0.01, 0.01, NetworkConditions.MAX_REORDER_MICROS),
- new NetworkConditions(500, 8_000, 0, 0, 0, 0));
-
+  /** The network between faults. The duplicates of the second one outlive the outcomes (I5). */
+  private static final List<NetworkConditions> BASE_CONDITIONS =
+      List.of(
+          NetworkConditions.RELIABLE,
+          new NetworkConditions(100, 1_000, 0, 0.02, 0, 25_000_000),
+          new NetworkConditions(
+              100, 2_000, 0.002, 0.01, 0.01, NetworkConditions.MAX_REORDER_MICROS),
+          new NetworkConditions(500, 8_000, 0, 0, 0, 0));
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final RandomGenerator random;
   private final RunStatistics statistics;
-  private final NetworkConditions baseConditions; private final int initialNodeCount; private boolean diskFaultInjected;
+  private final NetworkConditions baseConditions;
+  private final int initialNodeCount;
+  private boolean diskFaultInjected;
   private boolean nodeDecommissioned;
   private boolean stopped;
 
@@ -41,20 +44,26 @@ private static final List<NetworkConditions> BASE_CONDITIONS = List.of(
     this.cluster = cluster;
     this.statistics = statistics;
     simulation = cluster.getSimulation();
-    random = simulation.getRandom(); baseConditions = BASE_CONDITIONS.get(random.nextInt(BASE_CONDITIONS.size())); initialNodeCount = cluster.getNodeCount();
+    random = simulation.getRandom();
+    baseConditions = BASE_CONDITIONS.get(random.nextInt(BASE_CONDITIONS.size()));
+    initialNodeCount = cluster.getNodeCount();
   }
 
   /** Every run adds a node and cuts the power of one; the other faults are drawn. */
-  void start() { simulation.getNetwork().setConditions(baseConditions);
+  void start() {
+    simulation.getNetwork().setConditions(baseConditions);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), this::addNode);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), () -> crashNode(drawNode()));
     scheduleFault(random.nextInt(500, 5_000));
   }
 
   /** Injects a fault during the statement that is about to be sent, or during its cascade. */
-void scheduleImminentFault() { simulation.schedule(random.nextLong(baseConditions.maxDelayMicros() * 15 / 1_000), this::injectFault); }
+  void scheduleImminentFault() {
+    simulation.schedule(
+        random.nextLong(baseConditions.maxDelayMicros() * 15 / 1_000), this::injectFault);
+  }
 
-/** Ends all faults and starts every node. */
+  /** Ends all faults and starts every node. */
   void stop() {
     stopped = true;
     simulation.getNetwork().heal();
@@ -69,11 +78,18 @@ void scheduleImminentFault() { simulation.schedule(random.nextLong(baseCondition
     simulation.schedule(
         random.nextInt(maxGapMillis),
         () -> {
-          if (!stopped) { injectFault(); scheduleFault(maxGapMillis); }
+          if (!stopped) {
+            injectFault();
+            scheduleFault(maxGapMillis);
+          }
         });
   }
 
-  private void injectFault() { if (stopped) { return; } int nodeIndex = drawNode();
+  private void injectFault() {
+    if (stopped) {
+      return;
+    }
+    int nodeIndex = drawNode();
     SimulatedNode machine = cluster.getMachine(nodeIndex);
     SimulatedNetwork network = simulation.getNetwork();
     switch (random.nextInt(18)) {
@@ -82,7 +98,8 @@ void scheduleImminentFault() { simulation.schedule(random.nextLong(baseCondition
           injectTemporaryFault(
               "fault: kill", () -> cluster.killNode(nodeIndex), () -> cluster.startNode(nodeIndex));
       case 5, 6 -> pauseNode(nodeIndex);
-      case 7 -> injectTemporaryFault("fault: isolation", () -> network.isolate(machine), network::heal);
+      case 7 ->
+          injectTemporaryFault("fault: isolation", () -> network.isolate(machine), network::heal);
       case 8 ->
           injectTemporaryFault(
               "fault: one-way partition",
@@ -100,8 +117,16 @@ void scheduleImminentFault() { simulation.schedule(random.nextLong(baseCondition
       case 12 -> addNode();
       case 13 -> decommissionNode(nodeIndex);
       case 14 -> injectDiskFault(nodeIndex);
-case 15 -> injectTemporaryFault("fault: slow disk", () -> machine.setMaxBlockingLatencyMicros(50_000), () -> machine.setMaxBlockingLatencyMicros(1_000));
-case 16 -> injectTemporaryFault("fault: two-node partition", () -> network.partition(List.of(machine, cluster.getMachine(drawNode()))), network::heal);
+      case 15 ->
+          injectTemporaryFault(
+              "fault: slow disk",
+              () -> machine.setMaxBlockingLatencyMicros(50_000),
+              () -> machine.setMaxBlockingLatencyMicros(1_000));
+      case 16 ->
+          injectTemporaryFault(
+              "fault: two-node partition",
+              () -> network.partition(List.of(machine, cluster.getMachine(drawNode()))),
+              network::heal);
       default -> IntStream.range(0, cluster.getNodeCount()).forEach(this::crashNode);
     }
   }
@@ -134,7 +159,10 @@ case 16 -> injectTemporaryFault("fault: two-node partition", () -> network.parti
   }
 
   /** A new node is kept until a move has completed, because every run must have one. */
-private void decommissionNode(int nodeIndex) { boolean isNeeded = nodeIndex >= initialNodeCount && statistics.getCount(RunStatistics.MOVE) == 0; if (!nodeDecommissioned && !isNeeded && cluster.isReady(nodeIndex)) {
+  private void decommissionNode(int nodeIndex) {
+    boolean isNeeded =
+        nodeIndex >= initialNodeCount && statistics.getCount(RunStatistics.MOVE) == 0;
+    if (!nodeDecommissioned && !isNeeded && cluster.isReady(nodeIndex)) {
       nodeDecommissioned = true;
       statistics.countEvent("fault: decommission");
       cluster.callAdmin(new AdminRequest.Decommission(cluster.getNodeId(nodeIndex)));
@@ -169,10 +197,16 @@ private void decommissionNode(int nodeIndex) { boolean isNeeded = nodeIndex >= i
   private void injectTemporaryFault(String name, Runnable begin, Runnable end) {
     statistics.countEvent(name);
     begin.run();
-    simulation.schedule(
-        drawDurationMillis(), end); }
+    simulation.schedule(drawDurationMillis(), end);
+  }
 
-private int drawDurationMillis() { int choice = random.nextInt(24); if (choice == 0) { return random.nextInt(MAX_LONG_FAULT_MILLIS); } return random.nextInt(choice < 12 ? MAX_FAULT_MILLIS : MAX_FAULT_MILLIS / 10); }
+  private int drawDurationMillis() {
+    int choice = random.nextInt(24);
+    if (choice == 0) {
+      return random.nextInt(MAX_LONG_FAULT_MILLIS);
+    }
+    return random.nextInt(choice < 12 ? MAX_FAULT_MILLIS : MAX_FAULT_MILLIS / 10);
+  }
 
   private int drawNode() {
     return random.nextInt(cluster.getNodeCount());

@@ -1,28 +1,29 @@
 package io.kindb.simulator.run;
-import io.kindb.replication.snapshot.SnapshotRequest;
 
 import io.kindb.partition.protocol.AbortReason;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import io.kindb.simulator.runtime.CallObserver;
-import io.kindb.txn.ClusterView;
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.runtime.Promise;
-import java.util.Set;
-import io.kindb.simulator.cluster.SimulatedCluster;
-import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.replication.snapshot.SnapshotRequest;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.runtime.CallObserver;
+import io.kindb.simulator.runtime.SimulatedNode;
+import io.kindb.txn.ClusterView;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Counts rare protocol paths, by observing the calls that nodes serve and their placement. */
 final class RarePathCounter implements CallObserver {
   private record StepKey(TransactionId cascadeId, ByteBuffer entryKey) {}
@@ -56,7 +57,8 @@ final class RarePathCounter implements CallObserver {
   }
 
   @Override
-  public void observeCall(SimulatedNode server, int sourceNodeId, Object request, Promise<?> response) {
+  public void observeCall(
+      SimulatedNode server, int sourceNodeId, Object request, Promise<?> response) {
     if (request instanceof PartitionRequest.Envelope(int partitionId, PartitionRequest content)) {
       switch (content) {
         case PartitionRequest.ApplySteps apply ->
@@ -67,13 +69,17 @@ final class RarePathCounter implements CallObserver {
       }
       response.onComplete((value, _) -> countRefusal(value));
     } else if (request instanceof SnapshotRequest.Finish) {
-      response.onComplete((value, _) -> countIf(Boolean.TRUE.equals(value), "path: snapshot received in full"));
+      response.onComplete(
+          (value, _) -> countIf(Boolean.TRUE.equals(value), "path: snapshot received in full"));
     }
   }
 
-  private void observeSteps(int partitionId, StepRoute route, PartitionRequest.ApplySteps request, Promise<?> response) {
+  private void observeSteps(
+      int partitionId, StepRoute route, PartitionRequest.ApplySteps request, Promise<?> response) {
     List<StepKey> keys =
-        request.steps().stream().map(step -> new StepKey(request.cascadeId(), ByteBuffer.wrap(step.entryKey()))).toList();
+        request.steps().stream()
+            .map(step -> new StepKey(request.cascadeId(), ByteBuffer.wrap(step.entryKey())))
+            .toList();
     keys.forEach(key -> routesByStep.putIfAbsent(key, route));
     response.onComplete(
         (value, _) -> {
@@ -93,7 +99,8 @@ final class RarePathCounter implements CallObserver {
       statistics.countEvent("path: cascade step");
       countIf(!firstRoute.equals(route), "path: cascade step across a leader change");
       countIf(
-          view != null && view.getReplicaNodeIds(partitionId).length > SimulatedCluster.REPLICA_COUNT,
+          view != null
+              && view.getReplicaNodeIds(partitionId).length > SimulatedCluster.REPLICA_COUNT,
           "path: cascade step during a move");
     }
   }
@@ -103,14 +110,19 @@ final class RarePathCounter implements CallObserver {
         ParticipantLists.isDelegating(prepare.participantIds()) && wideIds.add(prepare.id()),
         "path: transaction with a primary");
     response.onComplete(
-        (value, _) -> countIf(value instanceof PartitionResponse.OutcomeUnknown, "path: prepare below the watermark"));
+        (value, _) ->
+            countIf(
+                value instanceof PartitionResponse.OutcomeUnknown,
+                "path: prepare below the watermark"));
   }
 
   /** A request that only checks whether a primary has forgotten a commit finds no open vote. */
   private void observeRecovery(TransactionId id, Promise<?> response) {
     response.onComplete(
         (value, _) -> {
-          boolean isOpenVote = value instanceof PartitionResponse.Prepared || value instanceof PartitionResponse.Aborted;
+          boolean isOpenVote =
+              value instanceof PartitionResponse.Prepared
+                  || value instanceof PartitionResponse.Aborted;
           if (isOpenVote && recoveredIds.add(id)) {
             statistics.countEvent("path: commit recovery");
             countIf(wideIds.contains(id), "path: commit recovery through a primary");
@@ -119,12 +131,14 @@ final class RarePathCounter implements CallObserver {
   }
 
   private void countRefusal(@Nullable Object response) {
-    AbortReason reason = response instanceof PartitionResponse.Aborted aborted ? aborted.reason() : null;
+    AbortReason reason =
+        response instanceof PartitionResponse.Aborted aborted ? aborted.reason() : null;
     countIf(
         response instanceof PartitionResponse.SenderBehind || reason == AbortReason.SENDER_BEHIND,
         "path: fence refusal, sender behind");
     countIf(
-        response instanceof PartitionResponse.PartitionBehind || reason == AbortReason.PARTITION_BEHIND,
+        response instanceof PartitionResponse.PartitionBehind
+            || reason == AbortReason.PARTITION_BEHIND,
         "path: fence refusal, partition behind");
   }
 
@@ -137,12 +151,17 @@ final class RarePathCounter implements CallObserver {
   /** Returns the replica sets of the partitions that are not moving, in the view of one node. */
   private List<Placement> listPlacements() {
     ClusterView view =
-        IntStream.range(0, cluster.getNodeCount()).mapToObj(cluster::findClusterView).filter(Objects::nonNull).findFirst().orElse(null);
+        IntStream.range(0, cluster.getNodeCount())
+            .mapToObj(cluster::findClusterView)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
     var settled = new ArrayList<Placement>();
     for (int partitionId = 1; view != null && partitionId <= partitionCount; partitionId++) {
       int[] nodeIds = view.getReplicaNodeIds(partitionId);
       if (nodeIds.length == SimulatedCluster.REPLICA_COUNT) {
-        settled.add(new Placement(partitionId, Arrays.stream(nodeIds).boxed().collect(Collectors.toSet())));
+        settled.add(
+            new Placement(partitionId, Arrays.stream(nodeIds).boxed().collect(Collectors.toSet())));
       }
     }
     return settled;

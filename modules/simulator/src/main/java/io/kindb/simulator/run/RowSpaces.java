@@ -1,6 +1,6 @@
 package io.kindb.simulator.run;
-import static io.kindb.runtime.Invariants.checkInvariant;
 
+import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.simulator.model.Action;
@@ -60,7 +60,13 @@ final class RowSpaces {
   void finishChange(boolean applied) {
     Operation.SetAction change = requireNonNull(openChange);
     if (applied) {
-      actions.set(change.column(), change.action()); } else { checkInvariant(actions.get(change.column()) == Action.NONE, "%s found an orphan in a column that had a foreign key", change); }
+      actions.set(change.column(), change.action());
+    } else {
+      checkInvariant(
+          actions.get(change.column()) == Action.NONE,
+          "%s found an orphan in a column that had a foreign key",
+          change);
+    }
     openChangeCalls.forEach(
         call -> call.accept(applied ? new Outcome.Applied(false) : new Outcome.Refused()));
     openChangeCalls.clear();

@@ -1,13 +1,13 @@
 package io.kindb.simulator.run;
-import io.kindb.simulator.cluster.SqlResult;
-import java.util.ArrayList;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.model.ModelSchema;
 import io.kindb.simulator.model.Operation;
 import io.kindb.simulator.model.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -70,25 +70,48 @@ final class RowWorkload {
     }
   }
 
-/** The writes that changed a row must take effect together, between COMMIT and its response. */
-private Promise<Unit> runTransaction(Client client, RowSpace space, List<Operation.Write> writes) {
- var appliedWrites = new ArrayList<Operation.Write>();
- Promise<SqlResult> lastResult = client.execute("BEGIN");
- for (Operation.Write write : writes) {
-  lastResult = lastResult.then(previous -> previous.error() != null ? Promise.of(previous) : client.execute(space.formatStatement(write)).map(result -> {
-    if (space.parseOutcome(write, result) instanceof Outcome.Applied) { appliedWrites.add(write); }
-    return result; }));
- }
- return lastResult.then(result -> result.error() == null ? commit(client, space, new Operation.Transaction(appliedWrites)) : client.execute("ROLLBACK").map(_ -> Unit.VALUE));
-}
+  /** The writes that changed a row must take effect together, between COMMIT and its response. */
+  private Promise<Unit> runTransaction(
+      Client client, RowSpace space, List<Operation.Write> writes) {
+    var appliedWrites = new ArrayList<Operation.Write>();
+    Promise<SqlResult> lastResult = client.execute("BEGIN");
+    for (Operation.Write write : writes) {
+      lastResult =
+          lastResult.then(
+              previous ->
+                  previous.error() != null
+                      ? Promise.of(previous)
+                      : client
+                          .execute(space.formatStatement(write))
+                          .map(
+                              result -> {
+                                if (space.parseOutcome(write, result) instanceof Outcome.Applied) {
+                                  appliedWrites.add(write);
+                                }
+                                return result;
+                              }));
+    }
+    return lastResult.then(
+        result ->
+            result.error() == null
+                ? commit(client, space, new Operation.Transaction(appliedWrites))
+                : client.execute("ROLLBACK").map(_ -> Unit.VALUE));
+  }
 
-private Promise<Unit> commit(Client client, RowSpace space, Operation.Transaction transaction) {
- Consumer<Outcome> call = beginCall(space, transaction);
- return client.execute("COMMIT").map(result -> {
-  Outcome outcome = space.parseOutcome(transaction, result);
-  call.accept(outcome instanceof Outcome.Applied || outcome instanceof Outcome.Unknown ? outcome : new Outcome.Refused());
-  return Unit.VALUE; });
-}
+  private Promise<Unit> commit(Client client, RowSpace space, Operation.Transaction transaction) {
+    Consumer<Outcome> call = beginCall(space, transaction);
+    return client
+        .execute("COMMIT")
+        .map(
+            result -> {
+              Outcome outcome = space.parseOutcome(transaction, result);
+              call.accept(
+                  outcome instanceof Outcome.Applied || outcome instanceof Outcome.Unknown
+                      ? outcome
+                      : new Outcome.Refused());
+              return Unit.VALUE;
+            });
+  }
 
   private Consumer<Outcome> beginCall(RowSpace space, Operation operation) {
     return space
@@ -98,20 +121,27 @@ private Promise<Unit> commit(Client client, RowSpace space, Operation.Transactio
   }
 
   private List<Operation.Write> drawTransaction() {
- List<Operation.Write> writes = Stream.generate(this::drawWrite).limit(random.nextInt(2, 5)).toList();
- return mayDeleteOwnInsert(writes) ? drawTransaction() : writes;
-}
+    List<Operation.Write> writes =
+        Stream.generate(this::drawWrite).limit(random.nextInt(2, 5)).toList();
+    return mayDeleteOwnInsert(writes) ? drawTransaction() : writes;
+  }
 
-/**
- * A row that a transaction inserts and deletes again is never locked, so it has no linearization point.
- * A final delete of another row leaves it to the cascade, after the commit.
- */
-private static boolean mayDeleteOwnInsert(List<Operation.Write> writes) {
- if (writes.size() == 2 && writes.getFirst() instanceof Operation.Insert insert && writes.getLast() instanceof Operation.Delete(int row)) { return insert.row() == row; }
- return writes.stream().dropWhile(write -> !(write instanceof Operation.Insert)).anyMatch(Operation.Delete.class::isInstance);
-}
+  /**
+   * A row that a transaction inserts and deletes again is never locked, so it has no linearization
+   * point. A final delete of another row leaves it to the cascade, after the commit.
+   */
+  private static boolean mayDeleteOwnInsert(List<Operation.Write> writes) {
+    if (writes.size() == 2
+        && writes.getFirst() instanceof Operation.Insert insert
+        && writes.getLast() instanceof Operation.Delete(int row)) {
+      return insert.row() == row;
+    }
+    return writes.stream()
+        .dropWhile(write -> !(write instanceof Operation.Insert))
+        .anyMatch(Operation.Delete.class::isInstance);
+  }
 
-private Operation.Write drawWrite() {
+  private Operation.Write drawWrite() {
     int row = random.nextInt(model.getRowCount());
     int slot = random.nextInt(ModelSchema.COLUMNS_PER_TABLE);
     int choice = random.nextInt(100);

@@ -36,7 +36,11 @@ public final class RunStatistics {
   }
 
   void countOutcome(Operation operation, Outcome outcome) {
-    countEvent("outcome: " + operation.getClass().getSimpleName() + " -> " + outcome.getClass().getSimpleName());
+    countEvent(
+        "outcome: "
+            + operation.getClass().getSimpleName()
+            + " -> "
+            + outcome.getClass().getSimpleName());
     if (!(outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown)) {
       countEvent(OPERATION);
     }

@@ -2,15 +2,17 @@ package io.kindb.simulator.run;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Collectors;
+
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.kindb.runtime.Promise;
 import java.util.random.RandomGenerator;
-import io.kindb.simulator.cluster.SimulatedConnection;
-import io.kindb.simulator.cluster.SqlResult;
-import io.kindb.runtime.Unit;
+import java.util.stream.Collectors;
+
 /**
  * Creates and deletes subtrees that are too large for the history checker. One transaction inserts
  * a tenant with all its rows, across many partitions, so a tenant is either whole or absent. One
@@ -53,25 +55,40 @@ final class TenantWorkload {
 
   Promise<Unit> runOperation(Client client) {
     List<Tenant> present =
-        statesByTenant.keySet().stream().filter(tenant -> statesByTenant.get(tenant) == State.PRESENT).toList();
+        statesByTenant.keySet().stream()
+            .filter(tenant -> statesByTenant.get(tenant) == State.PRESENT)
+            .toList();
     int index = random.nextInt(MAX_PRESENT_COUNT + 1);
     if (index >= present.size()) {
       return createTenant(client);
     }
-    return random.nextInt(4) == 0 ? checkChildren(client, present.get(index)) : deleteTenant(client, present.get(index));
+    return random.nextInt(4) == 0
+        ? checkChildren(client, present.get(index))
+        : deleteTenant(client, present.get(index));
   }
 
   /** Must be called after every cascade and transaction has ended. */
   void checkFinalState(SimulatedConnection connection) {
     Map<Long, Long> rowCounts =
-        connection.query("SELECT id FROM tenants UNION ALL SELECT id FROM projects UNION ALL SELECT id FROM tasks").stream()
-            .collect(Collectors.groupingBy(row -> (Long) requireNonNull(row.getFirst()) / IDS_PER_TENANT, Collectors.counting()));
+        connection
+            .query(
+                "SELECT id FROM tenants UNION ALL SELECT id FROM projects UNION ALL SELECT id FROM tasks")
+            .stream()
+            .collect(
+                Collectors.groupingBy(
+                    row -> (Long) requireNonNull(row.getFirst()) / IDS_PER_TENANT,
+                    Collectors.counting()));
     statesByTenant.forEach(
         (tenant, state) -> {
           long rowCount = rowCounts.getOrDefault((long) tenant.id / IDS_PER_TENANT, 0L);
           checkInvariant(
-              rowCount == 0 ? state != State.PRESENT : rowCount == tenant.getRowCount() && state != State.DELETED,
-              "%s in state=%s has rowCount=%d", tenant, state, rowCount);
+              rowCount == 0
+                  ? state != State.PRESENT
+                  : rowCount == tenant.getRowCount() && state != State.DELETED,
+              "%s in state=%s has rowCount=%d",
+              tenant,
+              state,
+              rowCount);
         });
   }
 
@@ -92,7 +109,12 @@ final class TenantWorkload {
   }
 
   private Promise<Unit> deleteTenant(Client client, Tenant tenant) {
-    return changeTenant(client, tenant, "DELETE FROM tenants WHERE id = " + tenant.id, State.PRESENT, State.DELETED)
+    return changeTenant(
+            client,
+            tenant,
+            "DELETE FROM tenants WHERE id = " + tenant.id,
+            State.PRESENT,
+            State.DELETED)
         .then(
             result -> {
               if (result.error() != null) {
@@ -100,13 +122,16 @@ final class TenantWorkload {
               }
               checkInvariant(result.getRowCount() == 1, "the delete did not find %s", tenant);
               statistics.addCount("tenant rows deleted", tenant.getRowCount());
-              String sql = "SELECT count(*) FROM tasks WHERE id >= %d AND id < %d".formatted(tenant.id, tenant.id + IDS_PER_TENANT);
+              String sql =
+                  "SELECT count(*) FROM tasks WHERE id >= %d AND id < %d"
+                      .formatted(tenant.id, tenant.id + IDS_PER_TENANT);
               return result.notices().isEmpty() ? checkCount(client, sql, 0) : Promise.done();
             });
   }
 
   /** Some faults are aimed at these commits and cascades, which random faults rarely interrupt. */
-  private Promise<SqlResult> changeTenant(Client client, Tenant tenant, String sql, State before, State after) {
+  private Promise<SqlResult> changeTenant(
+      Client client, Tenant tenant, String sql, State before, State after) {
     if (random.nextInt(10) == 0) {
       faults.scheduleImminentFault();
     }
@@ -127,7 +152,8 @@ final class TenantWorkload {
   private static Promise<Unit> checkChildren(Client client, Tenant tenant) {
     return checkCount(
         client,
-        "SELECT count(*) FROM projects JOIN tasks ON project_id = projects.id WHERE tenant_id = " + tenant.id,
+        "SELECT count(*) FROM projects JOIN tasks ON project_id = projects.id WHERE tenant_id = "
+            + tenant.id,
         tenant.taskCount);
   }
 
@@ -138,7 +164,10 @@ final class TenantWorkload {
             result -> {
               checkInvariant(
                   result.requireSuccess().rows().equals(List.of(List.of(expectedCount))),
-                  "%s returned %s instead of %d", sql, result.rows(), expectedCount);
+                  "%s returned %s instead of %d",
+                  sql,
+                  result.rows(),
+                  expectedCount);
               return Unit.VALUE;
             });
   }

@@ -1,24 +1,26 @@
 package io.kindb.simulator.codec;
-import java.util.SplittableRandom;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
-import java.util.Arrays;
-import io.kindb.runtime.ByteReader;
-import io.kindb.runtime.Codec;
-import io.kindb.partition.state.Effect;
 import io.kindb.control.image.ImageUpdate;
-import org.jspecify.annotations.Nullable;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.state.Effect;
 import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.raft.RaftMessageCodec;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.replication.snapshot.SnapshotRequest;
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.RecordCodec;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Seeded fuzzing of the messages that nodes exchange and the entries that they replicate. */
 class MessageCodecFuzzTest {
   record Format<T>(Class<T> type, Codec<T> codec) {
@@ -52,7 +54,10 @@ class MessageCodecFuzzTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       T message = new RandomValues(new SplittableRandom(seed)).generateValue(format.type);
       var reader = new ByteReader(format.codec.encode(message));
-      assertThat(format.codec.read(reader)).as("seed=%d", seed).usingRecursiveComparison().isEqualTo(message);
+      assertThat(format.codec.read(reader))
+          .as("seed=%d", seed)
+          .usingRecursiveComparison()
+          .isEqualTo(message);
       assertThat(reader.getRemaining()).as("seed=%d", seed).isZero();
     }
   }
@@ -63,7 +68,9 @@ class MessageCodecFuzzTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       var random = new SplittableRandom(seed);
       byte[] bytes = format.codec.encode(new RandomValues(random).generateValue(format.type));
-      assertThat(findDecoded(format, Arrays.copyOf(bytes, random.nextInt(bytes.length)))).as("seed=%d", seed).isNull();
+      assertThat(findDecoded(format, Arrays.copyOf(bytes, random.nextInt(bytes.length))))
+          .as("seed=%d", seed)
+          .isNull();
     }
   }
 
@@ -80,7 +87,9 @@ class MessageCodecFuzzTest {
       T decoded = findDecoded(format, bytes);
       if (decoded != null) {
         byte[] canonical = format.codec.encode(decoded);
-        assertThat(format.codec.encode(format.codec.decode(canonical))).as("seed=%d", seed).isEqualTo(canonical);
+        assertThat(format.codec.encode(format.codec.decode(canonical)))
+            .as("seed=%d", seed)
+            .isEqualTo(canonical);
       }
     }
   }

@@ -1,17 +1,18 @@
 package io.kindb.simulator.codec;
-import java.lang.reflect.Type;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Array;
 
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Generates random values of message types by reflection, so that new messages are covered too. */
 record RandomValues(RandomGenerator random) {
   private static final int MAX_DEPTH = 6;
@@ -38,13 +39,17 @@ record RandomValues(RandomGenerator random) {
     if (valueClass.isSealed()) {
       return generateValue(drawElement(valueClass.getPermittedSubclasses()), depth);
     }
-    return valueClass.isRecord() ? generateRecord(valueClass, depth + 1) : generateScalar(valueClass);
+    return valueClass.isRecord()
+        ? generateRecord(valueClass, depth + 1)
+        : generateScalar(valueClass);
   }
 
   private Object generateContainer(ParameterizedType type, int depth) {
     Type[] arguments = type.getActualTypeArguments();
     List<Object> elements =
-        Stream.generate(() -> generateValue(arguments[0], depth)).limit(depth > MAX_DEPTH ? 0 : random.nextInt(4)).toList();
+        Stream.generate(() -> generateValue(arguments[0], depth))
+            .limit(depth > MAX_DEPTH ? 0 : random.nextInt(4))
+            .toList();
     if (type.getRawType().equals(List.class)) {
       return elements;
     }
@@ -60,11 +65,15 @@ record RandomValues(RandomGenerator random) {
     RecordComponent[] components = type.getRecordComponents();
     @Nullable Object[] arguments = new Object[components.length];
     for (int index = 0; index < components.length; index++) {
-      boolean isNull = components[index].getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
+      boolean isNull =
+          components[index].getAnnotatedType().isAnnotationPresent(Nullable.class)
+              && random.nextBoolean();
       arguments[index] = isNull ? null : generateValue(components[index].getGenericType(), depth);
     }
     try {
-      Constructor<?> constructor = type.getDeclaredConstructor(Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+      Constructor<?> constructor =
+          type.getDeclaredConstructor(
+              Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
       constructor.setAccessible(true);
       return constructor.newInstance(arguments);
     } catch (ReflectiveOperationException exception) {

@@ -1,0 +1,42 @@
+package io.kindb.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.control.ClusterSettings;
+import io.kindb.control.image.ImageDelta;
+import io.kindb.control.image.Member;
+import io.kindb.control.image.NodeDescriptor;
+import io.kindb.control.image.Topology;
+import io.kindb.runtime.NodeAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class NodeMonitorTest {
+  private static final NodeAddress ADDRESS = new NodeAddress("host", 5433);
+  private static final Member REPLACED =
+      new Member(1, new NodeDescriptor(1, ADDRESS, "", 1), Member.State.ACTIVE);
+  private static final Member SUCCESSOR =
+      new Member(2, new NodeDescriptor(2, ADDRESS, "", 1), Member.State.ACTIVE);
+
+  private long nowMillis;
+  private final NodeMonitor monitor = new NodeMonitor(() -> nowMillis);
+
+  @Test
+  void replacedNodeThatLateHeartbeatActivatedDiesBeforeTheTimeout() {
+    monitor.recordHeartbeat(REPLACED.nodeId(), REPLACED.descriptor());
+    nowMillis += 10_000;
+    assertThat(collectChangedMembers()).isEmpty();
+
+    monitor.recordHeartbeat(SUCCESSOR.nodeId(), SUCCESSOR.descriptor());
+    assertThat(collectChangedMembers()).containsExactly(REPLACED.withState(Member.State.DEAD));
+  }
+
+  private List<Member> collectChangedMembers() {
+    var members = new TreeMap<>(Map.of(REPLACED.nodeId(), REPLACED, SUCCESSOR.nodeId(), SUCCESSOR));
+    var change = ImageDelta.TopologyChange.create(null);
+    monitor.collectChanges(new Topology(ClusterSettings.DEFAULT, 3, members, List.of()), change);
+    return change.members();
+  }
+}
