@@ -60,6 +60,13 @@ class ForeignKeyTest extends IntegrityTestBase {
   }
 
   @Test
+  void ancestorCheckDoesNotReadRootRow() {
+    startTracker();
+    client.execute(insertRow("holds", 1, 111));
+    assertThat(client.gate.takeRequestNames()).filteredOn("GetRows"::equals).hasSize(2);
+  }
+
+  @Test
   void deleteWithOnlyDirectBlockingEdgeIsOneRequest() {
     startTracker();
     assertThat(client.execute(deleteRow("tasks", 111))).isEqualTo(1);

@@ -16,8 +16,8 @@ import io.kindb.txn.RetryException;
 final class AncestorCheck {
   private AncestorCheck() {}
 
-  static AncestorGraph createGraph(WriteScope scope) {
-    return new AncestorGraph(scope, Edge::isCascadeForWriters);
+  static AncestorGraph createGraph(WriteScope scope, CheckRequest request) {
+    return new AncestorGraph(scope, Edge::isCascadeForWriters, request.isOptimistic());
   }
 
   /** Throws {@link RetryException} if a node has a tombstone. */
@@ -26,7 +26,9 @@ final class AncestorCheck {
       Row row = node.getRow();
       boolean byPrimaryKey = node.edge.getForeignKey().referencesPrimaryKey();
       byte[] tombstoneKey = node.matches.getTombstoneKey();
-      if (row != null) {
+      if (node.assumedLive) {
+        plan.requireLive(node.key, Condition.ANY);
+      } else if (row != null) {
         if (buffer.findChange(row.key()) == null) {
           plan.requireLive(
               row.key(), byPrimaryKey && !node.walked ? Condition.ANY : row.keyStamp());

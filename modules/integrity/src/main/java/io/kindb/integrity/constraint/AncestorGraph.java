@@ -36,6 +36,9 @@ final class AncestorGraph {
 
     boolean walked;
 
+    /** Whether the row is taken to exist without a read, so that only its condition verifies it. */
+    boolean assumedLive;
+
     /** Whether a stored row references the key under a validated constraint, so it must exist. */
     boolean hasStoredChild;
 
@@ -61,11 +64,18 @@ final class AncestorGraph {
   private final WriteScope scope;
   private final RowReader reader;
   private final Predicate<Edge> isCascade;
+  private final boolean assumesRoots;
   private final SortedMap<byte[], Node> nodes = new TreeMap<>(Bytes.ORDER);
   private List<Node> unloadedNodes = new ArrayList<>();
   private List<Node> unexpandedNodes = new ArrayList<>();
 
   AncestorGraph(WriteScope scope, Predicate<Edge> isCascade) {
+    this(scope, isCascade, false);
+  }
+
+  /** With {@code assumesRoots}, a row of a table that has no ancestors is not read. */
+  AncestorGraph(WriteScope scope, Predicate<Edge> isCascade, boolean assumesRoots) {
+    this.assumesRoots = assumesRoots;
     this.scope = scope;
     this.reader = scope.createRowReader();
     this.isCascade = isCascade;
@@ -81,7 +91,10 @@ final class AncestorGraph {
     if (node == null) {
       node = new Node(edge, parentKey);
       nodes.put(parentKey, node);
-      unloadedNodes.add(node);
+      node.assumedLive = assumesRoots && isStoredRoot(edge, parentKey);
+      if (!node.assumedLive) {
+        unloadedNodes.add(node);
+      }
     }
     if (walk && !node.walked) {
       node.walked = true;
@@ -111,6 +124,12 @@ final class AncestorGraph {
           WriteQuota.checkRowCount(nodes.size());
           return readLevel().map(_ -> expandLevel());
         });
+  }
+
+  private boolean isStoredRoot(Edge edge, byte[] parentKey) {
+    return edge.getForeignKey().referencesPrimaryKey()
+        && edge.getParent().getParentEdges().stream().noneMatch(isCascade)
+        && scope.buffer().findChange(parentKey) == null;
   }
 
   private Promise<List<Unit>> readLevel() {

@@ -156,7 +156,7 @@ final class ReferenceCheck {
         removal != null
             && removal.kind().createsTombstone()
             && removal.position() > reference.child.position();
-    if (parent.getRow() != null || deletedLater) {
+    if (parent.assumedLive || parent.getRow() != null || deletedLater) {
       return;
     }
     // A moved row keeps its references, which the running cascade is about to delete or null.
@@ -169,7 +169,7 @@ final class ReferenceCheck {
 
   private AncestorGraph getGraph() {
     if (graph == null) {
-      graph = AncestorCheck.createGraph(scope);
+      graph = AncestorCheck.createGraph(scope, request);
     }
     return graph;
   }

@@ -202,7 +202,7 @@ final class RemovedKeyCheck {
 
   /** The children move from one parent row to another, so I10 applies to both. */
   private Promise<Unit> lockAncestors(RemovedKey key, Row successor) {
-    AncestorGraph graph = AncestorCheck.createGraph(scope);
+    AncestorGraph graph = AncestorCheck.createGraph(scope, request);
     graph.addAncestors(key.delta.table(), key.row);
     graph.addAncestors(key.delta.table(), successor);
     return graph.load().map(_ -> AncestorCheck.lockNodes(graph, scope.buffer(), plan));
