@@ -127,6 +127,18 @@ class ForeignKeyTest extends IntegrityTestBase {
   }
 
   @Test
+  void restrictRefusesReferenceOfRowThatItsTransactionWrote() {
+    startDiamond(RESTRICT);
+    client.begin();
+    client.execute(setColumn("links", 1, "task_id", 111));
+    client.expectError(FOREIGN_KEY_VIOLATION, deleteRow("workspaces", 1));
+    client.execute(setColumn("links", 1, "workspace_id", 2));
+    client.execute(deleteRow("workspaces", 2));
+    client.commit();
+    assertThat(selectAll("links")).isEmpty();
+  }
+
+  @Test
   void rowsOfOneStatementMayFormCycleThatProbeAndCascadeTerminateOn() {
     startCluster(
         new CatalogBuilder()

@@ -66,6 +66,24 @@ public final class ConstraintErrors {
   }
 
   SqlException createStillReferenced(Edge edge, Row parent) {
+    return createStillReferenced(edge, parent.values());
+  }
+
+  /**
+   * Takes the referenced key from {@code child}, for a parent whose row has been removed from the
+   * buffer.
+   */
+  SqlException createStillReferencedBy(Edge edge, Row child) {
+    ForeignKey foreignKey = edge.getForeignKey();
+    @Nullable Object[] parentValues = new Object[edge.getParent().getTable().columns().size()];
+    for (int index = 0; index < foreignKey.parentColumnIds().size(); index++) {
+      parentValues[foreignKey.parentColumnIds().get(index)] =
+          child.values()[foreignKey.childColumnIds().get(index)];
+    }
+    return createStillReferenced(edge, parentValues);
+  }
+
+  private SqlException createStillReferenced(Edge edge, @Nullable Object[] parentValues) {
     Table parentTable = edge.getParent().getTable();
     Table childTable = edge.getChild().getTable();
     ForeignKey foreignKey = edge.getForeignKey();
@@ -75,7 +93,7 @@ public final class ConstraintErrors {
             .formatted(parentTable.name(), foreignKey.name(), childTable.name()),
         "Key %s is still referenced from table \"%s\"."
             .formatted(
-                formatKey(parentTable, foreignKey.parentColumnIds(), parent.values()),
+                formatKey(parentTable, foreignKey.parentColumnIds(), parentValues),
                 childTable.name()),
         childTable,
         foreignKey.name());

@@ -50,11 +50,13 @@ public final class WriteApplier {
   private final WriteScope scope;
   private final WriteBuffer buffer;
   private final boolean expandsDeletes;
+  private final CascadedBlockerCheck blockerCheck;
   private List<RowWrite> wave;
 
   private WriteApplier(WriteScope scope, List<RowWrite> writes, boolean expandsDeletes) {
     this.scope = scope;
     this.buffer = scope.buffer();
+    this.blockerCheck = new CascadedBlockerCheck(scope);
     this.wave = writes;
     this.expandsDeletes = expandsDeletes;
   }
@@ -68,7 +70,9 @@ public final class WriteApplier {
       puts |= write instanceof RowWrite.Put;
     }
     // A statement that does both might take a key that its own tombstone would hold.
-    return new WriteApplier(scope, writes, deletes && puts).applyWaves();
+    var applier = new WriteApplier(scope, writes, deletes && puts);
+    Promise<Unit> applied = applier.applyWaves();
+    return deletes ? applied.then(_ -> applier.blockerCheck.checkReferences()) : applied;
   }
 
   /** Replaces all the transaction's cascading deletes with the changes that they would make. */
@@ -217,6 +221,7 @@ public final class WriteApplier {
 
   private RowWrite createWrite(Outcome outcome) {
     if (outcome.values == null) {
+      blockerCheck.addRow(outcome.table, outcome.row);
       return new RowWrite.Delete(outcome.table, outcome.row);
     }
     scope.errors().checkActionResult(outcome.table.getTable(), outcome.values);

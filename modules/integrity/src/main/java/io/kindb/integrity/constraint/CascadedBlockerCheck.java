@@ -1,0 +1,81 @@
+package io.kindb.integrity.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.buffer.RowChange;
+import io.kindb.integrity.constraint.AncestorGraph.Node;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * Checks the RESTRICT references of rows that a statement's cascade removes in the buffer. No probe
+ * finds those rows, but such a reference refuses the statement if it also deletes the parent. So
+ * the result is the same whether or not a delete is expanded.
+ */
+final class CascadedBlockerCheck {
+  private record Reference(Edge edge, Row child, byte[] parentKey) {}
+
+  private final WriteScope scope;
+  private final List<Reference> references = new ArrayList<>(0);
+
+  CascadedBlockerCheck(WriteScope scope) {
+    this.scope = scope;
+  }
+
+  void addRow(TableSchema table, Row row) {
+    for (Edge edge : table.getParentEdges()) {
+      byte[] parentKey =
+          edge.getDeleteBehavior() == DeleteBehavior.RESTRICT
+              ? Edges.computeParentKey(edge, row)
+              : null;
+      if (parentKey != null) {
+        references.add(new Reference(edge, row, parentKey));
+      }
+    }
+  }
+
+  /** Runs after all of the statement's writes are in the buffer. */
+  Promise<Unit> checkReferences() {
+    if (references.isEmpty()) {
+      return Promise.done();
+    }
+    var graph =
+        new AncestorGraph(scope, edge -> edge.getDeleteBehavior() == DeleteBehavior.CASCADE);
+    List<Node> parents =
+        references.stream()
+            .map(reference -> graph.addKey(reference.edge, reference.parentKey, true))
+            .toList();
+    return graph
+        .load()
+        .map(
+            unit -> {
+              for (int index = 0; index < references.size(); index++) {
+                checkReference(references.get(index), parents.get(index));
+              }
+              return unit;
+            });
+  }
+
+  private void checkReference(Reference reference, Node parent) {
+    int statementNumber =
+        requireNonNull(scope.buffer().findChange(reference.child.key())).statementNumber();
+    var visited = new HashSet<>(List.of(parent));
+    var queue = new ArrayDeque<>(visited);
+    while (!queue.isEmpty()) {
+      Node node = queue.remove();
+      RowChange removal = node.getOwnRemoval();
+      if (removal != null && !removal.rekeyed() && removal.statementNumber() == statementNumber) {
+        throw scope.errors().createStillReferencedBy(reference.edge, reference.child);
+      }
+      node.parents.stream().filter(visited::add).forEach(queue::add);
+    }
+  }
+}
