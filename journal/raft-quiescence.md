@@ -49,5 +49,6 @@ Each rule was removed in turn, for 300 seeds.
 | No guard for a restored store | **0** |
 | Keys are replaced before the image is durable | **0** |
 
-The first two survivors have scripted tests (`RaftGroupTest`, `LostWritesTest`). The third needs a
-crash within one sync of a removal, with storage ahead of the WAL, and has no test that fails.
+The three survivors have scripted tests (`RaftGroupTest`, `LostWritesTest`, `MoveTest`). Mutation also
+showed that my first test of a restored leader passed without the rule that it was written for, because
+the up-to-date node happened to win the election; the rule is now scripted on the core.

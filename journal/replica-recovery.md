@@ -18,5 +18,5 @@ before its addition had committed and then waited for a tick. Probing at the com
 last position that its peers saw can equal that of the copy, although the leader has since acknowledged
 the entry. Every peer then confirms the copy, and it can elect a third node that lacks the entry. A
 restored replica therefore also collects the last entry ids of a majority, and supports only candidates
-that cover them (`LostWritesTest.restoredLeaderSupportsNoCandidateThatLacksItsLastWrite`). Treating every
+that cover them (`RaftGroupTest.restoredReplicaVotesOnlyForALogThatCoversAllReports`). Treating every
 copy as empty would be simpler, but a cluster restored from backups could then never start.

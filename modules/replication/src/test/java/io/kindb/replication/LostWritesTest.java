@@ -47,7 +47,7 @@ final class LostWritesTest {
 
   /** The copy's WAL position is the last that the leader announced, so no peer can disprove it. */
   @Test
-  void restoredLeaderSupportsNoCandidateThatLacksItsLastWrite() {
+  void restoredLeaderThatLostItsLastWriteCatchesUp() {
     network.isolate(nodeC.machine);
     simulation.runFor(2_000);
     DiskImage image = nodeA.machine.copyDisk();

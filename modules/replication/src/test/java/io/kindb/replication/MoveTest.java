@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +37,33 @@ final class MoveTest {
     removed.getHost(GROUP_ID).bootstrapGroup(GROUP_ID, List.of(1, 2, 3), 1);
     assertThat(removed.getStatus(GROUP_ID)).isNull();
     cluster.getHistory(GROUP_ID).checkStorage(removed.getStorage(GROUP_ID), 0);
+  }
+
+  @Test
+  void keepsAllKeysUntilTheRemovalIsDurable() {
+    assertThat(IntStream.range(0, 8).filter(MoveTest::survivesUnsyncedRemoval).count())
+        .isPositive();
+  }
+
+  /**
+   * Flushes storage ahead of the WAL and crashes. The replica must come back whole or not at all.
+   */
+  private static boolean survivesUnsyncedRemoval(int seed) {
+    TestCluster cluster = createCluster(seed);
+    TestNode removed = cluster.getNode(3);
+    cluster.simulation.runFor(3 * cluster.options.checkpointIntervalMillis());
+    removed.machine.setMaxBlockingLatencyMicros(3_600_000_000L);
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 4), 1);
+    cluster.simulation.runUntil(() -> removed.getStatus(GROUP_ID) == null);
+    cluster.simulation.runFor(10);
+    removed.machine.getProcess().getStorage().flush();
+    removed.machine.crash();
+    cluster.simulation.getNetwork().isolate(removed.machine);
+    removed.start();
+    cluster.simulation.runUntil(removed::isActive);
+    boolean hasSurvived = removed.getStatus(GROUP_ID) != null;
+    cluster.getHistory(GROUP_ID).checkStorage(removed.getStorage(GROUP_ID), hasSurvived ? 101 : 0);
+    return hasSurvived;
   }
 
   @Test

@@ -3,7 +3,9 @@ package io.kindb.replication.wal;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Disk;
 import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the WAL after a restart and finds its end.
@@ -12,10 +14,22 @@ import java.util.NavigableMap;
  * write if it is the last one, and corruption if any frame follows it.
  */
 final class WalRecovery {
+  private record StoredFrame(Disk.DiskFile file, long offset, int length) {
+    /**
+     * Makes a frame durable that may be in the page cache only. A sync alone would not do after a
+     * failed one, because Linux marks the pages that it could not write as clean.
+     */
+    void rewrite() {
+      file.write(offset, file.read(offset, length), 0, length);
+      file.sync();
+    }
+  }
+
   private final SegmentFiles segments;
   private final FrameFormat format;
   private final WriteAheadLog.RecordVisitor visitor;
   private long position;
+  private @Nullable StoredFrame lastFrame;
 
   WalRecovery(SegmentFiles segments, FrameFormat format, WriteAheadLog.RecordVisitor visitor) {
     this.segments = segments;
@@ -38,9 +52,8 @@ final class WalRecovery {
         throw createCorruption("the first frame of " + spare.name() + " is invalid");
       }
     }
-    if (!liveSegments.isEmpty()) {
-      // The last frame may be in the page cache only, and is about to be treated as durable.
-      liveSegments.lastEntry().getValue().file().sync();
+    if (lastFrame != null) {
+      lastFrame.rewrite();
     }
     return position;
   }
@@ -55,6 +68,7 @@ final class WalRecovery {
       if (position >= replayPosition) {
         visitRecords(bytes, offset + FrameFormat.HEADER_BYTES, offset + length, basePosition);
       }
+      lastFrame = new StoredFrame(segment.file(), offset, length);
       offset += length;
       position += length;
     }

@@ -150,6 +150,24 @@ final class RaftGroupTest {
   }
 
   @Test
+  void restoredReplicaVotesOnlyForALogThatCoversAllReports() {
+    var replica = new ScriptedReplica(/* isRestored= */ true, List.of(1, 2, 3));
+    var shortLog = new EntryId(1, 1);
+    var longLog = new EntryId(1, 2);
+    replica.group.handleMessage(2, new RaftMessage.LogReport(1, longLog, false));
+    replica.group.handleMessage(2, new RaftMessage.VoteRequest(2, false, longLog));
+    replica.group.handleMessage(3, new RaftMessage.LogReport(2, shortLog, false));
+    replica.group.handleMessage(2, new RaftMessage.VoteRequest(2, false, longLog));
+    replica.syncDisk();
+    assertThat(replica.takeMessages(2)).as("it may have voted in term 2 already").isEmpty();
+    assertThat(replica.campaign(3)).isNull();
+
+    replica.group.handleMessage(3, new RaftMessage.VoteRequest(3, false, shortLog));
+    replica.group.handleMessage(2, new RaftMessage.VoteRequest(3, false, longLog));
+    assertThat(replica.group.getVotedForNodeId()).isEqualTo(2);
+  }
+
+  @Test
   void confirmationAsksOnePeerAndIgnoresAnswersToEarlierRounds() {
     var replica = new ScriptedReplica(1, 2, 3);
     Leader leader = replica.campaign(2);

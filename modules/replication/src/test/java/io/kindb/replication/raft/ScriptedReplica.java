@@ -21,8 +21,12 @@ final class ScriptedReplica implements RaftContext {
 
   /** Starts in term 1, after the committed entry 1 that names {@code voters}. */
   ScriptedReplica(Integer... voters) {
-    log = new RaftLog(new EntryId(1, 1), new Configuration(1, List.of(voters), List.of()));
-    group = new RaftGroup(0, NODE_ID, this, new RaftGroup.InitialState(log, 1, 0, false));
+    this(/* isRestored= */ false, List.of(voters));
+  }
+
+  ScriptedReplica(boolean isRestored, List<Integer> voters) {
+    log = new RaftLog(new EntryId(1, 1), new Configuration(1, voters, List.of()));
+    group = new RaftGroup(0, NODE_ID, this, new RaftGroup.InitialState(log, 1, 0, isRestored));
   }
 
   static LogEntry createCommand(long term) {
