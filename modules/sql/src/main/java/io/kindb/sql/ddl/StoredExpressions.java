@@ -11,7 +11,6 @@ import io.kindb.runtime.ByteWriter;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.ColumnReference;
-import io.kindb.sql.ast.Expression.Literal;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundColumn;
@@ -24,8 +23,6 @@ import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
-import io.kindb.sql.type.TypeCodec;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -68,10 +65,14 @@ final class StoredExpressions {
 
   /** Binds a condition over a row's values, indexed by column id. */
   static BoundExpression bindCheck(FunctionRegistry functions, Table table, Expression condition) {
+    return bindCheck(functions, table, condition, ParameterTypes.createEmpty());
+  }
+
+  private static BoundExpression bindCheck(
+      FunctionRegistry functions, Table table, Expression condition, ParameterTypes parameters) {
     BindingScope scope =
         node -> node instanceof ColumnReference reference ? bindColumn(table, reference) : null;
-    return new ExpressionBinder(functions, ParameterTypes.createEmpty(), scope)
-        .bindCondition(condition, "CHECK");
+    return new ExpressionBinder(functions, parameters, scope).bindCondition(condition, "CHECK");
   }
 
   String formatCheck(Table table, Expression condition) {
@@ -79,7 +80,10 @@ final class StoredExpressions {
       throw SqlException.createUnsupported("a volatile function in a CHECK constraint");
     }
     return formatText(
-        condition,
+        TimeLiterals.convertToUtc(
+            condition,
+            context.getTimeZone(),
+            (probe, parameters) -> bindCheck(functions, table, probe, parameters)),
         node ->
             node instanceof ColumnReference column
                 ? new ColumnReference(null, column.name())
@@ -87,14 +91,13 @@ final class StoredExpressions {
   }
 
   String formatDefault(Column column, Expression expression) {
-    BoundExpression bound = bindDefault(column, expression);
-    if (expression instanceof Literal && bound.type() == SqlType.TIMESTAMPTZ) {
-      // The literal is read once, in this session's time zone.
-      return SqlFormatter.quoteString(
-          TypeCodec.of(bound.type())
-              .formatText(requireNonNull(evaluateConstant(bound)), ZoneOffset.UTC));
-    }
-    return formatText(expression, SequenceReferences::normalizeCall);
+    bindDefault(column, expression, ParameterTypes.createEmpty());
+    return formatText(
+        TimeLiterals.convertToUtc(
+            expression,
+            context.getTimeZone(),
+            (probe, parameters) -> bindDefault(column, probe, parameters)),
+        SequenceReferences::normalizeCall);
   }
 
   /** Evaluates a new column's default once, for all existing rows. Returns null for NULL. */
@@ -103,7 +106,8 @@ final class StoredExpressions {
     if (text == null) {
       return null;
     }
-    BoundExpression bound = bindDefault(column, SqlParser.parseExpression(text));
+    BoundExpression bound =
+        bindDefault(column, SqlParser.parseExpression(text), ParameterTypes.createEmpty());
     if (bound.isVolatile() || bound.containsMatch(NEXT_VALUE::equals)) {
       throw SqlException.createUnsupported("adding a column with a volatile default")
           .withField(
@@ -123,9 +127,9 @@ final class StoredExpressions {
     return expression.evaluate(new Object[0], context);
   }
 
-  private BoundExpression bindDefault(Column column, Expression expression) {
-    var binder =
-        new ExpressionBinder(functions, ParameterTypes.createEmpty(), this::bindDefaultNode);
+  private BoundExpression bindDefault(
+      Column column, Expression expression, ParameterTypes parameters) {
+    var binder = new ExpressionBinder(functions, parameters, this::bindDefaultNode);
     return binder.getCoercer().coerceToColumn(binder.bind(expression), column);
   }
 
