@@ -12,8 +12,8 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,9 @@ final class TimeLiterals {
         replacements.put(node, new Literal(Literal.Kind.STRING, utcText));
       }
     }
-    return replacements.isEmpty() ? expression : substitute(expression, replacements);
+    return replacements.isEmpty()
+        ? expression
+        : substitute(expression, node -> replacements.getOrDefault(node, node));
   }
 
   /** Returns null if the literal is not a timestamp. */
@@ -50,13 +52,13 @@ final class TimeLiterals {
   }
 
   /** An untyped literal gets the type that a parameter in its position would get. */
+  @SuppressWarnings("ReferenceEquality") // Equal literals in two positions may get different types.
   private static boolean isReadAsTimestamptz(
       Expression expression, Expression literal, BiConsumer<Expression, ParameterTypes> binder) {
     var parameters = new ParameterTypes(new int[0]);
     try {
       binder.accept(
-          substitute(
-              expression, new IdentityHashMap<>(Map.of(literal, new Expression.Parameter(1)))),
+          substitute(expression, node -> node == literal ? new Expression.Parameter(1) : node),
           parameters);
       return parameters.getResolvedTypes().equals(List.of(SqlType.TIMESTAMPTZ));
     } catch (SqlException _) {
@@ -65,8 +67,7 @@ final class TimeLiterals {
   }
 
   private static Expression substitute(
-      Expression expression, Map<Expression, Expression> replacements) {
-    return SqlParser.parseExpression(
-        SqlFormatter.formatExpression(expression, node -> replacements.getOrDefault(node, node)));
+      Expression expression, UnaryOperator<Expression> substitution) {
+    return SqlParser.parseExpression(SqlFormatter.formatExpression(expression, substitution));
   }
 }
