@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * partitions otherwise.
  *
  * @param index null for the primary key
- * @param prefixValues the values of the leading key columns; a null element means IS NULL
+ * @param prefixValues the values of the leading columns in that order; a null element means IS NULL
  * @param lowerBound a bound on the column that follows the prefix
  * @param expectedRowCount how many rows the caller expects to fetch, or {@link #ALL_ROWS}. It sizes
  *     the first page and does not end the scan.

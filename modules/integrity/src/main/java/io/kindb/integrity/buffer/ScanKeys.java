@@ -6,6 +6,7 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.integrity.ScanRange;
+import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.txn.read.KeyRange;
 import java.util.Arrays;
@@ -20,7 +21,7 @@ final class ScanKeys {
     KeyCodec codec = index == null ? range.table().getPrimaryKeyCodec() : index.getKeyCodec();
     int rowTableId = index == null ? 0 : range.table().getId();
     boolean descending = range.order() == ScanRange.Order.DESCENDING;
-    byte[] prefix = codec.encodePrefix(range.prefixValues());
+    byte[] prefix = encodeValues(codec, range, range.prefixValues());
     if (prefix == null) {
       byte[] key = Keys.createRelationPrefix(1, codec.getRelationId());
       return new KeyRange(key, key, descending, rowTableId);
@@ -60,6 +61,28 @@ final class ScanKeys {
     @Nullable Object[] values =
         Arrays.copyOf(range.prefixValues(), range.prefixValues().length + 1, Object[].class);
     values[values.length - 1] = value;
-    return codec.encodePrefix(values);
+    return encodeValues(codec, range, values);
+  }
+
+  /** In an index entry, the primary key follows the indexed columns. */
+  private static byte @Nullable [] encodeValues(
+      KeyCodec codec, ScanRange range, @Nullable Object[] values) {
+    int columnCount = codec.getColumnCount();
+    if (values.length <= columnCount) {
+      return codec.encodePrefix(values);
+    }
+    byte[] indexed = codec.encodePrefix(Arrays.copyOf(values, columnCount));
+    byte[] primary =
+        range
+            .table()
+            .getPrimaryKeyCodec()
+            .encodePrefix(Arrays.copyOfRange(values, columnCount, values.length));
+    if (indexed == null || primary == null) {
+      return null;
+    }
+    var key = new ByteWriter(indexed.length + primary.length);
+    key.writeRaw(indexed);
+    key.writeRaw(primary, Keys.HEADER_LENGTH, primary.length - Keys.HEADER_LENGTH);
+    return key.toByteArray();
   }
 }

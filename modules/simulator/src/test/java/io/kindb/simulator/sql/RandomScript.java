@@ -101,7 +101,9 @@ final class RandomScript {
       case 2 ->
           "SELECT %s%s %s SELECT x FROM c"
               .formatted(first, source, pick("UNION", "EXCEPT ALL", "INTERSECT ALL"));
-      case 3 -> "SELECT %s, sum(%s) OVER (ORDER BY %s)%s".formatted(first, second, first, source);
+      case 3 ->
+          "SELECT %1$s, sum(count(*)) OVER (ORDER BY %1$s), max(%2$s) OVER (PARTITION BY %1$s)%3$s GROUP BY %1$s, %2$s"
+              .formatted(first, second, source);
       case 4 -> "SELECT min(%s), max(%s)%s".formatted(first, second, source);
       default ->
           "SELECT %s%s, %s%s ORDER BY 1%s, 2%s LIMIT %d OFFSET %d"
@@ -146,9 +148,19 @@ final class RandomScript {
     return switch (random.nextInt(6)) {
       case 0 -> "true";
       case 1 -> first + " AND " + generatePredicate(aliases, depth);
+      case 3 -> generateKeysetCondition(aliases.getFirst());
       case 2 -> "(" + first + " OR " + generatePredicate(aliases, depth) + ")";
       default -> first;
     };
+  }
+
+  private String generateKeysetCondition(String alias) {
+    return "%1$s.%2$s AND %1$s.id %3$s %4$d"
+        .formatted(
+            alias,
+            pick("k", "x") + pick(" IS NULL", " = " + random.nextInt(VALUE_COUNT)),
+            pick("<", "<=", ">", "="),
+            random.nextInt(VALUE_COUNT));
   }
 
   private String generatePredicate(List<String> aliases, int depth) {

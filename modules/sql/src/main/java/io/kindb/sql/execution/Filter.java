@@ -20,7 +20,14 @@ public record Filter(Operator input, BoundExpression predicate) implements Opera
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    return input.open(frame, NO_LIMIT).mapBatches(batch -> filterBatch(frame, batch, predicate));
+    return input
+        .openExpecting(frame, rowLimit)
+        .mapBatches(batch -> filterBatch(frame, batch, predicate));
+  }
+
+  @Override
+  public RowSource openExpecting(Frame frame, long expectedRowCount) {
+    return open(frame, expectedRowCount);
   }
 
   @Override

@@ -131,6 +131,11 @@ public record IndexScan(
   }
 
   @Override
+  public RowSource openExpecting(Frame frame, long expectedRowCount) {
+    return open(frame, expectedRowCount);
+  }
+
+  @Override
   public PlanDescription describe() {
     List<String> conditions = prefix.describeConditions();
     Stream.of(lowerBound, upperBound)

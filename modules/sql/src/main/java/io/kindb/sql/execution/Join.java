@@ -49,7 +49,7 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     Matcher matcher = right.open(frame);
-    RowSource leftRows = left.open(frame, type == Type.LEFT ? rowLimit : NO_LIMIT);
+    RowSource leftRows = left.openExpecting(frame, rowLimit);
     var window = new RowWindow(frame.getConcurrentRowCount(), right.isKeyLookup());
     return leftRows.flatMapBatches(
         batch -> window.processRows(batch, rows -> joinRows(frame, matcher, rows)));
@@ -100,6 +100,11 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
                       .map(batch -> rows.addAll(batch) && rows.size() < RowWindow.MAX_ROW_COUNT))
           .map(_ -> rows);
     };
+  }
+
+  @Override
+  public RowSource openExpecting(Frame frame, long expectedRowCount) {
+    return open(frame, expectedRowCount);
   }
 
   @Override

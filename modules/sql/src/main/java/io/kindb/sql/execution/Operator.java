@@ -7,5 +7,10 @@ public interface Operator {
   /** Starts a run whose consumer uses at most the first {@code rowLimit} rows. */
   RowSource open(Frame frame, long rowLimit);
 
+  /** Starts a run whose consumer probably needs {@code expectedRowCount} rows, but may read all. */
+  default RowSource openExpecting(Frame frame, long expectedRowCount) {
+    return open(frame, NO_LIMIT);
+  }
+
   PlanDescription describe();
 }

@@ -56,6 +56,11 @@ public record ProjectedScan(IndexScan scan, int[] columnIds, List<IndexScan.Boun
   }
 
   @Override
+  public RowSource openExpecting(Frame frame, long expectedRowCount) {
+    return open(frame, expectedRowCount);
+  }
+
+  @Override
   public PlanDescription describe() {
     PlanDescription description = scan.describe();
     var details = new ArrayList<>(description.details());

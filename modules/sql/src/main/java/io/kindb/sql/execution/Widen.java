@@ -12,8 +12,17 @@ public record Widen(Operator input, ColumnRange range, int columnCount) implemen
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    return widenRows(input.open(frame, rowLimit));
+  }
+
+  @Override
+  public RowSource openExpecting(Frame frame, long expectedRowCount) {
+    return widenRows(input.openExpecting(frame, expectedRowCount));
+  }
+
+  private RowSource widenRows(RowSource source) {
     @Nullable Object[] nullRow = new Object[columnCount];
-    return input.open(frame, rowLimit).mapRows(row -> range.mergeRow(nullRow, row, 0));
+    return source.mapRows(row -> range.mergeRow(nullRow, row, 0));
   }
 
   @Override

@@ -62,7 +62,12 @@ final class AccessPathChooser {
     Choice best = createChoice(null, table.primaryKeyColumnIds());
     for (IndexSchema index : node.source().table().getIndexes()) {
       if (holdsAllMatchingRows(index.getIndex())) {
-        Choice choice = createChoice(index, index.getIndex().columnIds());
+        Choice choice =
+            createChoice(
+                index,
+                Stream.concat(
+                        index.getIndex().columnIds().stream(), table.primaryKeyColumnIds().stream())
+                    .toList());
         best = choice.cost < best.cost ? choice : best;
       }
     }
@@ -75,6 +80,7 @@ final class AccessPathChooser {
             || index.columnIds().stream().allMatch(restrictions::excludesNull));
   }
 
+  /** {@code columnIds} are the columns of the key; for an index they end with the primary key. */
   private Choice createChoice(@Nullable IndexSchema index, List<Integer> columnIds) {
     var applied = new ArrayList<BoundExpression>();
     KeyPrefix prefix = matchPrefix(index, columnIds, applied);
@@ -119,7 +125,8 @@ final class AccessPathChooser {
     for (int columnId : columnIds) {
       Restrictions.Equality equality = restrictions.findEquality(columnId);
       if (equality == null
-          || (equality.values() instanceof KeyValues.Null && !nullable)
+          || (equality.values() instanceof KeyValues.Null
+              && (!nullable || table.primaryKeyColumnIds().contains(columnId)))
           || !prefix.canAppend(equality.values())) {
         break;
       }
@@ -140,7 +147,10 @@ final class AccessPathChooser {
   }
 
   private static double estimatePrefixRows(@Nullable IndexSchema index, KeyPrefix prefix) {
-    List<KeyValues> values = prefix.values();
+    List<KeyValues> values =
+        index == null
+            ? prefix.values()
+            : prefix.values().stream().limit(index.getIndex().columnIds().size()).toList();
     if (values.isEmpty()) {
       return TABLE_ROWS;
     }
@@ -160,9 +170,9 @@ final class AccessPathChooser {
   }
 
   /** Returns the direction in which a scan yields the desired order, or UNORDERED. */
-  private ScanRange.Order matchOrder(List<Integer> indexColumnIds) {
+  private ScanRange.Order matchOrder(List<Integer> keyColumnIds) {
     Iterator<Integer> columnIds =
-        Stream.concat(indexColumnIds.stream(), table.primaryKeyColumnIds().stream())
+        keyColumnIds.stream()
             .distinct()
             .filter(columnId -> !restrictions.isFixed(columnId))
             .iterator();
