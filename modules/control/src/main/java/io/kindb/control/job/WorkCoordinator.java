@@ -14,8 +14,11 @@ import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * partitions go to their current leaders.
  */
 final class WorkCoordinator {
-  private static final long FIRST_TASK_TIMEOUT_MILLIS = 5_000;
+  private static final long FIRST_TASK_TIMEOUT_MILLIS = 12_000;
   private static final long MAX_TASK_TIMEOUT_MILLIS = 60_000;
   private static final long RETRY_DELAY_MILLIS = 100;
-  private static final long IDLE_MILLIS = 1_500;
+  private static final long IDLE_MILLIS = 4_000;
 
   private record Worker(int nodeId, int loopIndex) {}
 
@@ -37,9 +40,10 @@ final class WorkCoordinator {
   private final long catalogVersion;
   private final Work work;
   private final BitSet completedPartitionIds;
+  private final Map<Worker, Pace> pacesByWorker = new HashMap<>();
   private @Nullable JobError error;
   private boolean interrupted;
-  private long lastForegroundMillis;
+  private long yieldUntilMillis;
 
   WorkCoordinator(Gateway gateway, Leadership leadership, Work work, BitSet completedPartitionIds) {
     this.gateway = gateway;
@@ -48,7 +52,8 @@ final class WorkCoordinator {
     this.completedPartitionIds = completedPartitionIds;
     broadcast = new PartitionBroadcast(leadership, gateway.router());
     catalogVersion = leadership.getState().getCatalogVersion();
-    lastForegroundMillis = gateway.loop().getMonotonicMillis();
+    // Yields for the first second, until every worker has reported whether it sees clients.
+    yieldUntilMillis = gateway.loop().getMonotonicMillis() + 1_000;
   }
 
   /** Completes when the work is done, has found an error, or the job was cancelled. */
@@ -100,20 +105,34 @@ final class WorkCoordinator {
   private Promise<Unit> runTasks(Worker worker, List<Cursor> initialCursors, long timeoutMillis) {
     var cursors = new ArrayList<>(initialCursors);
     return Promise.repeatWhile(
-            () -> {
-              if (cursors.isEmpty() || isStopped()) {
-                return Promise.of(false);
-              }
-              var task = new ScanTask(catalogVersion, work, selectPace(), List.copyOf(cursors));
-              return gateway
-                  .loop()
-                  .getMessenger()
-                  .call(ScanTask.SERVICE, worker.nodeId(), worker.loopIndex(), task, timeoutMillis)
-                  .map(result -> recordResult(result, cursors));
-            })
+            () ->
+                cursors.isEmpty() || isStopped()
+                    ? Promise.of(false)
+                    : runTask(worker, cursors, timeoutMillis))
         .recover(
             _ ->
                 redistributeCursors(cursors, Math.min(2 * timeoutMillis, MAX_TASK_TIMEOUT_MILLIS)));
+  }
+
+  private Promise<Boolean> runTask(Worker worker, List<Cursor> cursors, long timeoutMillis) {
+    Pace pace = Objects.requireNonNullElse(pacesByWorker.remove(worker), Pace.INITIAL);
+    var task = new ScanTask(catalogVersion, work, pace, List.copyOf(cursors));
+    long startMillis = gateway.loop().getMonotonicMillis();
+    return gateway
+        .loop()
+        .getMessenger()
+        .call(ScanTask.SERVICE, worker.nodeId(), worker.loopIndex(), task, timeoutMillis)
+        .map(
+            result -> {
+              long nowMillis = gateway.loop().getMonotonicMillis();
+              if (result.foregroundActive()) {
+                yieldUntilMillis = nowMillis + IDLE_MILLIS;
+              }
+              // Entries go to all partitions, so all workers yield while any of them sees clients.
+              pacesByWorker.put(
+                  worker, pace.computeNext(nowMillis < yieldUntilMillis, nowMillis - startMillis));
+              return recordResult(result, cursors);
+            });
   }
 
   /** Replaces {@code cursors} with those that remain. Returns false if the task found an error. */
@@ -121,9 +140,6 @@ final class WorkCoordinator {
     if (result.error() != null) {
       error = error == null ? result.error() : error;
       return false;
-    }
-    if (result.foregroundActive()) {
-      lastForegroundMillis = gateway.loop().getMonotonicMillis();
     }
     cursors.forEach(cursor -> completedPartitionIds.set(cursor.partitionId()));
     cursors.clear();
@@ -138,15 +154,6 @@ final class WorkCoordinator {
         .sleep(RETRY_DELAY_MILLIS)
         .then(_ -> broadcast.findLeaders(cursors.stream().map(Cursor::partitionId).toList()))
         .then(_ -> distributeCursors(cursors, timeoutMillis));
-  }
-
-  /**
-   * Entries go to all partitions, so all workers yield while any of them sees foreground traffic.
-   */
-  private Pace selectPace() {
-    return gateway.loop().getMonotonicMillis() - lastForegroundMillis < IDLE_MILLIS
-        ? Pace.YIELDING
-        : Pace.FULL_SPEED;
   }
 
   private boolean isStopped() {

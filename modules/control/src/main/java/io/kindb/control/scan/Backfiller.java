@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
-import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
@@ -20,24 +19,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 
 /**
  * Adds the index entries of existing rows, without locking them.
  *
  * <p>A writer that changes a row between its scan and the write of its entry removes that entry too
- * early. So the scanned ranges are read again after the write, and the entries of the rows that
- * have changed are confirmed. Entries are buffered over many pages, because each page scatters them
- * over all partitions.
+ * early. So the scanned ranges are read again after the write, and the entries that they no longer
+ * yield are confirmed at their rows. Entries are buffered over many pages, because each page
+ * scatters them over all partitions.
  */
 final class Backfiller implements PageProcessor {
-  /** A row as it was scanned. */
-  private record ScannedRow(byte[] key, long version, List<byte[]> entryKeys) {}
+  /** The entries of the rows that were in {@code [startKey, endKey)}. */
+  private record ScannedRange(byte[] startKey, byte[] endKey, List<byte[]> entryKeys) {}
 
   private final PartitionAccess access;
   private final TableSchema table;
   private final List<IndexSchema> indexes;
-  private final List<List<ScannedRow>> pages = new ArrayList<>();
-  private final List<byte[]> entryKeys = new ArrayList<>();
+  private final List<ScannedRange> ranges = new ArrayList<>();
   private long bufferedBytes;
 
   Backfiller(PartitionAccess access, TableSchema table, List<Integer> indexIds) {
@@ -52,17 +51,14 @@ final class Backfiller implements PageProcessor {
         .scanRows(table.getId(), cursor)
         .map(
             page -> {
-              var rows = new ArrayList<ScannedRow>();
-              for (int index = 0; index < page.keys().size(); index++) {
-                rows.add(
-                    bufferRow(
-                        table
-                            .getRowCodec()
-                            .decodeRow(
-                                page.keys().get(index), requireNonNull(page.values().get(index)))));
-              }
-              if (!rows.isEmpty()) {
-                pages.add(rows);
+              List<byte[]> entryKeys = computeEntryKeys(page);
+              if (!entryKeys.isEmpty()) {
+                ranges.add(
+                    new ScannedRange(
+                        page.keys().getFirst(),
+                        Bytes.computeSuccessor(page.keys().getLast()),
+                        entryKeys));
+                entryKeys.forEach(entryKey -> bufferedBytes += entryKey.length);
               }
               return PartitionAccess.findNextCursor(page);
             });
@@ -70,31 +66,38 @@ final class Backfiller implements PageProcessor {
 
   @Override
   public boolean isBufferFull() {
-    return bufferedBytes >= access.getPace().bufferBytes;
+    return bufferedBytes >= access.getPace().bufferBytes();
   }
 
   @Override
   public Promise<Unit> flush() {
-    int concurrency =
-        access.computeConcurrency(pages.size(), pages.stream().mapToInt(List::size).sum());
+    List<byte[]> entryKeys = ranges.stream().flatMap(range -> range.entryKeys().stream()).toList();
     return access
         .runInBatches(entryKeys, key -> key, this::writeEntries)
-        .then(_ -> Tasks.runForEach(pages, concurrency, this::recheckPage));
+        .then(
+            _ ->
+                Tasks.runForEach(
+                    ranges,
+                    access.computeConcurrency(ranges.size(), entryKeys.size()),
+                    this::recheckRange));
   }
 
-  private ScannedRow bufferRow(Row row) {
-    var rowEntryKeys = new ArrayList<byte[]>(indexes.size());
-    for (IndexSchema index : indexes) {
-      byte[] entryKey = index.computeEntryKey(row);
-      if (entryKey != null) {
-        checkEntrySize(index, entryKey);
-        rowEntryKeys.add(entryKey);
-        bufferedBytes += entryKey.length;
+  private List<byte[]> computeEntryKeys(Page page) {
+    var entryKeys = new ArrayList<byte[]>(page.keys().size() * indexes.size());
+    for (int rowIndex = 0; rowIndex < page.keys().size(); rowIndex++) {
+      Row row =
+          table
+              .getRowCodec()
+              .decodeRow(page.keys().get(rowIndex), requireNonNull(page.values().get(rowIndex)));
+      for (IndexSchema index : indexes) {
+        byte[] entryKey = index.computeEntryKey(row);
+        if (entryKey != null) {
+          checkEntrySize(index, entryKey);
+          entryKeys.add(entryKey);
+        }
       }
     }
-    entryKeys.addAll(rowEntryKeys);
-    bufferedBytes += row.key().length + 64;
-    return new ScannedRow(row.key(), row.version(), rowEntryKeys);
+    return entryKeys;
   }
 
   private static void checkEntrySize(IndexSchema index, byte[] entryKey) {
@@ -115,29 +118,19 @@ final class Backfiller implements PageProcessor {
         .map(_ -> Unit.VALUE);
   }
 
-  private Promise<Unit> recheckPage(List<ScannedRow> rows) {
+  private Promise<Unit> recheckRange(ScannedRange range) {
     return access
-        .scanRows(rows.getFirst().key(), Bytes.computeSuccessor(rows.getLast().key()))
+        .scanRows(range.startKey(), range.endKey())
         .then(
-            page ->
-                new EntryConfirmer(access, table)
-                    .removeStaleEntries(findEntriesOfChangedRows(rows, page)));
-  }
-
-  private static List<byte[]> findEntriesOfChangedRows(List<ScannedRow> rows, Page page) {
-    var changedEntryKeys = new ArrayList<byte[]>();
-    List<byte[]> keys = page.keys();
-    int index = 0;
-    for (ScannedRow row : rows) {
-      while (index < keys.size() && Bytes.ORDER.compare(keys.get(index), row.key()) < 0) {
-        index++;
-      }
-      if (index == keys.size()
-          || !Arrays.equals(keys.get(index), row.key())
-          || RowCodec.getVersion(requireNonNull(page.values().get(index))) != row.version()) {
-        changedEntryKeys.addAll(row.entryKeys());
-      }
-    }
-    return changedEntryKeys;
+            page -> {
+              List<byte[]> currentKeys = computeEntryKeys(page);
+              if (Arrays.deepEquals(currentKeys.toArray(), range.entryKeys().toArray())) {
+                return Promise.done();
+              }
+              var missingKeys = new TreeSet<>(Bytes.ORDER);
+              missingKeys.addAll(range.entryKeys());
+              currentKeys.forEach(missingKeys::remove);
+              return new EntryConfirmer(access, table).removeStaleEntries(List.copyOf(missingKeys));
+            });
   }
 }

@@ -1,17 +1,32 @@
 package io.kindb.control.scan;
 
-/** How much work one event loop has in progress. The measurements are in journal/backfill.md. */
-public enum Pace {
-  /** While clients are active: their requests find about a millisecond of work queued ahead. */
-  YIELDING(128, 1 << 20),
-  /** In an otherwise idle cluster. */
-  FULL_SPEED(4_096, 4 << 20);
+/**
+ * How much work one event loop does at a time. The measurements are in journal/backfill.md.
+ *
+ * @param yielding whether clients are active, whose requests must not queue behind the work
+ * @param bufferBytes how much a task reads before it writes. The writes scatter over all
+ *     partitions, so a larger buffer makes fewer and larger requests, but also a longer task.
+ */
+public record Pace(boolean yielding, int bufferBytes) {
+  private static final int MIN_BUFFER_BYTES = 128 << 10;
+  private static final int MAX_BUFFER_BYTES = 4 << 20;
+  private static final long TARGET_TASK_MILLIS = 3_000;
 
-  final int keysInProgress;
-  final int bufferBytes;
+  public static final Pace INITIAL = new Pace(true, MIN_BUFFER_BYTES);
 
-  Pace(int keysInProgress, int bufferBytes) {
-    this.keysInProgress = keysInProgress;
-    this.bufferBytes = bufferBytes;
+  /** Returns the pace of the task that follows one at this pace that took {@code taskMillis}. */
+  public Pace computeNext(boolean nextYielding, long taskMillis) {
+    long scaledBytes =
+        bufferBytes * TARGET_TASK_MILLIS / Math.max(taskMillis, TARGET_TASK_MILLIS / 4);
+    boolean slowingDown = nextYielding && !yielding;
+    return new Pace(
+        nextYielding,
+        slowingDown
+            ? MIN_BUFFER_BYTES
+            : Math.clamp(scaledBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
+  }
+
+  int getKeysInProgress() {
+    return yielding ? 128 : 4_096;
   }
 }

@@ -70,7 +70,7 @@ final class PartitionAccess {
    * once.
    */
   int computeConcurrency(int batchCount, int keyCount) {
-    return Math.max(1, pace.keysInProgress * batchCount / Math.max(1, keyCount));
+    return Math.max(1, pace.getKeysInProgress() * batchCount / Math.max(1, keyCount));
   }
 
   /** Runs {@code task} on key-ordered batches of one partition each, with few keys in progress. */
@@ -82,7 +82,7 @@ final class PartitionAccess {
     var openBatches = new HashMap<Integer, List<T>>();
     for (T element : elements) {
       List<T> batch = openBatches.get(Keys.getPartitionId(keyGetter.apply(element)));
-      if (batch == null || batch.size() == Math.min(PAGE_SIZE, pace.keysInProgress)) {
+      if (batch == null || batch.size() == Math.min(PAGE_SIZE, pace.getKeysInProgress())) {
         batch = new ArrayList<>();
         batches.add(batch);
         openBatches.put(Keys.getPartitionId(keyGetter.apply(element)), batch);

@@ -56,7 +56,7 @@ final class RowCopier implements PageProcessor {
                 if (rowsByKey.put(copy.key(), copy) != null) {
                   throw createDuplicateError(copy);
                 }
-                bufferedBytes += storedValue.length + 128;
+                bufferedBytes += storedValue.length + copy.key().length;
               }
               return PartitionAccess.findNextCursor(page);
             });
@@ -64,7 +64,7 @@ final class RowCopier implements PageProcessor {
 
   @Override
   public boolean isBufferFull() {
-    return bufferedBytes >= access.getPace().bufferBytes;
+    return bufferedBytes >= access.getPace().bufferBytes();
   }
 
   @Override

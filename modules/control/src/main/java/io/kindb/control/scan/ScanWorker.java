@@ -28,7 +28,7 @@ public final class ScanWorker {
   /** The partitions that are read at once; when yielding, only while each has less than a page. */
   private static final int READER_COUNT = 8;
 
-  private static final long TASK_DURATION_MILLIS = 500;
+  private static final long READ_DURATION_MILLIS = 1_000;
   private static final long CATALOG_TIMEOUT_MILLIS = 2_000;
 
   private final Gateway gateway;
@@ -72,14 +72,14 @@ public final class ScanWorker {
   }
 
   private Promise<List<Cursor>> processCursors(PageProcessor processor, ScanTask task) {
-    long deadlineMillis = gateway.loop().getMonotonicMillis() + TASK_DURATION_MILLIS;
+    long deadlineMillis = gateway.loop().getMonotonicMillis() + READ_DURATION_MILLIS;
     var queue = new ArrayDeque<>(task.cursors());
     BooleanSupplier finished =
         () ->
             queue.isEmpty()
                 || processor.isBufferFull()
                 || gateway.loop().getMonotonicMillis() >= deadlineMillis;
-    boolean yielding = task.pace() == Pace.YIELDING;
+    boolean yielding = task.pace().yielding();
     int readerCount = yielding && queue.getFirst().startKey().length > 0 ? 1 : READER_COUNT;
     var readers = new ArrayList<Promise<Unit>>();
     for (int index = 0; index < readerCount; index++) {
