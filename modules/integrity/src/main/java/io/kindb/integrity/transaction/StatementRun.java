@@ -193,7 +193,6 @@ final class StatementRun<T> {
   private boolean prepareRetry(Reason reason) {
     boolean canRunBody = bodyAttempt == null || !bodyAttempt.isRetryDisabled();
     if (reason == Reason.READ_RESTART) {
-
       return canRunBody && !isRepeatableRead();
     }
     optimistic &= reason != Reason.CHECK_CONFLICT && reason != Reason.ROW_BUSY;
