@@ -15,6 +15,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.ScanRange.Bound;
 import io.kindb.integrity.ScanRange.Order;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -101,6 +102,23 @@ class SnapshotTest extends IntegrityTestBase {
       assertThat(rows.stream().map(row -> row.substring(row.indexOf(','))).distinct()).hasSize(1);
       await(update);
     }
+  }
+
+  @Test
+  void readsWaitForLargeCommitThatIsNotApplied() {
+    client.gate.holdRequests(PartitionRequest.Resolve.class::isInstance);
+    client.execute(
+        insertRows("items", 3_000, number -> new Integer[] {ITEM_COUNT + number, number}));
+    Promise<List<String>> byKey = otherClient.start(selectRows("items", List.of(2_000)));
+    Promise<List<String>> byIndex =
+        otherClient.start(
+            selectRange(
+                schema -> createRankRange(schema, new Object[] {500L}, null, Order.ASCENDING)));
+    assertThat(otherClient.execute(selectRows("items", List.of(1)))).hasSize(1);
+    assertThat(byKey.isDone() || byIndex.isDone()).isFalse();
+    client.gate.releaseRequests();
+    assertThat(await(byKey)).containsExactly("[2000, 1960]");
+    assertThat(await(byIndex)).containsExactly("[540, 500]");
   }
 
   @Test

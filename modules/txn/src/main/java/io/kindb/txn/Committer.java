@@ -9,14 +9,12 @@ import io.kindb.partition.protocol.PartitionRequest.ResolvedRange;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
-import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.CommitRequest.Participant;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Committer {
   private static final int LOOP_INDEX_BITS = 8;
-  private static final Comparator<Write> KEY_ORDER = Comparator.comparing(Write::key, Bytes.ORDER);
 
   private final EventLoop loop;
   private final NodeRuntime runtime;
@@ -99,7 +96,7 @@ public final class Committer {
       }
       for (Participant participant : participants) {
         // Every replica inserts keys that are in order at about half the cost.
-        participant.writes().sort(KEY_ORDER);
+        participant.writes().sort(Write.KEY_ORDER);
         var prepare =
             new Prepare(
                 id,

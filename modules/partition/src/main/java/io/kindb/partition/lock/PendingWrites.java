@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Mutation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,25 @@ import org.jspecify.annotations.Nullable;
 public final class PendingWrites {
   private record PendingWrite(byte[] key, long voteTimestamp, @Nullable LockOwner owner) {}
 
+  /** A large mutation whose writes are in key order. It is searched in place. */
+  private record SortedRun(List<Write> writes, long voteTimestamp, LockOwner owner) {
+    boolean hasWriteIn(byte[] startKey, byte[] endKey) {
+      int found = Collections.binarySearch(writes, new Write.PutEntry(startKey), Write.KEY_ORDER);
+      for (Write write : writes.subList(found < 0 ? -found - 1 : found, writes.size())) {
+        if (Arrays.compareUnsigned(write.key(), endKey) >= 0) {
+          break;
+        }
+        if (!(write instanceof Write.RemoveEntry)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private static final int MIN_RUN_LENGTH = 64;
+  private static final int MAX_RUN_COUNT = 16;
+
   private static final Comparator<PendingWrite> ORDER =
       (first, second) -> {
         int order = Arrays.compareUnsigned(first.key, second.key);
@@ -24,9 +46,16 @@ public final class PendingWrites {
       };
 
   private final TreeSet<PendingWrite> writes = new TreeSet<>(ORDER);
+  private final List<SortedRun> runs = new ArrayList<>(0);
 
   /** Makes readers of the mutation's keys wait for the release of {@code owner}. */
   public void addWrites(Mutation mutation, long voteTimestamp, LockOwner owner) {
+    if (mutation.writes().size() >= MIN_RUN_LENGTH
+        && runs.size() < MAX_RUN_COUNT
+        && isSorted(mutation.writes())) {
+      runs.add(new SortedRun(mutation.writes(), voteTimestamp, owner));
+      return;
+    }
     for (Write write : mutation.writes()) {
       if (!(write instanceof Write.RemoveEntry)) {
         writes.add(new PendingWrite(write.key(), voteTimestamp, owner));
@@ -35,6 +64,9 @@ public final class PendingWrites {
   }
 
   public void removeWrites(Mutation mutation, long voteTimestamp) {
+    if (!runs.isEmpty() && runs.removeIf(run -> run.voteTimestamp == voteTimestamp)) {
+      return;
+    }
     for (Write write : mutation.writes()) {
       if (!(write instanceof Write.RemoveEntry)) {
         writes.remove(new PendingWrite(write.key(), voteTimestamp, null));
@@ -43,7 +75,7 @@ public final class PendingWrites {
   }
 
   public boolean isEmpty() {
-    return writes.isEmpty();
+    return writes.isEmpty() && runs.isEmpty();
   }
 
   /**
@@ -52,6 +84,11 @@ public final class PendingWrites {
    */
   public void collectOwners(
       byte[] startKey, byte[] endKey, long timestamp, Collection<LockOwner> owners) {
+    for (SortedRun run : runs) {
+      if (run.voteTimestamp <= timestamp && run.hasWriteIn(startKey, endKey)) {
+        owners.add(run.owner);
+      }
+    }
     if (writes.isEmpty()) {
       return;
     }
@@ -61,5 +98,14 @@ public final class PendingWrites {
         owners.add(requireNonNull(write.owner));
       }
     }
+  }
+
+  private static boolean isSorted(List<Write> writes) {
+    for (int index = 1; index < writes.size(); index++) {
+      if (Write.KEY_ORDER.compare(writes.get(index - 1), writes.get(index)) >= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -1,9 +1,13 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Tag;
+import java.util.Comparator;
 
 /** A change to one key. A write to a row needs a {@link Condition} that locks that row. */
 public sealed interface Write {
+  Comparator<Write> KEY_ORDER = Comparator.comparing(Write::key, Bytes.ORDER);
+
   byte[] key();
 
   /** Stores {@code payload}, with the commit timestamp as its version. */
