@@ -31,11 +31,20 @@ Dropping the leaf's tombstone is safe because entry keys include the reference i
 entry of a re-inserted row, so it has no reason to block that insert. It also removed a log entry type: the record
 that a tombstone's steps are done is now the removal of the tombstone itself, which queues its UNIQUE entries.
 
+## Yielding to clients
+
+A limit on steps in replication bounds queues, but still lets cascades take every idle cycle. In the demo (five and
+six nodes on 16 vCPUs, 640 requests/s) the loops were then descheduled for long periods, and clients saw a p50 of 1,810 ms
+during the giant delete. I considered pausing by commit latency, and rejected it because a slow disk or network would
+throttle cascades for no gain. Instead, a cascade that is between 100 ms and 15 s old pauses for six times the wall time
+that its last batch took to evaluate. The next demo run had a p50 of 6.6 ms and a p99 of 96 ms, and the cascade took 12.1 s
+instead of 13.9 s. The machine was also less loaded in that run (its steady-state p99 was 6 ms, against 28 ms).
+
 ## Tried and dropped
 
 - RocksDB's `memtable_insert_hint_per_batch`, for the sorted deletes of a step batch. A node halted at start-up with
-  "two consecutive TryAgain in WriteBatch handler". I suspect batches that mix point writes and range deletions, and did
-  not pursue it.
+  "two consecutive TryAgain in WriteBatch handler". The cause was a batch with a range deletion; the hint is now used
+  only for batches without one.
 - Trusting `multiGetAsList`: it returns a list of values, with no status for each key. A failed read taken for an absent
   row would skip a step and leave an orphan, so each absent key is confirmed by a get.
 

@@ -83,7 +83,7 @@ public final class PartitionHost implements StateMachine.Factory {
             new HistoryBudget(limits.historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
             new PreparedBudget(limits.preparedBytes),
             new PinRegistry(loop),
-            new StepScheduler(loop),
+            new StepScheduler(loop, runtime.getClock()),
             new StaleEntryCollector(
                 loop,
                 services.cascadeExecutor,

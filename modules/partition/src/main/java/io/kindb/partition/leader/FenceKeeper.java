@@ -41,7 +41,8 @@ final class FenceKeeper {
       return new PartitionResponse.SenderBehind(minimumVersion);
     }
     if (tag.version() > fence.installedVersion()) {
-      proposeFence(new Fence(0, 0, tag.version()));
+      // Closing the predecessor too keeps its readers from values that only this version allows.
+      proposeFence(new Fence(0, tag.version(), tag.version()));
     }
     return null;
   }

@@ -36,9 +36,6 @@ final class StepHandler {
   /** After this long a request is answered, and its steps that have not started stay pending. */
   private static final long POLL_MILLIS = 1_000;
 
-  /** The removal of stale entries takes its turn like one more cascade. */
-  private static final TransactionId STALE_ENTRY_REMOVAL = new TransactionId(0, 0);
-
   /** One request, whose steps are evaluated in batches. */
   private static final class StepRun {
     final PartitionRequest.ApplySteps request;
@@ -102,7 +99,7 @@ final class StepHandler {
 
   Promise<PartitionResponse> removeEntries(List<byte[]> entryKeys) {
     return scheduleBatches(
-            STALE_ENTRY_REMOVAL,
+            StepScheduler.STALE_ENTRY_REMOVAL,
             entryKeys.size(),
             (start, end) -> {
               cleanup.addEntries(entryKeys.subList(start, end));

@@ -2,6 +2,7 @@ package io.kindb.partition.leader;
 
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
@@ -29,7 +30,8 @@ public final class StepScheduler {
   /** The limit while the loop serves no client, whose latency the lower one would protect. */
   private static final int MAX_RUNNING_STEP_COUNT_WHEN_IDLE = 2_048;
 
-  private static final int IDLE_TICK_COUNT = 2;
+  /** The removal of stale entries takes its turn like one more cascade. */
+  static final TransactionId STALE_ENTRY_REMOVAL = new TransactionId(0, 0);
 
   /** A batch that runs for longer is waiting for a lock or a dead node, and stops counting. */
   private static final long STALL_MILLIS = 50;
@@ -55,19 +57,22 @@ public final class StepScheduler {
 
   private final EventLoop loop;
   private final SequencedMap<TransactionId, CascadeQueue> rotation = new LinkedHashMap<>();
+  private final Map<TransactionId, CascadeQueue> pausedQueues = new LinkedHashMap<>();
+  private final StepPacer pacer;
   private final Set<Batch> runningBatches = new LinkedHashSet<>();
   private int runningStepCount;
   private int turnStepCount;
-  private int idleTickCount;
+
   private boolean scheduled;
 
-  public StepScheduler(EventLoop loop) {
+  public StepScheduler(EventLoop loop, HybridClock clock) {
+    pacer = new StepPacer(loop, clock);
     this.loop = loop;
   }
 
   /** Stops counting the stalled batches. */
   public void handleTick() {
-    idleTickCount = Math.min(IDLE_TICK_COUNT, idleTickCount + 1);
+    pacer.handleTick();
     for (Batch batch : List.copyOf(runningBatches)) {
       if (loop.getMonotonicMillis() - batch.startMillis >= STALL_MILLIS) {
         finishBatch(batch);
@@ -78,7 +83,7 @@ public final class StepScheduler {
   /** Runs {@code evaluation} in its cascade's turn, and yields its result. */
   Promise<Unit> submitBatch(
       TransactionId cascadeId, int stepCount, Supplier<Promise<Unit>> evaluation) {
-    CascadeQueue queue = rotation.get(cascadeId);
+    CascadeQueue queue = rotation.getOrDefault(cascadeId, pausedQueues.get(cascadeId));
     if (queue == null) {
       queue = new CascadeQueue();
       joinRotation(cascadeId, queue);
@@ -90,7 +95,7 @@ public final class StepScheduler {
   }
 
   void recordClientRead() {
-    idleTickCount = 0;
+    pacer.recordClientRead();
   }
 
   boolean isOverloaded() {
@@ -109,7 +114,7 @@ public final class StepScheduler {
   private boolean canStartBatch() {
     return !rotation.isEmpty()
         && runningStepCount
-            < (idleTickCount < IDLE_TICK_COUNT
+            < (pacer.isServingClients()
                 ? MAX_RUNNING_STEP_COUNT
                 : MAX_RUNNING_STEP_COUNT_WHEN_IDLE);
   }
@@ -117,16 +122,42 @@ public final class StepScheduler {
   private void runTurn() {
     for (turnStepCount = 0; turnStepCount < STEPS_PER_TURN && canStartBatch(); ) {
       Map.Entry<TransactionId, CascadeQueue> next = rotation.pollFirstEntry();
-      Runnable start = next.getValue().starts.remove();
-      if (!next.getValue().starts.isEmpty()) {
-        joinRotation(next.getKey(), next.getValue());
-      }
-      start.run();
+      takeTurn(next.getKey(), next.getValue());
     }
     scheduled = turnStepCount >= STEPS_PER_TURN;
     if (scheduled) {
       loop.executeNextTurn(this::runTurn);
     }
+  }
+
+  private void takeTurn(TransactionId cascadeId, CascadeQueue queue) {
+    boolean paced = pacer.isPaced(cascadeId);
+    if (paced && pacer.getPauseMillis() > 0) {
+      pauseQueue(cascadeId, queue);
+      return;
+    }
+    Runnable start = queue.starts.remove();
+    if (!queue.starts.isEmpty()) {
+      joinRotation(cascadeId, queue);
+    }
+    if (paced) {
+      pacer.runPaced(start);
+    } else {
+      start.run();
+    }
+  }
+
+  private void pauseQueue(TransactionId cascadeId, CascadeQueue queue) {
+    if (pausedQueues.isEmpty()) {
+      loop.schedule(
+          pacer.getPauseMillis(),
+          () -> {
+            pausedQueues.forEach(this::joinRotation);
+            pausedQueues.clear();
+            scheduleTurn();
+          });
+    }
+    pausedQueues.put(cascadeId, queue);
   }
 
   private Promise<Unit> startBatch(Batch batch) {
