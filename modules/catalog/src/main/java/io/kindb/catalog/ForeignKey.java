@@ -52,6 +52,11 @@ public record ForeignKey(
     PUBLIC
   }
 
+  /** Returns whether the action is ON DELETE SET NULL with a list of columns. */
+  public boolean setsPartOfKeyNull() {
+    return onDelete == ReferentialAction.SET_NULL && !nulledColumnIds.equals(childColumnIds);
+  }
+
   public boolean referencesPrimaryKey() {
     return parentIndexId == parentTableId;
   }

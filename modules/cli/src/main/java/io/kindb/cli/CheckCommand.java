@@ -17,8 +17,7 @@ final class CheckCommand extends HostCommand {
   void execute() {
     int violationCount = 0;
     boolean complete = true;
-    try (Connection connection =
-            SqlConnections.connect(host, credentialOptions.readCredentials().password());
+    try (Connection connection = openConnection();
         Statement statement = connection.createStatement();
         ResultSet violations = statement.executeQuery("SELECT * FROM kindb.check")) {
       while (violations.next()) {

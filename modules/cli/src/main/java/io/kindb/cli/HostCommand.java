@@ -1,6 +1,8 @@
 package io.kindb.cli;
 
 import io.kindb.runtime.NodeAddress;
+import java.sql.Connection;
+import java.sql.SQLException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -14,6 +16,10 @@ abstract class HostCommand extends Subcommand {
   NodeAddress host = new NodeAddress("127.0.0.1", Arguments.DEFAULT_PORT);
 
   @Mixin CredentialOptions credentialOptions = new CredentialOptions();
+
+  final Connection openConnection() throws SQLException {
+    return SqlConnections.connect(host, credentialOptions.readCredentials().password());
+  }
 
   final AdminClient openAdminClient() {
     return new AdminClient(host, credentialOptions.readCredentials().clusterSecret());

@@ -22,6 +22,8 @@ import picocli.CommandLine.Option;
       ConfigureCommand.class,
       DecommissionCommand.class,
       CheckCommand.class,
+      DumpCommand.class,
+      RestoreCommand.class,
       SimulatorCommand.class,
       BenchCommand.class
     })

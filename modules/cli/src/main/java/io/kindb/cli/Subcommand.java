@@ -35,6 +35,13 @@ abstract class Subcommand implements Callable<Integer> {
     output.flush();
   }
 
+  /** Writes to standard error, so that standard output holds only results. */
+  final void printProgress(String line) {
+    PrintWriter output = getCommandLine().getErr();
+    output.println(line);
+    output.flush();
+  }
+
   /** Reports a usage error unless {@code value} is absent or within the inclusive range. */
   final void checkRange(String optionName, @Nullable Integer value, int minimum, int maximum) {
     if (value != null && (value < minimum || value > maximum)) {

@@ -3,7 +3,6 @@ package io.kindb.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -123,22 +122,7 @@ class ClientCompatibilityTest {
 
   /** Runs a libpq program, which must succeed, against the first node and returns its output. */
   private String runClient(String... command) throws IOException, InterruptedException {
-    var builder = new ProcessBuilder(command).redirectErrorStream(true);
-    builder
-        .command()
-        .addAll(
-            List.of(
-                "-h",
-                "127.0.0.1",
-                "-p",
-                String.valueOf(cluster.getAddress(0).port()),
-                "-U",
-                "kindb",
-                "kindb"));
-    Process process = builder.start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
-    return output;
+    return Programs.runClient(cluster.getAddress(0), command);
   }
 
   private static List<String> readColumn(ResultSet rows, String label) throws SQLException {

@@ -23,6 +23,7 @@ import io.kindb.sql.system.CatalogFunctions;
 import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.system.SystemSources;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.sequence.SequenceCounter;
 
 /** Builds each loop's SQL engine, on the resources that all loops of a node share. */
 final class SqlLayer {
@@ -62,6 +63,7 @@ final class SqlLayer {
             control.getInspector(loop),
             () -> CascadeLister.listCascades(gateway),
             () -> new Auditor(gateway, rowEvaluator).audit(new Cancellation()),
+            sequence -> SequenceCounter.readCounter(gateway, sequence),
             SqlEngine.listSettingNames());
     return new SqlEngine(
         services,

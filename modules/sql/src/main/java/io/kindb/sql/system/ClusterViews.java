@@ -8,6 +8,7 @@ import static io.kindb.sql.type.SqlType.INTEGER_ARRAY;
 import static io.kindb.sql.type.SqlType.TEXT;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
@@ -19,6 +20,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
+import io.kindb.txn.sequence.SequenceCounter;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,11 +30,18 @@ import java.util.Locale;
 final class ClusterViews {
   private record CascadeRow(RunningCascade cascade, ZoneId timeZone) {}
 
+  private record SequenceRow(Sequence sequence, SequenceCounter counter) {}
+
   private ClusterViews() {}
 
   static List<RelationDefinition<?>> defineRelations() {
     return List.of(
-        defineNodes(), definePartitions(), defineCascades(), defineSchemaChanges(), defineCheck());
+        defineNodes(),
+        definePartitions(),
+        defineCascades(),
+        defineSchemaChanges(),
+        defineSequences(),
+        defineCheck());
   }
 
   private static RelationDefinition<?> defineNodes() {
@@ -81,6 +90,27 @@ final class ClusterViews {
         .addColumn("state", TEXT, SchemaChangeStatus::state)
         .addColumn("progress", DOUBLE, SchemaChangeStatus::progress)
         .addColumn("error", TEXT, SchemaChangeStatus::error);
+  }
+
+  private static RelationDefinition<?> defineSequences() {
+    return new RelationDefinition<SequenceRow>(
+            Namespace.KINDB, "sequences", ClusterViews::listSequences)
+        .addColumn("sequence_name", TEXT, row -> row.sequence().name())
+        .addColumn("last_value", BIGINT, row -> row.counter().value())
+        .addColumn("is_called", BOOLEAN, row -> row.counter().isCalled());
+  }
+
+  private static Promise<List<SequenceRow>> listSequences(
+      SystemSources sources, EvaluationContext context) {
+    return Promise.all(
+        context.getCatalog().sequences().stream()
+            .map(
+                sequence ->
+                    sources
+                        .sequenceReader()
+                        .apply(sequence)
+                        .map(counter -> new SequenceRow(sequence, counter)))
+            .toList());
   }
 
   /** Each scan runs the audit, and has no rows if the whole cluster was checked and is clean. */

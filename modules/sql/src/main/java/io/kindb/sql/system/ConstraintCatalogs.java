@@ -24,6 +24,7 @@ import io.kindb.sql.ddl.CatalogRelation.OfIndex;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Defines the pg_catalog relations that describe indexes and constraints. */
 final class ConstraintCatalogs {
@@ -141,10 +142,18 @@ final class ConstraintCatalogs {
                 constraint instanceof OfForeignKey key
                     ? AttributeEntry.listNumbers(key.parent(), key.key().parentColumnIds())
                     : null)
+        .addColumn("confdelsetcols", SMALLINT_ARRAY, ConstraintCatalogs::findNulledColumnNumbers)
         .addColumn(
             "conbin",
             TEXT,
             constraint -> constraint instanceof OfCheck check ? check.check().expression() : null);
+  }
+
+  /** Returns null unless ON DELETE SET NULL clears only some of the referencing columns. */
+  private static @Nullable List<?> findNulledColumnNumbers(CatalogConstraint constraint) {
+    return constraint instanceof OfForeignKey foreignKey && foreignKey.key().setsPartOfKeyNull()
+        ? AttributeEntry.listNumbers(constraint.table(), foreignKey.key().nulledColumnIds())
+        : null;
   }
 
   private static Stream<OfIndex> streamIndexes(Catalog catalog) {

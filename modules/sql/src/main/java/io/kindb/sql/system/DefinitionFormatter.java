@@ -76,8 +76,7 @@ final class DefinitionFormatter {
     if (key.onDelete() != ReferentialAction.NO_ACTION) {
       text.append(" ON DELETE ").append(formatAction(key.onDelete()));
     }
-    if (key.onDelete() == ReferentialAction.SET_NULL
-        && !key.nulledColumnIds().equals(key.childColumnIds())) {
+    if (key.setsPartOfKeyNull()) {
       text.append(' ').append(formatColumns(constraint.table(), key.nulledColumnIds()));
     }
     return text

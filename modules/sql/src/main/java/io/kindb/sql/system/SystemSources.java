@@ -1,10 +1,13 @@
 package io.kindb.sql.system;
 
+import io.kindb.catalog.Sequence;
 import io.kindb.control.ClusterInspector;
 import io.kindb.integrity.audit.AuditReport;
 import io.kindb.integrity.cascade.RunningCascade;
 import io.kindb.runtime.Promise;
+import io.kindb.txn.sequence.SequenceCounter;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -16,4 +19,5 @@ public record SystemSources(
     ClusterInspector inspector,
     Supplier<Promise<List<RunningCascade>>> cascadeLister,
     Supplier<Promise<AuditReport>> auditor,
+    Function<Sequence, Promise<SequenceCounter>> sequenceReader,
     List<String> settingNames) {}

@@ -20,6 +20,7 @@ import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
+import io.kindb.txn.sequence.SequenceCounter;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,7 @@ class CatalogFunctionsTest {
             new IdleInspector(),
             () -> Promise.of(List.of()),
             () -> Promise.of(new AuditReport(0, 0, 1, 0, List.of(), 0)),
+            _ -> Promise.of(new SequenceCounter(1, true)),
             List.of());
     int valueCount = 0;
     for (RelationDefinition<?> definition : SystemRelations.getDefinitions()) {

@@ -4,6 +4,8 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.Sequence;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.Gateway;
 import io.kindb.txn.InternalRows;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +15,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isCalled whether {@code value} has been handed out already
  */
-record SequenceCounter(long value, boolean isCalled) {
+public record SequenceCounter(long value, boolean isCalled) {
 
   private static final int FORMAT = 1;
+
+  /** Yields the newest state. No node has handed out a value beyond it. */
+  public static Promise<SequenceCounter> readCounter(Gateway gateway, Sequence sequence) {
+    return InternalRows.executeWithRetries(
+        gateway,
+        rows ->
+            rows.readRow(createKey(sequence, rows.getPartitionCount()))
+                .map(stored -> decode(sequence, stored.orElse(null))));
+  }
 
   static byte[] createKey(Sequence sequence, int partitionCount) {
     return Keys.createRelationPrefix(1 + sequence.id() % partitionCount, sequence.id());

@@ -1,0 +1,72 @@
+package io.kindb.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.cli.backup.Dump;
+import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code kindb dump}. */
+@Command(
+    name = "dump",
+    description = "Write one snapshot of a live cluster as SQL that KinDB and PostgreSQL restore.")
+final class DumpCommand extends HostCommand {
+  @Option(
+      names = "--file",
+      paramLabel = "FILE",
+      description = "File to replace once the dump is complete. Default: standard output.")
+  @Nullable Path file;
+
+  @Override
+  void execute() throws InterruptedException {
+    try {
+      if (file == null) {
+        // System.out would hide a failed write.
+        writeDump(new FileOutputStream(FileDescriptor.out));
+      } else {
+        replaceFile(file.toAbsolutePath());
+      }
+    } catch (SQLException exception) {
+      throw new CommandException(
+          "the dump through %s did not finish: %s", host, exception.getMessage());
+    } catch (IOException exception) {
+      throw new CommandException("cannot write the dump: %s", exception);
+    }
+  }
+
+  private void replaceFile(Path target) throws SQLException, IOException, InterruptedException {
+    if (Files.exists(target) && !Files.isRegularFile(target)) {
+      throw new CommandException("--file needs a regular file, but %s is not one", target);
+    }
+    Path partialFile =
+        Files.createTempFile(
+            requireNonNull(target.getParent()), target.getFileName() + ".", ".partial");
+    try (var output = new FileOutputStream(partialFile.toFile())) {
+      writeDump(output);
+      output.getFD().sync();
+      Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+  }
+
+  private void writeDump(OutputStream output)
+      throws SQLException, IOException, InterruptedException {
+    Dump.writeDump(
+        this::openConnection,
+        new BufferedWriter(new OutputStreamWriter(output, StandardCharsets.UTF_8), 1 << 16),
+        this::printProgress);
+  }
+}

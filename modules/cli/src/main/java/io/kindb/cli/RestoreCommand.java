@@ -1,0 +1,44 @@
+package io.kindb.cli;
+
+import io.kindb.cli.backup.Restore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code kindb restore}. */
+@Command(
+    name = "restore",
+    description = "Load the plain SQL of 'kindb dump' or pg_dump, with tables of any size.")
+final class RestoreCommand extends HostCommand {
+  private static final int MAX_JOB_COUNT = 256;
+
+  @Option(names = "--file", paramLabel = "FILE", description = "The dump. Default: standard input.")
+  @Nullable Path file;
+
+  @Option(
+      names = "--jobs",
+      paramLabel = "N",
+      description = "Batches of rows that load in parallel. Default: ${DEFAULT-VALUE}.")
+  int jobCount = 4;
+
+  @Override
+  void execute() throws InterruptedException {
+    checkRange("--jobs", jobCount, 1, MAX_JOB_COUNT);
+    try (InputStream input = file == null ? System.in : Files.newInputStream(file)) {
+      // Unlike the charset, its decoder reports malformed input.
+      var reader = new InputStreamReader(input, StandardCharsets.UTF_8.newDecoder());
+      Restore.runScript(this::openConnection, reader, jobCount, this::printProgress);
+    } catch (SQLException exception) {
+      throw new CommandException("cannot restore through %s: %s", host, exception.getMessage());
+    } catch (IOException exception) {
+      throw new CommandException("cannot read the dump as UTF-8 text: %s", exception);
+    }
+  }
+}

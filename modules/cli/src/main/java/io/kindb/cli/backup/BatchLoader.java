@@ -1,0 +1,83 @@
+package io.kindb.cli.backup;
+
+import io.kindb.cli.CommandException;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+
+/** Runs COPY statements in parallel, at most one per connection. One thread submits them. */
+final class BatchLoader implements AutoCloseable {
+  /**
+   * @param rows lines in the text format of COPY
+   * @param firstLineNumber the line of the script that holds the first row
+   */
+  record Batch(String statement, String rows, long firstLineNumber) {}
+
+  private final List<Connection> connections = new ArrayList<>();
+  private final BlockingQueue<Connection> idleConnections;
+  private final AtomicReference<@Nullable CommandException> failure = new AtomicReference<>();
+
+  BatchLoader(ConnectionSource source, int connectionCount) throws SQLException {
+    for (int index = 0; index < connectionCount; index++) {
+      connections.add(source.openConnection());
+    }
+    idleConnections = new ArrayBlockingQueue<>(connectionCount, false, connections);
+  }
+
+  /** Blocks until a connection is idle. Throws if an earlier batch has failed. */
+  void submitBatch(Batch batch) throws InterruptedException {
+    Connection connection = idleConnections.take();
+    checkNoFailure();
+    Thread.ofVirtual().name("restore").start(() -> loadBatch(connection, batch));
+  }
+
+  /** Blocks until all batches have committed. Throws if one has failed. */
+  void awaitBatches() throws InterruptedException {
+    for (int index = 0; index < connections.size(); index++) {
+      idleConnections.take();
+    }
+    idleConnections.addAll(connections);
+    checkNoFailure();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    for (Connection connection : connections) {
+      connection.close();
+    }
+  }
+
+  private void loadBatch(Connection connection, Batch batch) {
+    try {
+      Retries.runWithRetries(
+          () ->
+              connection
+                  .unwrap(PGConnection.class)
+                  .getCopyAPI()
+                  .copyIn(batch.statement(), new StringReader(batch.rows())));
+    } catch (SQLException | IOException | InterruptedException | RuntimeException exception) {
+      failure.compareAndSet(
+          null,
+          new CommandException(
+              "the batch of rows that starts at line %d failed: %s",
+              batch.firstLineNumber(), exception.getMessage()));
+    } finally {
+      idleConnections.add(connection);
+    }
+  }
+
+  private void checkNoFailure() {
+    CommandException exception = failure.get();
+    if (exception != null) {
+      throw exception;
+    }
+  }
+}

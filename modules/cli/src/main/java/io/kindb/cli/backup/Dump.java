@@ -1,0 +1,100 @@
+package io.kindb.cli.backup;
+
+import io.kindb.cli.CommandException;
+import java.io.IOException;
+import java.io.Writer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Writes a database as plain SQL. All rows are those of one snapshot, after the cascades that were
+ * running at it. Sequences are read after the rows, so none is behind a value in the dump.
+ */
+public final class Dump {
+  private static final List<String> SESSION_SETTINGS =
+      List.of(
+          "SET client_encoding = 'UTF8'",
+          "SET standard_conforming_strings = on",
+          "SET statement_timeout = 0",
+          "SET TimeZone = 'UTC'");
+
+  private final SnapshotReader snapshot;
+  private final Progress progress;
+  private final List<String> catalogVersion;
+  private final SchemaReader schema;
+  private final PendingDeletes pendingDeletes;
+  private long rowCount;
+  private long doomedRowCount;
+
+  /** Takes the snapshot and searches its cascades. Nothing is written yet, so it can be retried. */
+  private Dump(Connection connection, Progress progress) throws SQLException, IOException {
+    this.progress = progress;
+    snapshot = new SnapshotReader(connection);
+    catalogVersion = readCatalogVersion();
+    schema = new SchemaReader(snapshot);
+    pendingDeletes = PendingDeletes.findDeletes(snapshot, schema.listReferences(), progress);
+  }
+
+  public static void writeDump(ConnectionSource source, Writer output, Consumer<String> log)
+      throws SQLException, IOException, InterruptedException {
+    try (Connection connection = source.openConnection()) {
+      Retries.runWithRetries(() -> new Dump(connection, new Progress(log))).writeScript(output);
+    }
+  }
+
+  static CommandException createSchemaChangeError() {
+    return new CommandException("the schema changed during the dump; run it again");
+  }
+
+  private void writeScript(Writer output) throws SQLException, IOException {
+    output.write(DumpFormat.HEADER + "\n");
+    writeStatements(output, SESSION_SETTINGS);
+    writeStatements(output, schema.listStatementsBeforeRows());
+    for (DumpTable table : schema.listTables()) {
+      writeRows(output, table);
+    }
+    writeStatements(output, schema.listStatementsAfterRows());
+    if (!readCatalogVersion().equals(catalogVersion)) {
+      throw createSchemaChangeError();
+    }
+    output.write("\n" + DumpFormat.FOOTER + "\n");
+    output.flush();
+    progress.printStep(
+        "Dumped %,d rows, without %,d that running cascades delete.", rowCount, doomedRowCount);
+  }
+
+  private void writeRows(Writer output, DumpTable table) throws SQLException, IOException {
+    String activity = "Dumping " + table.name();
+    progress.printStep("%s", activity);
+    writeStatements(output, List.of(table.formatCopyStatement()));
+    Function<String, Optional<String>> filter = pendingDeletes.createRowFilter(table);
+    snapshot.streamLines(
+        table.name(),
+        line -> {
+          Optional<String> remainingLine = filter.apply(line);
+          if (remainingLine.isPresent()) {
+            output.append(remainingLine.get()).append('\n');
+            rowCount++;
+          } else {
+            doomedRowCount++;
+          }
+          progress.addRows(activity, 1);
+        });
+    output.write(DumpFormat.END_OF_ROWS + "\n");
+  }
+
+  private static void writeStatements(Writer output, List<String> statements) throws IOException {
+    output.write('\n');
+    for (String statement : statements) {
+      output.write(statement + ";\n");
+    }
+  }
+
+  private List<String> readCatalogVersion() throws SQLException {
+    return snapshot.queryStrings("SHOW catalog_version");
+  }
+}

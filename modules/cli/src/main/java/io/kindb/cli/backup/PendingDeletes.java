@@ -1,0 +1,154 @@
+package io.kindb.cli.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes, in a dump, the cascades that were running at its snapshot.
+ *
+ * <p>A reference without a parent under a validated foreign key can only be an unfinished cascade
+ * step. The search starts at those references and follows the CASCADE edges, all at the snapshot.
+ * It holds the keys of doomed parents, so its memory is independent of the size of the database.
+ */
+final class PendingDeletes {
+  private static final int LOOKUP_BATCH_SIZE = 1_000;
+
+  /** One foreign key's references to deleted or doomed rows, each as a line of COPY fields. */
+  private record RemovedKeys(DumpReference reference, Set<String> keys, Deque<String> unvisited) {
+    void addKey(@Nullable String key) {
+      if (key != null && keys.add(key)) {
+        unvisited.add(key);
+      }
+    }
+  }
+
+  private final SnapshotReader snapshot;
+  private final Progress progress;
+  private final List<RemovedKeys> foreignKeys;
+
+  private PendingDeletes(
+      SnapshotReader snapshot, List<DumpReference> references, Progress progress) {
+    this.snapshot = snapshot;
+    this.progress = progress;
+    foreignKeys =
+        references.stream()
+            .map(reference -> new RemovedKeys(reference, new HashSet<>(), new ArrayDeque<>()))
+            .toList();
+  }
+
+  static PendingDeletes findDeletes(
+      SnapshotReader snapshot, List<DumpReference> references, Progress progress)
+      throws SQLException, IOException {
+    var deletes = new PendingDeletes(snapshot, references, progress);
+    for (RemovedKeys foreignKey : deletes.foreignKeys) {
+      if (foreignKey.reference().validated()) {
+        deletes.findAbsentParents(foreignKey);
+      }
+    }
+    while (deletes.foreignKeys.stream().anyMatch(key -> !key.unvisited().isEmpty())) {
+      for (RemovedKeys foreignKey : deletes.foreignKeys) {
+        while (!foreignKey.unvisited().isEmpty()) {
+          deletes.visitChildren(foreignKey);
+        }
+      }
+    }
+    return deletes;
+  }
+
+  /** Returns a function from a row of {@code table} to that row after the cascades, if it stays. */
+  Function<String, Optional<String>> createRowFilter(DumpTable table) {
+    List<RemovedKeys> affectedKeys =
+        foreignKeys.stream()
+            .filter(key -> key.reference().child().equals(table) && !key.keys().isEmpty())
+            .toList();
+    return affectedKeys.isEmpty() ? Optional::of : line -> applyActions(affectedKeys, line);
+  }
+
+  private static Optional<String> applyActions(List<RemovedKeys> affectedKeys, String line) {
+    String[] fields = CopyFields.splitLine(line);
+    for (RemovedKeys foreignKey : affectedKeys) {
+      DumpReference reference = foreignKey.reference();
+      if (foreignKey.keys().contains(CopyFields.extractKey(fields, reference.childColumns()))) {
+        if (reference.isCascade()) {
+          return Optional.empty();
+        }
+        reference.nulledColumns().forEach(index -> fields[index] = CopyFields.NULL);
+      }
+    }
+    return Optional.of(String.join("\t", fields));
+  }
+
+  private void findAbsentParents(RemovedKeys foreignKey) throws SQLException, IOException {
+    DumpReference reference = foreignKey.reference();
+    progress.printStep(
+        "Checking %s for cascades from %s", reference.child().name(), reference.parent().name());
+    List<String> columns = reference.formatChildColumns();
+    snapshot.streamLines(
+        "(SELECT %s FROM %s c LEFT JOIN %s p ON %s WHERE %s IS NOT NULL AND p.%s IS NULL)"
+            .formatted(
+                String.join(", ", columns),
+                reference.child().name(),
+                reference.parent().name(),
+                reference.formatJoinCondition(),
+                String.join(" IS NOT NULL AND ", columns),
+                reference.listParentColumns().getFirst().name()),
+        foreignKey::addKey);
+  }
+
+  /** Also records each child's own text of the key: 1.0 references 1.00, but is another string. */
+  private void visitChildren(RemovedKeys foreignKey) throws SQLException, IOException {
+    DumpReference reference = foreignKey.reference();
+    List<RemovedKeys> dependentKeys =
+        foreignKeys.stream()
+            .filter(
+                key -> reference.isCascade() && key.reference().parent().equals(reference.child()))
+            .toList();
+    snapshot.streamLines(
+        formatChildQuery(foreignKey),
+        line -> {
+          String[] fields = CopyFields.splitLine(line);
+          foreignKey
+              .keys()
+              .add(requireNonNull(CopyFields.extractKey(fields, reference.childColumns())));
+          for (RemovedKeys key : dependentKeys) {
+            key.addKey(CopyFields.extractKey(fields, key.reference().parentColumns()));
+          }
+          progress.addRows("Following cascades", 1);
+        });
+  }
+
+  /** Takes a batch of unvisited keys, and formats the query for the rows that reference them. */
+  private static String formatChildQuery(RemovedKeys foreignKey) {
+    DumpReference reference = foreignKey.reference();
+    List<DumpTable.DumpColumn> columns = reference.listParentColumns();
+    var rows = new ArrayList<String>();
+    while (rows.size() < LOOKUP_BATCH_SIZE && !foreignKey.unvisited().isEmpty()) {
+      String[] fields = CopyFields.splitLine(foreignKey.unvisited().remove());
+      rows.add(
+          IntStream.range(0, fields.length)
+              .mapToObj(
+                  index ->
+                      CopyFields.formatLiteral(fields[index]) + "::" + columns.get(index).type())
+              .collect(Collectors.joining(", ", "(", ")")));
+    }
+    return "(SELECT c.* FROM (VALUES %s) p (%s) JOIN %s c ON %s)"
+        .formatted(
+            String.join(", ", rows),
+            columns.stream().map(DumpTable.DumpColumn::name).collect(Collectors.joining(", ")),
+            reference.child().name(),
+            reference.formatJoinCondition());
+  }
+}

@@ -1,0 +1,89 @@
+package io.kindb.cli.backup;
+
+import io.kindb.cli.CommandException;
+import java.io.IOException;
+import java.io.Reader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * Runs a dump's statements in order, and stops at the first failure. The rows of a COPY are loaded
+ * in parallel batches, so a table may be larger than a transaction.
+ */
+public final class Restore {
+  /** A batch is within the transaction limit of the smallest node. */
+  private static final int MAX_BATCH_ROW_COUNT = 10_000;
+
+  private static final int MAX_BATCH_CHARACTER_COUNT = 1 << 20;
+  private static final Pattern COPY_STATEMENT = Pattern.compile("(?is)COPY .* FROM stdin");
+
+  private final ScriptReader script;
+  private final Connection connection;
+  private final BatchLoader loader;
+  private final Progress progress;
+  private long rowCount;
+
+  private Restore(
+      ScriptReader script, Connection connection, BatchLoader loader, Progress progress) {
+    this.script = script;
+    this.connection = connection;
+    this.loader = loader;
+    this.progress = progress;
+  }
+
+  public static void runScript(
+      ConnectionSource target, Reader input, int jobCount, Consumer<String> log)
+      throws SQLException, IOException, InterruptedException {
+    try (Connection connection = target.openConnection();
+        var loader = new BatchLoader(target, jobCount)) {
+      new Restore(new ScriptReader(input), connection, loader, new Progress(log)).runStatements();
+    }
+  }
+
+  private void runStatements() throws IOException, InterruptedException {
+    for (String sql = script.readStatement(); sql != null; sql = script.readStatement()) {
+      progress.printStep("%s", sql.lines().findFirst().orElse(""));
+      if (COPY_STATEMENT.matcher(sql).matches()) {
+        loadRows(sql);
+      } else {
+        runStatement(DumpFormat.revealLocalClause(sql));
+      }
+    }
+    progress.printStep("Restored %,d rows.", rowCount);
+  }
+
+  private void runStatement(String sql) throws IOException, InterruptedException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      Retries.runWithRetries(() -> statement.execute(sql));
+    } catch (SQLException exception) {
+      throw new CommandException(
+          "the statement that ends at line %d failed: %s",
+          script.getLineNumber(), exception.getMessage());
+    }
+  }
+
+  private void loadRows(String statement) throws IOException, InterruptedException {
+    String activity = "Loading the rows from line " + (script.getLineNumber() + 1);
+    String row = script.readRow();
+    while (row != null) {
+      long firstLineNumber = script.getLineNumber();
+      var rows = new StringBuilder();
+      int batchRowCount = 0;
+      while (row != null
+          && batchRowCount < MAX_BATCH_ROW_COUNT
+          && rows.length() < MAX_BATCH_CHARACTER_COUNT) {
+        rows.append(row).append('\n');
+        batchRowCount++;
+        row = script.readRow();
+      }
+      loader.submitBatch(new BatchLoader.Batch(statement, rows.toString(), firstLineNumber));
+      rowCount += batchRowCount;
+      progress.addRows(activity, batchRowCount);
+    }
+    loader.awaitBatches();
+  }
+}

@@ -1,0 +1,113 @@
+package io.kindb.cli.backup;
+
+import io.kindb.cli.CommandException;
+import java.io.IOException;
+import java.io.Reader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a script of {@code kindb dump} or pg_dump into statements and COPY rows. As in both, a
+ * statement must end with a semicolon at the end of a line, and strings must be
+ * standard-conforming.
+ */
+final class ScriptReader {
+  private static final char UNQUOTED = 0;
+
+  private final Reader input;
+  private final char[] buffer = new char[1 << 16];
+  private int bufferOffset;
+  private int bufferLength;
+  private long lineNumber;
+  private boolean footerExpected;
+
+  ScriptReader(Reader input) {
+    this.input = input;
+  }
+
+  long getLineNumber() {
+    return lineNumber;
+  }
+
+  /** Returns the next statement without its semicolon, or null at the end of the script. */
+  @Nullable String readStatement() throws IOException {
+    var statement = new StringBuilder();
+    char quote = UNQUOTED;
+    for (String line = readLine(); line != null; line = readLine()) {
+      if (statement.isEmpty() && skipAnnotation(line.strip())) {
+        continue;
+      }
+      quote = findOpenQuote(line, quote);
+      if (quote == UNQUOTED && line.stripTrailing().endsWith(";")) {
+        return statement.append(line, 0, line.lastIndexOf(';')).toString();
+      }
+      statement.append(line).append('\n');
+    }
+    if (footerExpected || !statement.isEmpty()) {
+      throw createTruncationError();
+    }
+    return null;
+  }
+
+  /** Returns the next row of a COPY statement, or null after its last row. */
+  @Nullable String readRow() throws IOException {
+    String line = readLine();
+    if (line == null) {
+      throw createTruncationError();
+    }
+    return line.startsWith(DumpFormat.END_OF_ROWS) ? null : line;
+  }
+
+  /** Returns whether {@code line} is empty, a comment, or pg_dump's guard for psql's commands. */
+  private boolean skipAnnotation(String line) {
+    if (line.startsWith(DumpFormat.HEADER_PREFIX)) {
+      if (!line.equals(DumpFormat.HEADER)) {
+        throw new CommandException(
+            "this version cannot restore a file that starts with '%s'", line);
+      }
+      footerExpected = true;
+    } else if (line.equals(DumpFormat.FOOTER)) {
+      footerExpected = false;
+    }
+    return line.isEmpty() || line.startsWith("--") || line.matches("\\\\(un)?restrict \\w+");
+  }
+
+  /** Returns the quote character that is open at the end of {@code line}. */
+  private static char findOpenQuote(String line, char initialQuote) {
+    char quote = initialQuote;
+    for (int index = 0; index < line.length(); index++) {
+      char character = line.charAt(index);
+      if (character == quote) {
+        quote = UNQUOTED;
+      } else if (quote == UNQUOTED && (character == '\'' || character == '"')) {
+        quote = character;
+      }
+    }
+    return quote;
+  }
+
+  /** Unlike {@code BufferedReader}, keeps carriage returns, which a quoted string may contain. */
+  private @Nullable String readLine() throws IOException {
+    var line = new StringBuilder();
+    while (fillBuffer()) {
+      char character = buffer[bufferOffset++];
+      if (character == '\n') {
+        lineNumber++;
+        return line.toString();
+      }
+      line.append(character);
+    }
+    return line.isEmpty() ? null : line.toString();
+  }
+
+  private boolean fillBuffer() throws IOException {
+    if (bufferOffset == bufferLength) {
+      bufferOffset = 0;
+      bufferLength = Math.max(0, input.read(buffer));
+    }
+    return bufferOffset < bufferLength;
+  }
+
+  private CommandException createTruncationError() {
+    return new CommandException("the script is truncated after line %d", lineNumber);
+  }
+}

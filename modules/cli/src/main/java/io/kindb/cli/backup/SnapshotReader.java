@@ -1,0 +1,64 @@
+package io.kindb.cli.backup;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/** Runs queries in one read-only REPEATABLE READ transaction. */
+final class SnapshotReader {
+  interface RowMapper<T> {
+    T mapRow(ResultSet row) throws SQLException;
+  }
+
+  interface LineConsumer {
+    void acceptLine(String line) throws IOException;
+  }
+
+  private final Connection connection;
+
+  /** Ends any transaction that is open on {@code connection}. */
+  SnapshotReader(Connection connection) throws SQLException {
+    this.connection = connection;
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("ROLLBACK");
+      statement.execute("SET TimeZone = 'UTC'");
+      statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    }
+  }
+
+  /** Runs a query whose result fits in memory. */
+  <T> List<T> queryRows(String query, RowMapper<T> mapper) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      var results = new ArrayList<T>();
+      while (rows.next()) {
+        results.add(mapper.mapRow(rows));
+      }
+      return results;
+    }
+  }
+
+  List<String> queryStrings(String query) throws SQLException {
+    return queryRows(query, row -> row.getString(1));
+  }
+
+  /**
+   * Streams rows in the text format of COPY, without their line terminators.
+   *
+   * @param source a table name, or a query in parentheses
+   */
+  void streamLines(String source, LineConsumer consumer) throws SQLException, IOException {
+    CopyOut copy =
+        connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY " + source + " TO STDOUT");
+    for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+      consumer.acceptLine(new String(line, 0, line.length - 1, StandardCharsets.UTF_8));
+    }
+  }
+}

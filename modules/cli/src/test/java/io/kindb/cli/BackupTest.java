@@ -1,0 +1,143 @@
+package io.kindb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.NodeAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Dumps and restores between real nodes and PostgreSQL. It needs psql and pg_dump. */
+@Timeout(600)
+class BackupTest {
+  private static final String SCHEMA =
+      """
+      CREATE SEQUENCE tickets AS integer START 5 INCREMENT -2 MINVALUE -99 MAXVALUE 5;
+      CREATE TABLE "Odd; ""name" (
+        id serial PRIMARY KEY,
+        number bigint GENERATED ALWAYS AS IDENTITY (START WITH 10),
+        "order" text DEFAULT E'it''s;\\n--\\r' CHECK ("order" <> ''),
+        amount numeric(8, 2) UNIQUE,
+        code char(3), data bytea, document jsonb, ratio double precision, created timestamptz);
+      CREATE TABLE notes (a integer, b integer, ticket integer DEFAULT nextval('tickets'));
+      CREATE UNIQUE INDEX pairs ON notes (a, b);
+      CREATE TABLE replies (a integer, b integer,
+        FOREIGN KEY (a, b) REFERENCES notes (a, b) ON DELETE SET NULL (b) DEFERRABLE);
+      INSERT INTO "Odd; ""name" ("order", amount, code, data, document, ratio, created) VALUES
+        (E'\\\\.\\n\\t\\\\N é😀', 1.5, 'x', '\\x00ff', '{"a": [1, null]}', 0.1, '2020-01-01 00:00+05'),
+        (DEFAULT, NULL, NULL, NULL, NULL, 'NaN', 'infinity');
+      INSERT INTO notes VALUES (1, 2, 0), (7, NULL, 0);
+      INSERT INTO replies VALUES (1, 2);
+      SELECT setval('tickets', -7, false);
+      ALTER TABLE notes ADD FOREIGN KEY (a) REFERENCES "Odd; ""name" ON DELETE CASCADE NOT VALID,
+        ADD CHECK (a < 5) NOT VALID;
+      """;
+
+  private static final String CONTENTS_QUERY =
+      """
+      SET TimeZone = 'UTC';
+      SELECT * FROM "Odd; ""name" ORDER BY 1; SELECT * FROM notes ORDER BY 1; TABLE replies;
+      SELECT conname, convalidated, confdelsetcols FROM pg_constraint
+        WHERE connamespace = 'public'::regnamespace ORDER BY 1;
+      SELECT nextval('tickets');
+      """;
+
+  /** Each row of the chain needs the previous step, so its cascade outlasts taking a snapshot. */
+  private static final String CHAIN =
+      """
+      CREATE TABLE links (id integer PRIMARY KEY,
+        parent_id integer REFERENCES links ON DELETE CASCADE, tag text UNIQUE, rank numeric UNIQUE);
+      CREATE TABLE leaves (tag text REFERENCES links (tag) ON DELETE CASCADE);
+      CREATE TABLE watchers (id integer PRIMARY KEY,
+        rank numeric REFERENCES links (rank) ON DELETE SET NULL);
+      INSERT INTO links SELECT i, nullif(i - 1, 0), E'\\t''\\\\' || i, i FROM generate_series(1, 3000) i;
+      INSERT INTO leaves SELECT tag FROM links;
+      INSERT INTO watchers SELECT id, rank * 1.00 FROM links;
+      """;
+
+  @TempDir Path directory;
+
+  private TestCluster cluster;
+  private TestPostgres postgres;
+  private NodeAddress kindb;
+  private Path dumpFile;
+
+  @BeforeEach
+  void startSystems() throws Exception {
+    cluster = new TestCluster(directory.resolve("kindb"));
+    cluster.start();
+    kindb = cluster.getAddress(0);
+    postgres = TestPostgres.start(directory);
+    dumpFile = directory.resolve("dump.sql");
+  }
+
+  @AfterEach
+  void stopSystems() throws Exception {
+    cluster.stop();
+    postgres.stop();
+  }
+
+  @Test
+  void restoresSchemaRowsAndSequencesIntoBothSystems() throws Exception {
+    runSql(kindb, SCHEMA + "CREATE INDEX by_ticket ON notes (ticket) WITH (local = true);");
+    runBackupCommand("dump");
+    String dump = Files.readString(dumpFile);
+    String expectedContents = runSql(kindb, CONTENTS_QUERY);
+
+    loadDumpWithPsql(postgres.address());
+    assertThat(runSql(postgres.address(), CONTENTS_QUERY)).isEqualTo(expectedContents);
+
+    runSql(kindb, "DROP TABLE replies, notes, \"Odd; \"\"name\"; DROP SEQUENCE tickets");
+    runBackupCommand("restore");
+    runBackupCommand("dump");
+    assertThat(Files.readString(dumpFile).lines())
+        .containsExactlyInAnyOrderElementsOf(dump.lines().toList());
+    assertThat(runSql(kindb, CONTENTS_QUERY)).isEqualTo(expectedContents);
+  }
+
+  @Test
+  void appliesCascadeThatIsRunningAtTheSnapshot() throws Exception {
+    runSql(kindb, CHAIN);
+    runSql(kindb, "SET cascade_wait = 0; DELETE FROM links WHERE id = 11");
+
+    assertThat(runBackupCommand("dump")).contains("Dumped 3,020 rows").doesNotContain("without 0");
+
+    loadDumpWithPsql(postgres.address());
+    assertThat(
+            runSql(
+                postgres.address(),
+                "SELECT (SELECT count(*) FROM links), (SELECT count(*) FROM leaves), count(rank) FROM watchers"))
+        .isEqualTo("10|10|10\n");
+  }
+
+  @Test
+  void restoresTableThatExceedsTheTransactionLimit() throws Exception {
+    runSql(
+        postgres.address(), "CREATE TABLE numbers AS SELECT i FROM generate_series(1, 120000) i");
+    Programs.runClient(postgres.address(), "pg_dump", "--file", dumpFile.toString());
+
+    assertThat(runBackupCommand("restore")).contains("Restored 120,000 rows");
+
+    assertThat(runSql(kindb, "SELECT sum(i) FROM numbers")).isEqualTo("7200060000\n");
+  }
+
+  private void loadDumpWithPsql(NodeAddress address) throws Exception {
+    Programs.runClient(address, "psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", dumpFile.toString());
+  }
+
+  private String runBackupCommand(String name) {
+    TestCluster.Result result = TestCluster.runCommand(name, "--host", kindb, "--file", dumpFile);
+    assertThat(result.exitStatus()).as(result.output()).isZero();
+    return result.output();
+  }
+
+  private String runSql(NodeAddress address, String sql) throws Exception {
+    Path script = Files.writeString(directory.resolve("script.sql"), sql);
+    return Programs.runClient(
+        address, "psql", "-XAtq", "-v", "ON_ERROR_STOP=1", "-f", script.toString());
+  }
+}

@@ -1,0 +1,31 @@
+package io.kindb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.NodeAddress;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs external programs, which must succeed, and returns what they wrote to both streams. */
+final class Programs {
+  private Programs() {}
+
+  static String runProgram(List<String> command) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
+    return output;
+  }
+
+  /** Runs a libpq program against the database {@code kindb} at {@code address}. */
+  static String runClient(NodeAddress address, String... command)
+      throws IOException, InterruptedException {
+    var arguments = new ArrayList<>(List.of(command));
+    arguments.addAll(
+        List.of(
+            "-h", address.host(), "-p", String.valueOf(address.port()), "-U", "kindb", "kindb"));
+    return runProgram(arguments);
+  }
+}

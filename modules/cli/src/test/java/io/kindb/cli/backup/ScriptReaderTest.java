@@ -1,0 +1,49 @@
+package io.kindb.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ScriptReaderTest {
+  @Test
+  void splitsStatementsOnlyOutsideQuotes() throws IOException {
+    ScriptReader reader =
+        createReader("-- it's;\n\\restrict abc\nSELECT 'a;\r\n--''', \"b;\n\";\nTABLE t;");
+
+    assertThat(reader.readStatement()).isEqualTo("SELECT 'a;\r\n--''', \"b;\n\"");
+    assertThat(reader.readStatement()).isEqualTo("TABLE t");
+    assertThat(reader.readStatement()).isNull();
+  }
+
+  @Test
+  void readsRowsThatResembleCommentsOrTheEndMarker() throws IOException {
+    ScriptReader reader = createReader("--\n\n\\\\.\n\\.\n");
+
+    assertThat(
+            Arrays.asList(reader.readRow(), reader.readRow(), reader.readRow(), reader.readRow()))
+        .containsExactly("--", "", "\\\\.", null);
+    assertThatThrownBy(reader::readRow).hasMessage("the script is truncated after line 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1\n", "SELECT ';\n", DumpFormat.HEADER + "\n"})
+  void refusesTruncatedScript(String script) {
+    assertThatThrownBy(createReader(script)::readStatement).hasMessageContaining("truncated");
+  }
+
+  @Test
+  void refusesUnknownFormat() {
+    assertThatThrownBy(createReader(DumpFormat.HEADER_PREFIX + "2\n")::readStatement)
+        .hasMessageContaining("cannot restore");
+  }
+
+  private static ScriptReader createReader(String script) {
+    return new ScriptReader(new StringReader(script));
+  }
+}
