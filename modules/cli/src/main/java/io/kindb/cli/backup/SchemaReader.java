@@ -178,7 +178,8 @@ final class SchemaReader {
     return snapshot.queryRows(
         """
       SELECT 'CONSTRAINT ' || quote_ident(conname) || ' ' || pg_get_constraintdef(oid) AS definition, conrelid
-      FROM pg_catalog.pg_constraint WHERE %s ORDER BY oid""".formatted(condition),
+      FROM pg_catalog.pg_constraint WHERE %s ORDER BY oid"""
+            .formatted(condition),
         row -> new TableConstraint(row.getLong("conrelid"), row.getString("definition")));
   }
 
