@@ -58,3 +58,17 @@ A single-partition commit holds no lock elsewhere, so it may wait for anyone. Bu
 makes others wait for it, and that can close a cycle: old T1 waits for a queued single-partition write,
 which waits for older T0, which waits for T1 elsewhere. Each waiter therefore carries the oldest age
 among those that it waits for, and wait-die compares against that.
+
+## One number with two meanings gave a wrong sum
+
+A read passes its *observed clock*: a newer version whose vote is at most that value is uncertain. I let a snapshot that is
+known to follow every acknowledged commit pass its own timestamp there, thinking that the interval was then empty. It is
+not: a transaction can vote here below the timestamp and commit above it. The gateway then moved the snapshot forward but
+kept its pins, and read some partitions at each timestamp. One simulator seed in 6,000 showed it, as a transfer total of
+607 instead of 600; it needed a scan stalled for over a second by lost messages. Such a snapshot now passes an explicit
+CERTAIN, and restarting it violates an invariant.
+
+Reading that code for the same kind of fault found two more, neither seen in a test. A pin taken late could miss the keys of
+a dropped index, which have no before-images; dropping now makes earlier timestamps unreadable. And the snapshot's
+timestamp came from the gateway's clock, so after a pause it could be later than its catalog version's retirement; it is now
+the highest clock of the partitions that accepted the version.

@@ -47,6 +47,22 @@ class SnapshotReadTest extends PartitionTestBase {
   }
 
   @Test
+  void certainReadIgnoresTransactionThatVotedBeforeItAndCommittedAfterIt() {
+    Prepare insert = insertParent(WITH_OTHERS, 1, 10);
+    long voteTimestamp = prepare(insert);
+    partition.call(new PartitionRequest.Resolve(insert.id(), voteTimestamp + 2));
+    assertThat(readValue(getParentKey(1), createSnapshot(voteTimestamp + 1))).isNull();
+  }
+
+  @Test
+  void droppedRelationCannotBePinnedAtEarlierTimestamp() {
+    long inserted = commit(insertParent(ALONE, 1, 10));
+    partition.call(new PartitionRequest.DropRelations(new int[] {TestPartition.PARENTS}));
+    assertThat(partition.call(new PartitionRequest.Pin(7, inserted)))
+        .isEqualTo(new PartitionResponse.SnapshotUnavailable());
+  }
+
+  @Test
   void scanSkipsLaterInsertsAndRestoresLaterDeletes() {
     commit(insertParent(ALONE, 1, 10));
     ReadTime snapshot = createSnapshot(commit(insertParent(ALONE, 5, 50)));
@@ -70,7 +86,7 @@ class SnapshotReadTest extends PartitionTestBase {
   void pinOutlivesTheLeaderThatHadTheBeforeImages() {
     long inserted = commit(insertParent(ALONE, 1, 10));
     commit(updateParent(ALONE, 1, 11));
-    assertThat(partition.call(new PartitionRequest.Pin(TAG, 7, inserted)))
+    assertThat(partition.call(new PartitionRequest.Pin(7, inserted)))
         .isEqualTo(new PartitionResponse.Pinned(1));
     partition.replaceLeader();
     commit(updateParent(ALONE, 1, 12));
@@ -83,6 +99,6 @@ class SnapshotReadTest extends PartitionTestBase {
   }
 
   private static ReadTime createSnapshot(long timestamp) {
-    return new ReadTime.Snapshot(timestamp, timestamp);
+    return new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN);
   }
 }

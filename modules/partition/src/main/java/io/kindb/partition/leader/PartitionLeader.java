@@ -123,7 +123,12 @@ public final class PartitionLeader {
         drop.ranges().add(new Effect.KeySpan(prefix, Bytes.computePrefixEnd(prefix)));
       }
     }
-    return drop.isEmpty() ? leadership.confirmResponse(PartitionResponse.DONE) : replicate(drop);
+    if (drop.isEmpty()) {
+      return leadership.confirmResponse(PartitionResponse.DONE);
+    }
+    // The dropped keys have no before-images, and a pin is not fenced.
+    return replicate(drop)
+        .andFinally(() -> leadership.history.forbidReadsBefore(leadership.nextTimestamp()));
   }
 
   private Promise<PartitionResponse> replicate(Effect effect) {

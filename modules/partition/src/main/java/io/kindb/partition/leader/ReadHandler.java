@@ -10,6 +10,7 @@ import io.kindb.partition.read.SnapshotView;
 import io.kindb.runtime.Promise;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves reads at a timestamp (I6). A read raises the clock, so that later votes follow it; waits
@@ -47,9 +48,9 @@ final class ReadHandler {
   Promise<PartitionResponse> pin(PartitionRequest.Pin request) {
     leadership.context.runtime().getClock().observeTimestamp(request.timestamp());
     return attemptRead(
-        request.tag(),
+        null,
         request.timestamp(),
-        request.timestamp(),
+        ReadTime.Snapshot.CERTAIN,
         false,
         view -> pinView(request, view));
   }
@@ -71,12 +72,12 @@ final class ReadHandler {
 
   /** With {@code mayAdvance}, the read moves to a later timestamp instead of failing. */
   private Promise<PartitionResponse> attemptRead(
-      FenceTag tag,
+      @Nullable FenceTag tag,
       long timestamp,
       long observedClock,
       boolean mayAdvance,
       Function<SnapshotView, PartitionResponse> reader) {
-    PartitionResponse refusal = fence.findRefusal(tag);
+    PartitionResponse refusal = tag == null ? null : fence.findRefusal(tag);
     if (refusal != null) {
       return Promise.of(refusal);
     }

@@ -81,7 +81,7 @@ public sealed interface PartitionRequest {
    * Pinned}.
    */
   @Tag(4)
-  record Pin(FenceTag tag, long pinId, long timestamp) implements PartitionRequest {}
+  record Pin(long pinId, long timestamp) implements PartitionRequest {}
 
   /** Sent to the node that holds the pin. Yields {@code Done}. */
   @Tag(5)

@@ -18,10 +18,13 @@ public sealed interface ReadTime {
    * most {@code observedClock} may precede the statement, and is answered with {@code Uncertain}.
    *
    * @param observedClock the value from this partition's first response to the statement; 0 if
-   *     there was none; or {@code timestamp} if that is known to follow every acknowledged commit
+   *     there was none; or {@link #CERTAIN}
    */
   @Tag(2)
-  record Snapshot(long timestamp, long observedClock) implements ReadTime {}
+  record Snapshot(long timestamp, long observedClock) implements ReadTime {
+    /** The timestamp follows every commit that the reader must see, so no version is uncertain. */
+    public static final long CERTAIN = 1;
+  }
 
   /** A view from {@code Pin}. It is read from the node that pinned it, leader or not. */
   @Tag(3)

@@ -18,8 +18,10 @@ import io.kindb.txn.PartitionRouter;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.RetryException.Reason;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,12 +96,21 @@ public final class KeyReader {
       return Promise.failed(restart(snapshot::restartWithCertainty));
     }
     var request = new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of());
+    // Some partition accepted the catalog version at the highest timestamp, so the version can read
+    // it.
+    List<Integer> partitionIds = IntStream.rangeClosed(1, partitionCount).boxed().toList();
     Promise<Unit> observation =
-        Parallel.forEachPartition(partitionCount, id -> send(id, request).map(this::checkFence))
+        Parallel.map(
+                partitionIds,
+                id ->
+                    send(id, request)
+                        .map(
+                            response ->
+                                ((PartitionResponse.Rows) checkFence(response)).timestamp()))
             .map(
-                unit -> {
-                  snapshot.becomeCertain(partitionCount);
-                  return unit;
+                timestamps -> {
+                  snapshot.becomeCertain(Collections.max(timestamps), partitionCount);
+                  return Unit.VALUE;
                 });
     snapshot.setPendingTimestamp(observation);
     return observation;
@@ -167,9 +178,34 @@ public final class KeyReader {
       snapshot.useLocalClock();
     }
     SnapshotPin pin = snapshot.getPin();
-    return pin != null && pin.getNodeId(partitionId) != Network.NO_NODE && !restarted
-        ? readPinned(pin, partitionId, requestFactory)
-        : readAt(snapshot, partitionId, requestFactory.apply(snapshot.getReadTime(partitionId)));
+    if (pin != null && pin.getNodeId(partitionId) != Network.NO_NODE && !restarted) {
+      return readPinned(pin, partitionId, requestFactory);
+    }
+    Promise<PartitionResponse> response =
+        readAt(snapshot, partitionId, requestFactory.apply(snapshot.getReadTime(partitionId)));
+    return pin == null
+        ? response
+        : response.recover(
+            failure -> outliveCatalogVersion(pin, partitionId, requestFactory, failure));
+  }
+
+  /** Continues a scan at its pin, so that frequent schema changes cannot restart it for ever. */
+  private Promise<PartitionResponse> outliveCatalogVersion(
+      SnapshotPin pin,
+      int partitionId,
+      Function<ReadTime, PartitionRequest> requestFactory,
+      RuntimeException failure) {
+    if (!versionConfirmed
+        || !(failure instanceof RetryException retry)
+        || retry.getReason() != Reason.STALE_CATALOG) {
+      return Promise.failed(failure);
+    }
+    return pin.acquire()
+        .then(
+            _ ->
+                pin.getNodeId(partitionId) == Network.NO_NODE || restarted
+                    ? Promise.failed(failure)
+                    : readPinned(pin, partitionId, requestFactory));
   }
 
   /** If the pin is lost, the leader may still have the timestamp. */

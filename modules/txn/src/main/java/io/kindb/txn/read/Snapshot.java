@@ -1,5 +1,7 @@
 package io.kindb.txn.read;
 
+import static io.kindb.runtime.Invariants.checkInvariant;
+
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
@@ -70,7 +72,8 @@ public final class Snapshot {
   }
 
   ReadTime getReadTime(int partitionId) {
-    long observedClock = pin != null ? timestamp : observedClocks.getOrDefault(partitionId, 0L);
+    long observedClock =
+        pin != null ? ReadTime.Snapshot.CERTAIN : observedClocks.getOrDefault(partitionId, 0L);
     return new ReadTime.Snapshot(timestamp, observedClock);
   }
 
@@ -78,9 +81,9 @@ public final class Snapshot {
     timestamp = gateway.clock().nextTimestamp();
   }
 
-  /** The caller has had a response from every partition, which has raised the local clock. */
-  void becomeCertain(int partitionCount) {
-    useLocalClock();
+  /** {@code certainTimestamp} is the highest of the clocks that all partitions have reported. */
+  void becomeCertain(long certainTimestamp, int partitionCount) {
+    timestamp = certainTimestamp;
     pin = new SnapshotPin(gateway, timestamp, partitionCount);
     if (closed) {
       releasePin();
@@ -95,6 +98,7 @@ public final class Snapshot {
   }
 
   void restartAbove(long restartTimestamp) {
+    checkInvariant(pin == null, "the certain snapshot at timestamp=%d was restarted", timestamp);
     gateway.clock().observeTimestamp(restartTimestamp);
     useLocalClock();
   }

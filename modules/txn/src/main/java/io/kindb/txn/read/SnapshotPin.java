@@ -82,7 +82,7 @@ final class SnapshotPin {
     }
     return gateway
         .router()
-        .send(partitionId, new PartitionRequest.Pin(createTag(), pinId, timestamp))
+        .send(partitionId, new PartitionRequest.Pin(pinId, timestamp))
         .handle(
             response -> {
               if (response instanceof PartitionResponse.Pinned(int nodeId)) {
