@@ -21,6 +21,7 @@ public final class RetrySchedule {
   private final Gateway gateway;
   private final Map<Reason, Long> deadlinesMillis = new EnumMap<>(Reason.class);
   private int backoffCount;
+  private long staleCatalogVersion;
 
   public RetrySchedule(Gateway gateway) {
     this.gateway = gateway;
@@ -34,17 +35,27 @@ public final class RetrySchedule {
    */
   public Promise<Unit> awaitRetry(RetryException retry, long catalogVersion) {
     long nowMillis = gateway.loop().getMonotonicMillis();
-    Reason reason = retry.getReason();
+    Reason reason = refineReason(retry.getReason(), catalogVersion);
     if (nowMillis
         > deadlinesMillis.computeIfAbsent(reason, _ -> nowMillis + reason.getTimeoutMillis())) {
-      return Promise.failed(retry.toSqlException());
+      return Promise.failed(new RetryException(reason).toSqlException());
     }
     return switch (reason) {
       case READ_RESTART -> Promise.done();
       case WRITE_CONFLICT, CHECK_CONFLICT, PARTITION_BEHIND, OVERLOADED -> backOff();
       case ROW_BUSY, CASCADE_RUNNING -> awaitRow(retry.getKey());
-      case STALE_CATALOG, SCHEMA_CHANGING -> awaitNewerCatalog(catalogVersion);
+      case STALE_CATALOG, CATALOG_SUPERSEDED, SCHEMA_CHANGING -> awaitNewerCatalog(catalogVersion);
     };
+  }
+
+  /** The short timeout of a stale catalog runs only while the node makes no progress. */
+  private Reason refineReason(Reason reason, long catalogVersion) {
+    if (reason != Reason.STALE_CATALOG || catalogVersion == staleCatalogVersion) {
+      return reason;
+    }
+    staleCatalogVersion = catalogVersion;
+    deadlinesMillis.remove(Reason.STALE_CATALOG);
+    return Reason.CATALOG_SUPERSEDED;
   }
 
   /** The first retry is immediate; later ones wait a random time with a doubling bound. */
