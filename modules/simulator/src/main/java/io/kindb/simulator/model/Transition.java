@@ -154,7 +154,7 @@ final class Transition {
     if (outcome instanceof Outcome.ForeignKeyViolation) {
       return rows.get(root).isLive() && isBlocked(closure, NO_ROW);
     }
-    if (rows.get(root).equals(RowState.ABSENT) || (!inTransaction && isBlocked(closure, root))) {
+    if (rows.get(root).equals(RowState.ABSENT) || isBlocked(closure, root)) {
       return false;
     }
     // This cascade may overtake the earlier ones, which then complete before their rows are gone.
@@ -194,7 +194,7 @@ final class Transition {
    */
   private boolean isBlocked(Set<Integer> closure, int exemptChild) {
     return listReferences().stream()
-        .filter(reference -> closure.contains(reference.parent) && reference.child != exemptChild)
+        .filter(reference -> closure.contains(reference.parent) && reference.child != exemptChild).filter(reference -> !inTransaction || closure.contains(reference.child))
         .anyMatch(
             reference ->
                 reference.action == Action.RESTRICT

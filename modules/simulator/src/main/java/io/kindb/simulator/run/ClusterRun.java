@@ -44,8 +44,7 @@ public final class ClusterRun {
   private final GeneratedSchema schema;
   private final RowSpaces spaces;
   private final RowWorkload rows;
-  private final FaultInjector faults;
-  private final TenantWorkload tenants;
+  private final TenantLedger tenantLedger = new TenantLedger();
   private boolean clientsStopped;
 
   private ClusterRun(long seed) {
@@ -58,8 +57,7 @@ public final class ClusterRun {
     schema = GeneratedSchema.generateSchema(random);
     spaces = new RowSpaces(simulation, schema);
     rows = new RowWorkload(random, schema.model(), spaces, statistics);
-    faults = new FaultInjector(cluster, statistics);
-    tenants = new TenantWorkload(random, faults, statistics);
+    
   }
 
   /** Throws if the run violates a promise or an internal invariant. */
@@ -77,18 +75,18 @@ public final class ClusterRun {
     SimulatedConnection connection = cluster.connect(0);
     schema.listCreateStatements().forEach(connection::query);
     TransferWorkload.listCreateStatements().forEach(connection::query);
-    TenantWorkload.listCreateStatements().forEach(connection::query);
+    CounterWorkload.listCreateStatements().forEach(connection::query); TenantWorkload.listCreateStatements().forEach(connection::query);
   }
 
   private void runClients() {
     var transfers = new TransferWorkload(random, statistics);
     var changes = new SchemaChangeWorkload(random, schema, spaces, statistics);
-    var clients = new ArrayList<Promise<Unit>>();
+    var counters = new CounterWorkload(cluster, statistics); var faults = new FaultInjector(cluster, statistics, counters::startReads); var tenants = new TenantWorkload(cluster, faults, tenantLedger, statistics); var clients = new ArrayList<Promise<Unit>>();
     startClients(ROW_CLIENT_COUNT, 200, rows::runOperation, clients);
     startClients(TRANSFER_CLIENT_COUNT, 400, transfers::runOperation, clients);
     startClients(1, 4_000, changes::runChange, clients);
     startClients(1, 1_500, tenants::runOperation, clients);
-    faults.start();
+    startClients(1, 400, counters::runIncrement, clients); faults.start();
     pollUntil(this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
     faults.stop();
     waitUntil("the clients make progress", this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
@@ -142,7 +140,7 @@ public final class ClusterRun {
                 .min()
                 .orElseThrow());
     rows.readFinalState(connection);
-    tenants.checkFinalState(connection);
+    tenantLedger.checkFinalState(connection);
     waitUntil(
         "the audit compares every replica", () -> runAudit(connection), CASCADE_DEADLINE_MILLIS);
   }

@@ -1,4 +1,7 @@
 package io.kindb.simulator.run;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.IntConsumer;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -34,13 +37,14 @@ final class FaultInjector {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final RunStatistics statistics;
-  private final NetworkConditions baseConditions;
+  private final IntConsumer wakeListener; private final NetworkConditions baseConditions;
   private final int initialNodeCount;
-  private boolean diskFaultInjected;
+  private final Set<Integer> longOutageIndexes = new HashSet<>(); private boolean diskFaultInjected;
   private boolean nodeDecommissioned;
   private boolean stopped;
 
-  FaultInjector(SimulatedCluster cluster, RunStatistics statistics) {
+  /** {@code wakeListener} gets the index of a node that wakes with outdated leaderships. */
+FaultInjector(SimulatedCluster cluster, RunStatistics statistics, IntConsumer wakeListener) { this.wakeListener = wakeListener;
     this.cluster = cluster;
     this.statistics = statistics;
     simulation = cluster.getSimulation();
@@ -49,8 +53,8 @@ final class FaultInjector {
     initialNodeCount = cluster.getNodeCount();
   }
 
-  /** Every run adds a node and cuts the power of one; the other faults are drawn. */
-  void start() {
+  /** Every run adds a node and cuts the power of one. Skewed clocks and the other faults are drawn. */
+  void start() { if (random.nextBoolean()) { IntStream.range(0, initialNodeCount).forEach(index -> cluster.getMachine(index).jumpClock(random.nextLong(1_000))); }
     simulation.getNetwork().setConditions(baseConditions);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), this::addNode);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), () -> crashNode(drawNode()));
@@ -92,11 +96,11 @@ final class FaultInjector {
     int nodeIndex = drawNode();
     SimulatedNode machine = cluster.getMachine(nodeIndex);
     SimulatedNetwork network = simulation.getNetwork();
-    switch (random.nextInt(18)) {
+    switch (random.nextInt(20)) {
       case 0, 1, 2 -> crashNode(nodeIndex);
       case 3, 4 ->
           injectTemporaryFault(
-              "fault: kill", () -> cluster.killNode(nodeIndex), () -> cluster.startNode(nodeIndex));
+              "fault: kill", () -> cluster.killNode(nodeIndex), () -> restartNode(nodeIndex));
       case 5, 6 -> pauseNode(nodeIndex);
       case 7 ->
           injectTemporaryFault("fault: isolation", () -> network.isolate(machine), network::heal);
@@ -127,15 +131,14 @@ final class FaultInjector {
               "fault: two-node partition",
               () -> network.partition(List.of(machine, cluster.getMachine(drawNode()))),
               network::heal);
-      default -> IntStream.range(0, cluster.getNodeCount()).forEach(this::crashNode);
+      case 17 -> suspendNode(nodeIndex); case 18 -> crashTwoNodes(nodeIndex); default -> IntStream.range(0, cluster.getNodeCount()).forEach(this::crashNode);
     }
   }
 
   private void crashNode(int nodeIndex) {
     injectTemporaryFault(
         RunStatistics.POWER_LOSS,
-        () -> cluster.crashNode(nodeIndex),
-        () -> cluster.startNode(nodeIndex));
+        () -> cluster.crashNode(nodeIndex), () -> restartNode(nodeIndex));
   }
 
   private void pauseNode(int nodeIndex) {
@@ -145,7 +148,31 @@ final class FaultInjector {
     }
   }
 
-  private void resumeNode(int nodeIndex) {
+  /** Unlike a paused process, a suspended machine finds no news of elections when it wakes. */
+private void suspendNode(int nodeIndex) {
+ SimulatedNode machine = cluster.getMachine(nodeIndex);
+ if (machine.isRunning()) {
+  statistics.countEvent("fault: suspension");
+  machine.pause();
+  simulation.getNetwork().isolate(machine);
+  simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), () -> { resumeNode(nodeIndex); wakeListener.accept(nodeIndex); simulation.getNetwork().heal(); });
+ }
+}
+
+/** Some partitions lose their majority for so long that the others could forget their outcomes. */
+private void crashTwoNodes(int nodeIndex) {
+ statistics.countEvent("fault: long outage of two nodes");
+ int durationMillis = random.nextInt(MAX_LONG_FAULT_MILLIS / 2, MAX_LONG_FAULT_MILLIS);
+ for (int index : List.of(nodeIndex, (nodeIndex + 1) % cluster.getNodeCount())) {
+  cluster.crashNode(index);
+  longOutageIndexes.add(index);
+  simulation.schedule(durationMillis, () -> { longOutageIndexes.remove(index); cluster.startNode(index); });
+ }
+}
+
+private void restartNode(int nodeIndex) { if (!longOutageIndexes.contains(nodeIndex)) { cluster.startNode(nodeIndex); } }
+
+private void resumeNode(int nodeIndex) {
     if (cluster.getMachine(nodeIndex).isRunning()) {
       cluster.getMachine(nodeIndex).resume();
     }

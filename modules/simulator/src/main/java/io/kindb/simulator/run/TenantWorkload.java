@@ -1,120 +1,74 @@
 package io.kindb.simulator.run;
+import io.kindb.simulator.run.TenantLedger.Tenant;
+import io.kindb.simulator.run.TenantLedger.State;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
-import static java.util.Objects.requireNonNull;
-
+import java.util.List;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.Unit;
+import java.util.random.RandomGenerator;
+import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
-
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Unit;
 /**
  * Creates and deletes subtrees that are too large for the history checker. One transaction inserts
  * a tenant with all its rows, across many partitions, so a tenant is either whole or absent. One
  * client runs this workload.
  */
 final class TenantWorkload {
-  private enum State {
-    PRESENT,
-    DELETED,
-    /** A statement on the tenant may still take effect. */
-    UNKNOWN
-  }
+  private static final int MAX_PRESENT_COUNT = 3;
+  private static final int MAX_INVOICE_DELAY_MILLIS = 20;
 
-  private record Tenant(int id, int projectCount, int taskCount) {
-    long getRowCount() {
-      return 1L + projectCount + taskCount;
-    }
-  }
-
-  private static final int IDS_PER_TENANT = 1_000;
-  private static final int MAX_PRESENT_COUNT = 4;
-
+  private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final FaultInjector faults;
+  private final TenantLedger ledger;
   private final RunStatistics statistics;
-  private final Map<Tenant, State> statesByTenant = new LinkedHashMap<>();
 
-  TenantWorkload(RandomGenerator random, FaultInjector faults, RunStatistics statistics) {
-    this.random = random;
+  TenantWorkload(SimulatedCluster cluster, FaultInjector faults, TenantLedger ledger, RunStatistics statistics) {
+    this.cluster = cluster;
     this.faults = faults;
+    this.ledger = ledger;
     this.statistics = statistics;
+    random = cluster.getSimulation().getRandom();
   }
 
   static List<String> listCreateStatements() {
     return List.of(
         "CREATE TABLE tenants (id bigint PRIMARY KEY)",
         "CREATE TABLE projects (id bigint PRIMARY KEY, tenant_id bigint NOT NULL REFERENCES tenants ON DELETE CASCADE)",
-        "CREATE TABLE tasks (id bigint PRIMARY KEY, project_id bigint NOT NULL REFERENCES projects ON DELETE CASCADE)");
+        "CREATE TABLE tasks (id bigint PRIMARY KEY, project_id bigint NOT NULL REFERENCES projects ON DELETE CASCADE)",
+        "CREATE TABLE invoices (id bigint PRIMARY KEY, task_id bigint NOT NULL REFERENCES tasks ON DELETE RESTRICT)");
   }
 
   Promise<Unit> runOperation(Client client) {
-    List<Tenant> present =
-        statesByTenant.keySet().stream()
-            .filter(tenant -> statesByTenant.get(tenant) == State.PRESENT)
-            .toList();
+    List<Tenant> present = ledger.listPresentTenants();
     int index = random.nextInt(MAX_PRESENT_COUNT + 1);
     if (index >= present.size()) {
       return createTenant(client);
     }
-    return random.nextInt(4) == 0
-        ? checkChildren(client, present.get(index))
-        : deleteTenant(client, present.get(index));
-  }
-
-  /** Must be called after every cascade and transaction has ended. */
-  void checkFinalState(SimulatedConnection connection) {
-    Map<Long, Long> rowCounts =
-        connection
-            .query(
-                "SELECT id FROM tenants UNION ALL SELECT id FROM projects UNION ALL SELECT id FROM tasks")
-            .stream()
-            .collect(
-                Collectors.groupingBy(
-                    row -> (Long) requireNonNull(row.getFirst()) / IDS_PER_TENANT,
-                    Collectors.counting()));
-    statesByTenant.forEach(
-        (tenant, state) -> {
-          long rowCount = rowCounts.getOrDefault((long) tenant.id / IDS_PER_TENANT, 0L);
-          checkInvariant(
-              rowCount == 0
-                  ? state != State.PRESENT
-                  : rowCount == tenant.getRowCount() && state != State.DELETED,
-              "%s in state=%s has rowCount=%d",
-              tenant,
-              state,
-              rowCount);
-        });
+    Tenant tenant = present.get(index);
+    return switch (tenant.taskCount() == 0 ? -1 : random.nextInt(5)) {
+      case 0 -> checkChildren(client, tenant);
+      case 1 -> raceInvoiceWithDelete(client, tenant);
+      default -> deleteTenant(client, tenant);
+    };
   }
 
   private Promise<Unit> createTenant(Client client) {
-    var tenant =
-        new Tenant(
-            (statesByTenant.size() + 1) * IDS_PER_TENANT,
-            random.nextInt(1, 12),
-            random.nextInt(1, random.nextInt(12) == 0 ? 400 : 40));
-    statesByTenant.put(tenant, State.UNKNOWN);
+    var tenant = new Tenant(ledger.getNextId(), random.nextInt(1, 12), random.nextInt(1, random.nextInt(12) == 0 ? 400 : 40));
     String sql =
         """
         INSERT INTO tenants VALUES (%1$d);
         INSERT INTO projects SELECT %1$d + n, %1$d FROM generate_series(0, %2$d - 1) n;
         INSERT INTO tasks SELECT %1$d + n, %1$d + n %% %2$d FROM generate_series(0, %3$d - 1) n"""
-            .formatted(tenant.id, tenant.projectCount, tenant.taskCount);
+            .formatted(tenant.id(), tenant.projectCount(), tenant.taskCount());
     return changeTenant(client, tenant, sql, State.DELETED, State.PRESENT).map(_ -> Unit.VALUE);
   }
 
   private Promise<Unit> deleteTenant(Client client, Tenant tenant) {
-    return changeTenant(
-            client,
-            tenant,
-            "DELETE FROM tenants WHERE id = " + tenant.id,
-            State.PRESENT,
-            State.DELETED)
+    return changeTenant(client, tenant, formatDelete(tenant), State.PRESENT, State.DELETED)
         .then(
             result -> {
               if (result.error() != null) {
@@ -122,16 +76,48 @@ final class TenantWorkload {
               }
               checkInvariant(result.getRowCount() == 1, "the delete did not find %s", tenant);
               statistics.addCount("tenant rows deleted", tenant.getRowCount());
-              String sql =
-                  "SELECT count(*) FROM tasks WHERE id >= %d AND id < %d"
-                      .formatted(tenant.id, tenant.id + IDS_PER_TENANT);
-              return result.notices().isEmpty() ? checkCount(client, sql, 0) : Promise.done();
+              if (result.notices().isEmpty()) {
+                return checkCount(client, tenant.formatTaskCountQuery(), 0);
+              }
+              return random.nextInt(3) == 0 ? reinsertTenant(client, tenant) : Promise.done();
             });
   }
 
+  /** The insert must wait for the cascade (I7). */
+  private Promise<Unit> reinsertTenant(Client client, Tenant deleted) {
+    String sql = "INSERT INTO tenants VALUES (%d)".formatted(deleted.id());
+    return changeTenant(client, new Tenant(deleted.id(), 0, 0), sql, State.DELETED, State.PRESENT)
+        .then(result -> result.error() == null ? checkCount(client, deleted.formatTaskCountQuery(), 0) : Promise.done());
+  }
+
+  /** The invoice is three levels below the tenant, so only the ancestor check (I10) orders the two. */
+  private Promise<Unit> raceInvoiceWithDelete(Client client, Tenant tenant) {
+    var invoice = new Promise<SqlResult>();
+    cluster.getSimulation().schedule(random.nextInt(MAX_INVOICE_DELAY_MILLIS), () -> insertInvoice(tenant).forwardTo(invoice));
+    return Promise.all(List.of(client.execute(formatDelete(tenant)), invoice))
+        .map(
+            results -> {
+              for (SqlResult result : results) {
+                if (!result.isTransientFailure() && result.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION) {
+                  result.requireSuccess();
+                }
+              }
+              boolean isDeleted = results.getFirst().error() == null;
+              boolean isInvoiced = results.getLast().error() == null;
+              checkInvariant(!(isDeleted && isInvoiced), "%s was both deleted and invoiced", tenant);
+              ledger.setState(tenant, isDeleted ? State.DELETED : isInvoiced ? State.INVOICED : State.UNKNOWN);
+              return Unit.VALUE;
+            });
+  }
+
+  private Promise<SqlResult> insertInvoice(Tenant tenant) {
+    SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
+    int taskId = tenant.id() + random.nextInt(tenant.taskCount());
+    return connection.execute("INSERT INTO invoices VALUES (%d, %d)".formatted(tenant.id(), taskId)).andFinally(connection::close);
+  }
+
   /** Some faults are aimed at these commits and cascades, which random faults rarely interrupt. */
-  private Promise<SqlResult> changeTenant(
-      Client client, Tenant tenant, String sql, State before, State after) {
+  private Promise<SqlResult> changeTenant(Client client, Tenant tenant, String sql, State before, State after) {
     if (random.nextInt(10) == 0) {
       faults.scheduleImminentFault();
     }
@@ -140,21 +126,24 @@ final class TenantWorkload {
         .map(
             result -> {
               if (result.isTransientFailure()) {
-                statesByTenant.put(tenant, result.isOutcomeUnknown() ? State.UNKNOWN : before);
+                ledger.setState(tenant, result.isOutcomeUnknown() ? State.UNKNOWN : before);
                 return result;
               }
-              statesByTenant.put(tenant, after);
+              ledger.setState(tenant, after);
               return result.requireSuccess();
             });
+  }
+
+  private static String formatDelete(Tenant tenant) {
+    return "DELETE FROM tenants WHERE id = " + tenant.id();
   }
 
   /** Reads through both reverse indexes. */
   private static Promise<Unit> checkChildren(Client client, Tenant tenant) {
     return checkCount(
         client,
-        "SELECT count(*) FROM projects JOIN tasks ON project_id = projects.id WHERE tenant_id = "
-            + tenant.id,
-        tenant.taskCount);
+        "SELECT count(*) FROM projects JOIN tasks ON project_id = projects.id WHERE tenant_id = " + tenant.id(),
+        tenant.taskCount());
   }
 
   private static Promise<Unit> checkCount(Client client, String sql, long expectedCount) {
@@ -164,10 +153,7 @@ final class TenantWorkload {
             result -> {
               checkInvariant(
                   result.requireSuccess().rows().equals(List.of(List.of(expectedCount))),
-                  "%s returned %s instead of %d",
-                  sql,
-                  result.rows(),
-                  expectedCount);
+                  "%s returned %s instead of %d", sql, result.rows(), expectedCount);
               return Unit.VALUE;
             });
   }

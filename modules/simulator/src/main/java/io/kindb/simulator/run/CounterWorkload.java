@@ -1,0 +1,84 @@
+package io.kindb.simulator.run;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.kindb.runtime.Promise;
+import java.util.random.RandomGenerator;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.runtime.Unit;
+/**
+ * Increments counters, and reads them through any node. A read must include every increment that was
+ * acknowledged before it began (I6), and no increment may apply twice (I5).
+ */
+final class CounterWorkload {
+  private static final int COUNTER_COUNT = 4;
+
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final RunStatistics statistics;
+  private final long[] minValues = new long[COUNTER_COUNT];
+  private final long[] maxValues = new long[COUNTER_COUNT];
+
+  CounterWorkload(SimulatedCluster cluster, RunStatistics statistics) {
+    this.cluster = cluster;
+    this.statistics = statistics;
+    random = cluster.getSimulation().getRandom();
+  }
+
+  static List<String> listCreateStatements() {
+    return List.of(
+        "CREATE TABLE counters (id integer PRIMARY KEY, value bigint NOT NULL)",
+        "INSERT INTO counters SELECT id, 0 FROM generate_series(0, %d) id".formatted(COUNTER_COUNT - 1));
+  }
+
+  /** The read that follows the increment can arrive before the commit's timestamp does. */
+  Promise<Unit> runIncrement(Client client) {
+    int id = random.nextInt(COUNTER_COUNT);
+    maxValues[id]++;
+    return client
+        .execute("UPDATE counters SET value = value + 1 WHERE id = " + id)
+        .map(
+            result -> {
+              if (!result.isTransientFailure()) {
+                minValues[id] += result.requireSuccess().getRowCount();
+                startRead(random.nextInt(cluster.getNodeCount()), "%d, %d".formatted(id, random.nextInt(COUNTER_COUNT)));
+              } else if (!result.isOutcomeUnknown()) {
+                maxValues[id]--;
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  /** Reads each counter alone, so that a deposed leader on the node needs no other node to answer. */
+  void startReads(int nodeIndex) {
+    for (int id = 0; id < COUNTER_COUNT; id++) {
+      startRead(nodeIndex, Integer.toString(id));
+    }
+  }
+
+  private void startRead(int nodeIndex, String ids) {
+    long[] initialMinValues = minValues.clone();
+    SimulatedConnection connection = cluster.connect(nodeIndex);
+    connection
+        .execute("SELECT id, value FROM counters WHERE id IN (%s)".formatted(ids))
+        .onValue(
+            result -> {
+              connection.close();
+              if (!result.isTransientFailure()) {
+                result.requireSuccess().rows().forEach(row -> checkRow(row, initialMinValues));
+              }
+            });
+  }
+
+  private void checkRow(List<@Nullable Object> row, long[] initialMinValues) {
+    int id = ((Long) requireNonNull(row.getFirst())).intValue();
+    long value = (Long) requireNonNull(row.getLast());
+    checkInvariant(
+        initialMinValues[id] <= value && value <= maxValues[id],
+        "counter id=%d has value=%d outside [%d, %d]", id, value, initialMinValues[id], maxValues[id]);
+    statistics.countEvent("counter checked");
+  }
+}
