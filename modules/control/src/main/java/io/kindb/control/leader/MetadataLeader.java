@@ -5,15 +5,21 @@ import io.kindb.control.image.ImageUpdate;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.job.JobQueue;
 import io.kindb.control.job.JobRunner;
+import io.kindb.control.membership.MembershipRequest;
+import io.kindb.control.membership.MembershipResponse;
 import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
 
 /** Runs the metadata leader's duties for one {@link Leadership}, and answers its requests. */
 public final class MetadataLeader {
+  private static final long PROBE_TIMEOUT_MILLIS = 2_000;
+
+  private final Messenger messenger;
   private final Leadership leadership;
   private final ImageStore imageStore;
   private final TopologyManager topologyManager;
@@ -24,6 +30,7 @@ public final class MetadataLeader {
   public MetadataLeader(Gateway gateway, Leadership leadership, ImageStore imageStore) {
     this.leadership = leadership;
     this.imageStore = imageStore;
+    messenger = gateway.loop().getMessenger();
     topologyManager = new TopologyManager(gateway.loop(), leadership);
     jobQueue = new JobQueue(gateway.loop(), leadership);
     jobRunner = new JobRunner(gateway, leadership);
@@ -42,12 +49,7 @@ public final class MetadataLeader {
   public Promise<MetadataResponse> handleRequest(int sourceNodeId, MetadataRequest request) {
     return switch (request) {
       case MetadataRequest.Watch watch -> watchImage(sourceNodeId, watch);
-      case MetadataRequest.AdmitNode(NodeDescriptor node) ->
-          topologyManager
-              .admitNode(node)
-              .map(
-                  _ ->
-                      new MetadataResponse.Update(new ImageUpdate.Snapshot(imageStore.getImage())));
+      case MetadataRequest.AdmitNode(NodeDescriptor node) -> admitNode(node);
       case MetadataRequest.ReportMove report -> {
         topologyManager.recordMove(report.groupId(), report.voters());
         yield Promise.of(new MetadataResponse.Done());
@@ -71,6 +73,31 @@ public final class MetadataLeader {
                   .<MetadataResponse>map(MetadataResponse.PendingMoves::new)
                   .orElseGet(MetadataResponse.Pending::new));
     };
+  }
+
+  /** Asks the node first, because a delayed request may name a store that was removed since. */
+  private Promise<MetadataResponse> admitNode(NodeDescriptor node) {
+    return messenger
+        .callAddress(
+            MembershipRequest.SERVICE,
+            node.address(),
+            new MembershipRequest.Probe(),
+            PROBE_TIMEOUT_MILLIS)
+        .map(
+            response ->
+                response instanceof MembershipResponse.Waiting waiting
+                    && waiting.node().equals(node))
+        .recover(_ -> Promise.of(false))
+        .then(
+            isWaiting ->
+                isWaiting
+                    ? topologyManager
+                        .admitNode(node)
+                        .map(
+                            _ ->
+                                new MetadataResponse.Update(
+                                    new ImageUpdate.Snapshot(imageStore.getImage())))
+                    : Promise.of(new MetadataResponse.Rejected()));
   }
 
   private Promise<MetadataResponse> watchImage(int nodeId, MetadataRequest.Watch watch) {

@@ -60,17 +60,18 @@ final class NodeMonitor {
     Heartbeat heartbeat = heartbeats.get(member.nodeId());
     long silenceMillis =
         clock.getAsLong() - (heartbeat == null ? startMillis : heartbeat.timeMillis());
-    // A delayed heartbeat can reactivate a member whose address another one has taken.
-    boolean isSuperseded =
-        silenceMillis >= LIVENESS_TIMEOUT_MILLIS
-            && streamOthersAtAddress(member, topology).anyMatch(other -> isLive(other.nodeId()));
+    // A late heartbeat must not keep a member active whose address another one has taken.
+    boolean isAddressTaken =
+        streamOthersAtAddress(member, topology).anyMatch(other -> isLive(other.nodeId()));
+    long timeoutMillis =
+        isAddressTaken
+            ? LIVENESS_TIMEOUT_MILLIS
+            : 1_000L * topology.settings().deadNodeTimeoutSeconds();
     Member.State state =
         switch (member.state()) {
-          case ACTIVE ->
-              isSuperseded || silenceMillis > 1_000L * topology.settings().deadNodeTimeoutSeconds()
-                  ? Member.State.DEAD
-                  : Member.State.ACTIVE;
-          case DEAD -> isLive(member.nodeId()) ? Member.State.ACTIVE : Member.State.DEAD;
+          case ACTIVE -> silenceMillis > timeoutMillis ? Member.State.DEAD : Member.State.ACTIVE;
+          case DEAD ->
+              isLive(member.nodeId()) && !isAddressTaken ? Member.State.ACTIVE : Member.State.DEAD;
           case LEAVING -> Member.State.LEAVING;
         };
     return new Member(

@@ -7,7 +7,7 @@ import io.kindb.runtime.Service;
 import io.kindb.runtime.Tag;
 
 /** A request between processes that may not be members yet, sent by address. */
-sealed interface MembershipRequest {
+public sealed interface MembershipRequest {
   Service<MembershipRequest, MembershipResponse> SERVICE =
       new Service<>(
           44,

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link MembershipRequest}. */
-sealed interface MembershipResponse {
+public sealed interface MembershipResponse {
   /** {@code image} names the sender's store. */
   @Tag(1)
   record Admitted(ClusterImage image) implements MembershipResponse {}

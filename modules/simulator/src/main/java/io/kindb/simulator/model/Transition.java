@@ -194,7 +194,8 @@ final class Transition {
    */
   private boolean isBlocked(Set<Integer> closure, int exemptChild) {
     return listReferences().stream()
-        .filter(reference -> closure.contains(reference.parent) && reference.child != exemptChild).filter(reference -> !inTransaction || closure.contains(reference.child))
+        .filter(reference -> closure.contains(reference.parent) && reference.child != exemptChild)
+        .filter(reference -> !inTransaction || closure.contains(reference.child))
         .anyMatch(
             reference ->
                 reference.action == Action.RESTRICT

@@ -4,6 +4,7 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
+import io.kindb.control.NodeStatus;
 import io.kindb.partition.PartitionHost;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -57,7 +58,6 @@ public final class ClusterRun {
     schema = GeneratedSchema.generateSchema(random);
     spaces = new RowSpaces(simulation, schema);
     rows = new RowWorkload(random, schema.model(), spaces, statistics);
-    
   }
 
   /** Throws if the run violates a promise or an internal invariant. */
@@ -75,18 +75,23 @@ public final class ClusterRun {
     SimulatedConnection connection = cluster.connect(0);
     schema.listCreateStatements().forEach(connection::query);
     TransferWorkload.listCreateStatements().forEach(connection::query);
-    CounterWorkload.listCreateStatements().forEach(connection::query); TenantWorkload.listCreateStatements().forEach(connection::query);
+    CounterWorkload.listCreateStatements().forEach(connection::query);
+    TenantWorkload.listCreateStatements().forEach(connection::query);
   }
 
   private void runClients() {
     var transfers = new TransferWorkload(random, statistics);
     var changes = new SchemaChangeWorkload(random, schema, spaces, statistics);
-    var counters = new CounterWorkload(cluster, statistics); var faults = new FaultInjector(cluster, statistics, counters::startReads); var tenants = new TenantWorkload(cluster, faults, tenantLedger, statistics); var clients = new ArrayList<Promise<Unit>>();
+    var counters = new CounterWorkload(cluster, statistics);
+    var faults = new FaultInjector(cluster, statistics, counters::startReads);
+    var tenants = new TenantWorkload(cluster, faults, tenantLedger, statistics);
+    var clients = new ArrayList<Promise<Unit>>();
     startClients(ROW_CLIENT_COUNT, 200, rows::runOperation, clients);
     startClients(TRANSFER_CLIENT_COUNT, 400, transfers::runOperation, clients);
     startClients(1, 4_000, changes::runChange, clients);
     startClients(1, 1_500, tenants::runOperation, clients);
-    startClients(1, 400, counters::runIncrement, clients); faults.start();
+    startClients(1, 400, counters::runIncrement, clients);
+    faults.start();
     pollUntil(this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
     faults.stop();
     waitUntil("the clients make progress", this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
@@ -118,10 +123,7 @@ public final class ClusterRun {
         "every cascade completes",
         () -> countBacklog(PartitionHost.Backlog::tombstoneCount) == 0,
         CASCADE_DEADLINE_MILLIS);
-    checkInvariant(
-        pollUntil(this::isSettled, CASCADE_DEADLINE_MILLIS),
-        "expected that every node is ready and every move completes; %s",
-        fetchStatus());
+    waitUntilSettled();
     waitUntil(
         "every lock and outcome is forgotten",
         () ->
@@ -158,12 +160,30 @@ public final class ClusterRun {
     return findings.isEmpty();
   }
 
+  private void waitUntilSettled() {
+    checkInvariant(
+        pollUntil(this::isSettled, CASCADE_DEADLINE_MILLIS),
+        "expected that every node is ready and every move completes; %s",
+        fetchStatus());
+  }
+
+  /** A member without a process is a lost store, which stays listed until it is decommissioned. */
   private boolean isSettled() {
-    return IntStream.range(0, cluster.getNodeCount())
-            .allMatch(index -> cluster.isReady(index) || cluster.isRemoved(index))
-        && fetchStatus() instanceof AdminResponse.Status status
+    if (!IntStream.range(0, cluster.getNodeCount())
+        .allMatch(index -> cluster.isReady(index) || cluster.isRemoved(index))) {
+      return false;
+    }
+    List<Integer> readyNodeIds =
+        IntStream.range(0, cluster.getNodeCount())
+            .filter(cluster::isReady)
+            .mapToObj(cluster::getNodeId)
+            .toList();
+    return fetchStatus() instanceof AdminResponse.Status status
         && status.pendingMoveCount() == 0
-        && status.nodes().stream().allMatch(node -> node.state().equals("live"));
+        && status.nodes().stream()
+            .allMatch(node -> node.state().equals("live") || !readyNodeIds.contains(node.nodeId()))
+        && status.nodes().stream().mapToInt(NodeStatus::replicaCount).sum()
+            == status.partitionCount() * SimulatedCluster.REPLICA_COUNT;
   }
 
   private AdminResponse fetchStatus() {

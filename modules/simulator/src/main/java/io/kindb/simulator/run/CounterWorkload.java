@@ -2,16 +2,18 @@ package io.kindb.simulator.run;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+
 import io.kindb.runtime.Promise;
-import java.util.random.RandomGenerator;
+import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
-import io.kindb.runtime.Unit;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Increments counters, and reads them through any node. A read must include every increment that was
- * acknowledged before it began (I6), and no increment may apply twice (I5).
+ * Increments counters, and reads them through any node. A read must include every increment that
+ * was acknowledged before it began (I6), and no increment may apply twice (I5).
  */
 final class CounterWorkload {
   private static final int COUNTER_COUNT = 4;
@@ -31,7 +33,8 @@ final class CounterWorkload {
   static List<String> listCreateStatements() {
     return List.of(
         "CREATE TABLE counters (id integer PRIMARY KEY, value bigint NOT NULL)",
-        "INSERT INTO counters SELECT id, 0 FROM generate_series(0, %d) id".formatted(COUNTER_COUNT - 1));
+        "INSERT INTO counters SELECT id, 0 FROM generate_series(0, %d) id"
+            .formatted(COUNTER_COUNT - 1));
   }
 
   /** The read that follows the increment can arrive before the commit's timestamp does. */
@@ -44,7 +47,9 @@ final class CounterWorkload {
             result -> {
               if (!result.isTransientFailure()) {
                 minValues[id] += result.requireSuccess().getRowCount();
-                startRead(random.nextInt(cluster.getNodeCount()), "%d, %d".formatted(id, random.nextInt(COUNTER_COUNT)));
+                startRead(
+                    random.nextInt(cluster.getNodeCount()),
+                    "%d, %d".formatted(id, random.nextInt(COUNTER_COUNT)));
               } else if (!result.isOutcomeUnknown()) {
                 maxValues[id]--;
               }
@@ -52,7 +57,9 @@ final class CounterWorkload {
             });
   }
 
-  /** Reads each counter alone, so that a deposed leader on the node needs no other node to answer. */
+  /**
+   * Reads each counter alone, so that a deposed leader on the node needs no other node to answer.
+   */
   void startReads(int nodeIndex) {
     for (int id = 0; id < COUNTER_COUNT; id++) {
       startRead(nodeIndex, Integer.toString(id));
@@ -78,7 +85,11 @@ final class CounterWorkload {
     long value = (Long) requireNonNull(row.getLast());
     checkInvariant(
         initialMinValues[id] <= value && value <= maxValues[id],
-        "counter id=%d has value=%d outside [%d, %d]", id, value, initialMinValues[id], maxValues[id]);
+        "counter id=%d has value=%d outside [%d, %d]",
+        id,
+        value,
+        initialMinValues[id],
+        maxValues[id]);
     statistics.countEvent("counter checked");
   }
 }

@@ -1,7 +1,4 @@
 package io.kindb.simulator.run;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.IntConsumer;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -9,7 +6,10 @@ import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.SimulatedNetwork;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -37,14 +37,17 @@ final class FaultInjector {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final RunStatistics statistics;
-  private final IntConsumer wakeListener; private final NetworkConditions baseConditions;
+  private final IntConsumer wakeListener;
+  private final NetworkConditions baseConditions;
   private final int initialNodeCount;
-  private final Set<Integer> longOutageIndexes = new HashSet<>(); private boolean diskFaultInjected;
+  private final Set<Integer> longOutageIndexes = new HashSet<>();
+  private boolean diskFaultInjected;
   private boolean nodeDecommissioned;
   private boolean stopped;
 
   /** {@code wakeListener} gets the index of a node that wakes with outdated leaderships. */
-FaultInjector(SimulatedCluster cluster, RunStatistics statistics, IntConsumer wakeListener) { this.wakeListener = wakeListener;
+  FaultInjector(SimulatedCluster cluster, RunStatistics statistics, IntConsumer wakeListener) {
+    this.wakeListener = wakeListener;
     this.cluster = cluster;
     this.statistics = statistics;
     simulation = cluster.getSimulation();
@@ -53,8 +56,14 @@ FaultInjector(SimulatedCluster cluster, RunStatistics statistics, IntConsumer wa
     initialNodeCount = cluster.getNodeCount();
   }
 
-  /** Every run adds a node and cuts the power of one. Skewed clocks and the other faults are drawn. */
-  void start() { if (random.nextBoolean()) { IntStream.range(0, initialNodeCount).forEach(index -> cluster.getMachine(index).jumpClock(random.nextLong(1_000))); }
+  /**
+   * Every run adds a node and cuts the power of one. Skewed clocks and the other faults are drawn.
+   */
+  void start() {
+    if (random.nextBoolean()) {
+      IntStream.range(0, initialNodeCount)
+          .forEach(index -> cluster.getMachine(index).jumpClock(random.nextLong(1_000)));
+    }
     simulation.getNetwork().setConditions(baseConditions);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), this::addNode);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), () -> crashNode(drawNode()));
@@ -131,14 +140,15 @@ FaultInjector(SimulatedCluster cluster, RunStatistics statistics, IntConsumer wa
               "fault: two-node partition",
               () -> network.partition(List.of(machine, cluster.getMachine(drawNode()))),
               network::heal);
-      case 17 -> suspendNode(nodeIndex); case 18 -> crashTwoNodes(nodeIndex); default -> IntStream.range(0, cluster.getNodeCount()).forEach(this::crashNode);
+      case 17 -> suspendNode(nodeIndex);
+      case 18 -> crashTwoNodes(nodeIndex);
+      default -> IntStream.range(0, cluster.getNodeCount()).forEach(this::crashNode);
     }
   }
 
   private void crashNode(int nodeIndex) {
     injectTemporaryFault(
-        RunStatistics.POWER_LOSS,
-        () -> cluster.crashNode(nodeIndex), () -> restartNode(nodeIndex));
+        RunStatistics.POWER_LOSS, () -> cluster.crashNode(nodeIndex), () -> restartNode(nodeIndex));
   }
 
   private void pauseNode(int nodeIndex) {
@@ -149,30 +159,47 @@ FaultInjector(SimulatedCluster cluster, RunStatistics statistics, IntConsumer wa
   }
 
   /** Unlike a paused process, a suspended machine finds no news of elections when it wakes. */
-private void suspendNode(int nodeIndex) {
- SimulatedNode machine = cluster.getMachine(nodeIndex);
- if (machine.isRunning()) {
-  statistics.countEvent("fault: suspension");
-  machine.pause();
-  simulation.getNetwork().isolate(machine);
-  simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), () -> { resumeNode(nodeIndex); wakeListener.accept(nodeIndex); simulation.getNetwork().heal(); });
- }
-}
+  private void suspendNode(int nodeIndex) {
+    SimulatedNode machine = cluster.getMachine(nodeIndex);
+    if (machine.isRunning()) {
+      statistics.countEvent("fault: suspension");
+      machine.pause();
+      simulation.getNetwork().isolate(machine);
+      simulation.schedule(
+          random.nextInt(MAX_FAULT_MILLIS),
+          () -> {
+            resumeNode(nodeIndex);
+            wakeListener.accept(nodeIndex);
+            simulation.getNetwork().heal();
+          });
+    }
+  }
 
-/** Some partitions lose their majority for so long that the others could forget their outcomes. */
-private void crashTwoNodes(int nodeIndex) {
- statistics.countEvent("fault: long outage of two nodes");
- int durationMillis = random.nextInt(MAX_LONG_FAULT_MILLIS / 2, MAX_LONG_FAULT_MILLIS);
- for (int index : List.of(nodeIndex, (nodeIndex + 1) % cluster.getNodeCount())) {
-  cluster.crashNode(index);
-  longOutageIndexes.add(index);
-  simulation.schedule(durationMillis, () -> { longOutageIndexes.remove(index); cluster.startNode(index); });
- }
-}
+  /**
+   * Some partitions lose their majority for so long that the others could forget their outcomes.
+   */
+  private void crashTwoNodes(int nodeIndex) {
+    statistics.countEvent("fault: long outage of two nodes");
+    int durationMillis = random.nextInt(MAX_LONG_FAULT_MILLIS / 2, MAX_LONG_FAULT_MILLIS);
+    for (int index : List.of(nodeIndex, (nodeIndex + 1) % cluster.getNodeCount())) {
+      cluster.crashNode(index);
+      longOutageIndexes.add(index);
+      simulation.schedule(
+          durationMillis,
+          () -> {
+            longOutageIndexes.remove(index);
+            cluster.startNode(index);
+          });
+    }
+  }
 
-private void restartNode(int nodeIndex) { if (!longOutageIndexes.contains(nodeIndex)) { cluster.startNode(nodeIndex); } }
+  private void restartNode(int nodeIndex) {
+    if (!longOutageIndexes.contains(nodeIndex)) {
+      cluster.startNode(nodeIndex);
+    }
+  }
 
-private void resumeNode(int nodeIndex) {
+  private void resumeNode(int nodeIndex) {
     if (cluster.getMachine(nodeIndex).isRunning()) {
       cluster.getMachine(nodeIndex).resume();
     }

@@ -2,12 +2,14 @@ package io.kindb.simulator.run;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
+
+import io.kindb.simulator.cluster.SimulatedConnection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.kindb.simulator.cluster.SimulatedConnection;
+
 /** The tenants that a run has created, and what clients were told about each. */
 final class TenantLedger {
   enum State {
@@ -26,7 +28,8 @@ final class TenantLedger {
     }
 
     String formatTaskCountQuery() {
-      return "SELECT count(*) FROM tasks WHERE id >= %d AND id < %d".formatted(id, id + IDS_PER_TENANT);
+      return "SELECT count(*) FROM tasks WHERE id >= %d AND id < %d"
+          .formatted(id, id + IDS_PER_TENANT);
     }
   }
 
@@ -45,13 +48,18 @@ final class TenantLedger {
   }
 
   List<Tenant> listPresentTenants() {
-    return entriesById.values().stream().filter(entry -> entry.state == State.PRESENT).map(Entry::tenant).toList();
+    return entriesById.values().stream()
+        .filter(entry -> entry.state == State.PRESENT)
+        .map(Entry::tenant)
+        .toList();
   }
 
   /** Must be called after every cascade and transaction has ended. */
   void checkFinalState(SimulatedConnection connection) {
     var rowCountsById = new HashMap<Long, Long>();
-    for (List<@Nullable Object> row : connection.query("SELECT id FROM tenants UNION ALL SELECT id FROM projects UNION ALL SELECT id FROM tasks")) {
+    for (List<@Nullable Object> row :
+        connection.query(
+            "SELECT id FROM tenants UNION ALL SELECT id FROM projects UNION ALL SELECT id FROM tasks")) {
       long id = (Long) requireNonNull(row.getFirst());
       rowCountsById.merge(id - id % IDS_PER_TENANT, 1L, Long::sum);
     }

@@ -1,16 +1,18 @@
 package io.kindb.simulator.run;
-import io.kindb.simulator.run.TenantLedger.Tenant;
-import io.kindb.simulator.run.TenantLedger.State;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
-import java.util.List;
+
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
-import java.util.random.RandomGenerator;
+import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
-import io.kindb.catalog.SqlState;
-import io.kindb.runtime.Unit;
+import io.kindb.simulator.run.TenantLedger.State;
+import io.kindb.simulator.run.TenantLedger.Tenant;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
 /**
  * Creates and deletes subtrees that are too large for the history checker. One transaction inserts
  * a tenant with all its rows, across many partitions, so a tenant is either whole or absent. One
@@ -26,7 +28,11 @@ final class TenantWorkload {
   private final TenantLedger ledger;
   private final RunStatistics statistics;
 
-  TenantWorkload(SimulatedCluster cluster, FaultInjector faults, TenantLedger ledger, RunStatistics statistics) {
+  TenantWorkload(
+      SimulatedCluster cluster,
+      FaultInjector faults,
+      TenantLedger ledger,
+      RunStatistics statistics) {
     this.cluster = cluster;
     this.faults = faults;
     this.ledger = ledger;
@@ -57,7 +63,11 @@ final class TenantWorkload {
   }
 
   private Promise<Unit> createTenant(Client client) {
-    var tenant = new Tenant(ledger.getNextId(), random.nextInt(1, 12), random.nextInt(1, random.nextInt(12) == 0 ? 400 : 40));
+    var tenant =
+        new Tenant(
+            ledger.getNextId(),
+            random.nextInt(1, 12),
+            random.nextInt(1, random.nextInt(12) == 0 ? 400 : 40));
     String sql =
         """
         INSERT INTO tenants VALUES (%1$d);
@@ -87,25 +97,38 @@ final class TenantWorkload {
   private Promise<Unit> reinsertTenant(Client client, Tenant deleted) {
     String sql = "INSERT INTO tenants VALUES (%d)".formatted(deleted.id());
     return changeTenant(client, new Tenant(deleted.id(), 0, 0), sql, State.DELETED, State.PRESENT)
-        .then(result -> result.error() == null ? checkCount(client, deleted.formatTaskCountQuery(), 0) : Promise.done());
+        .then(
+            result ->
+                result.error() == null
+                    ? checkCount(client, deleted.formatTaskCountQuery(), 0)
+                    : Promise.done());
   }
 
-  /** The invoice is three levels below the tenant, so only the ancestor check (I10) orders the two. */
+  /**
+   * The invoice is three levels below the tenant, so only the ancestor check (I10) orders the two.
+   */
   private Promise<Unit> raceInvoiceWithDelete(Client client, Tenant tenant) {
     var invoice = new Promise<SqlResult>();
-    cluster.getSimulation().schedule(random.nextInt(MAX_INVOICE_DELAY_MILLIS), () -> insertInvoice(tenant).forwardTo(invoice));
+    cluster
+        .getSimulation()
+        .schedule(
+            random.nextInt(MAX_INVOICE_DELAY_MILLIS),
+            () -> insertInvoice(tenant).forwardTo(invoice));
     return Promise.all(List.of(client.execute(formatDelete(tenant)), invoice))
         .map(
             results -> {
               for (SqlResult result : results) {
-                if (!result.isTransientFailure() && result.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION) {
+                if (!result.isTransientFailure()
+                    && result.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION) {
                   result.requireSuccess();
                 }
               }
               boolean isDeleted = results.getFirst().error() == null;
               boolean isInvoiced = results.getLast().error() == null;
-              checkInvariant(!(isDeleted && isInvoiced), "%s was both deleted and invoiced", tenant);
-              ledger.setState(tenant, isDeleted ? State.DELETED : isInvoiced ? State.INVOICED : State.UNKNOWN);
+              checkInvariant(
+                  !(isDeleted && isInvoiced), "%s was both deleted and invoiced", tenant);
+              ledger.setState(
+                  tenant, isDeleted ? State.DELETED : isInvoiced ? State.INVOICED : State.UNKNOWN);
               return Unit.VALUE;
             });
   }
@@ -113,11 +136,14 @@ final class TenantWorkload {
   private Promise<SqlResult> insertInvoice(Tenant tenant) {
     SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
     int taskId = tenant.id() + random.nextInt(tenant.taskCount());
-    return connection.execute("INSERT INTO invoices VALUES (%d, %d)".formatted(tenant.id(), taskId)).andFinally(connection::close);
+    return connection
+        .execute("INSERT INTO invoices VALUES (%d, %d)".formatted(tenant.id(), taskId))
+        .andFinally(connection::close);
   }
 
   /** Some faults are aimed at these commits and cascades, which random faults rarely interrupt. */
-  private Promise<SqlResult> changeTenant(Client client, Tenant tenant, String sql, State before, State after) {
+  private Promise<SqlResult> changeTenant(
+      Client client, Tenant tenant, String sql, State before, State after) {
     if (random.nextInt(10) == 0) {
       faults.scheduleImminentFault();
     }
@@ -142,7 +168,8 @@ final class TenantWorkload {
   private static Promise<Unit> checkChildren(Client client, Tenant tenant) {
     return checkCount(
         client,
-        "SELECT count(*) FROM projects JOIN tasks ON project_id = projects.id WHERE tenant_id = " + tenant.id(),
+        "SELECT count(*) FROM projects JOIN tasks ON project_id = projects.id WHERE tenant_id = "
+            + tenant.id(),
         tenant.taskCount());
   }
 
@@ -153,7 +180,10 @@ final class TenantWorkload {
             result -> {
               checkInvariant(
                   result.requireSuccess().rows().equals(List.of(List.of(expectedCount))),
-                  "%s returned %s instead of %d", sql, result.rows(), expectedCount);
+                  "%s returned %s instead of %d",
+                  sql,
+                  result.rows(),
+                  expectedCount);
               return Unit.VALUE;
             });
   }
