@@ -51,3 +51,10 @@ acknowledged in 11 to 15, at 3, 48 and 300 nodes alike. The simulator charges no
 One test was wrong at first. It withheld the catalog from a node by blocking the link from the
 metadata leader, which also led the row's partition, and got a correct 40003. It now uses a row whose
 partition has another leader.
+
+## An open transaction carried a cascade across an action change
+
+A transaction survives a schema change if the tables that it wrote are unchanged, and a foreign key's action is not part of
+its table. One simulator seed in a hundred found the consequence once transactions got longer: a block expanded a delete
+under CASCADE, the action became SET NULL and was acknowledged, and the commit then removed the child. A transaction now
+gets 40001 if a foreign key of a table that it wrote has changed, or if it holds a delete and any foreign key has.

@@ -2,6 +2,8 @@ package io.kindb.integrity.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -38,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each attempt uses the node's newest catalog version, so an idle transaction never delays a
  * schema change. The transaction survives a change unless a table that it has written was altered,
- * or under REPEATABLE READ a table that it goes on to read.
+ * or under REPEATABLE READ a table that it goes on to read, or it deletes and a foreign key
+ * changed.
  */
 final class TransactionState {
   private static final int MAX_LEASES_PER_STATEMENT = 16;
@@ -131,6 +134,7 @@ final class TransactionState {
           .map(RowDelta::table)
           .distinct()
           .forEach(table -> checkUnchanged(table, schema));
+      checkCascadesUnchanged(previous, schema);
     }
     bufferSchema = schema;
     if (repeatableSnapshot != null && !repeatableSnapshot.isCertain()) {
@@ -138,15 +142,33 @@ final class TransactionState {
     }
   }
 
-  /** Throws SQLSTATE 40001 unless {@code schema} has the same definition of {@code table}. */
+  /**
+   * Throws SQLSTATE 40001 unless {@code schema} has the same definition of {@code table}. That
+   * includes its foreign keys, since their actions may have produced the buffered writes.
+   */
   static void checkUnchanged(TableSchema table, Schema schema) {
     TableSchema current = schema.findTable(table.getId());
     if (current == null
         || !Arrays.equals(
-            TABLE_CODEC.encode(table.getTable()), TABLE_CODEC.encode(current.getTable()))) {
+            TABLE_CODEC.encode(table.getTable()), TABLE_CODEC.encode(current.getTable()))
+        || !listForeignKeys(table).equals(listForeignKeys(current))) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "table \"%s\" was altered during the transaction".formatted(table.getTable().name()));
+    }
+  }
+
+  private static List<ForeignKey> listForeignKeys(TableSchema table) {
+    return table.getParentEdges().stream().map(Edge::getForeignKey).toList();
+  }
+
+  /** A buffered delete must not cascade by other rules than those that its statement ran under. */
+  private void checkCascadesUnchanged(Schema previous, Schema schema) {
+    if (!buffer.getTombstoneTableIds().isEmpty()
+        && !previous.getCatalog().foreignKeys().equals(schema.getCatalog().foreignKeys())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a foreign key was changed during a transaction that deletes rows");
     }
   }
 
