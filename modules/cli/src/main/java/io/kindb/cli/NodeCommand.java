@@ -43,7 +43,8 @@ final class NodeCommand extends Subcommand {
   @Option(
       names = "--port",
       paramLabel = "P",
-      description = "SQL port. Peers connect to P + 1000. Default: ${DEFAULT-VALUE}.")
+      description =
+          "SQL port. Peers connect to P + 1000; HTTP is on P + 2000. Default: ${DEFAULT-VALUE}.")
   int port = Arguments.DEFAULT_PORT;
 
   @Option(
@@ -78,7 +79,7 @@ final class NodeCommand extends Subcommand {
   @Option(
       names = "--tls-cert-file",
       paramLabel = "FILE",
-      description = "PEM certificate chain that enables TLS for clients.")
+      description = "PEM certificate chain that enables TLS for SQL clients and HTTP.")
   @Nullable Path certificateFile;
 
   @Option(

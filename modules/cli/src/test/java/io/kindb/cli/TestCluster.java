@@ -143,7 +143,8 @@ final class TestCluster {
   private static boolean areNodePortsFree(int port) {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (var _ = new ServerSocket(port, 1, loopback);
-        var _ = new ServerSocket(new NodeAddress("", port).getPeerPort(), 1, loopback)) {
+        var _ = new ServerSocket(new NodeAddress("", port).getPeerPort(), 1, loopback);
+        var _ = new ServerSocket(new NodeAddress("", port).getAdminPort(), 1, loopback)) {
       return true;
     } catch (IOException _) {
       return false;

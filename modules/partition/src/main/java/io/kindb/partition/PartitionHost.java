@@ -13,6 +13,7 @@ import io.kindb.partition.leader.TransactionResolver;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.partition.state.PartitionState;
@@ -26,6 +27,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +91,8 @@ public final class PartitionHost implements StateMachine.Factory {
                 services.cascadeExecutor,
                 this::listStaleEntryQueues,
                 limits.historyBytes / STALE_ENTRY_BYTES),
-            new OutcomeHorizon());
+            new OutcomeHorizon(),
+            new LongAdder());
     startTimestamp = runtime.getClock().nextTimestamp();
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
     loop.getMessenger()
@@ -112,6 +115,19 @@ public final class PartitionHost implements StateMachine.Factory {
         states.stream().mapToInt(state -> state.getTombstones().size()).sum(),
         states.stream().mapToInt(state -> state.getOutcomes().getCount()).sum(),
         states.stream().mapToInt(state -> state.getStaleEntryKeys().size()).sum());
+  }
+
+  /** Returns the requests that a fence has refused for their catalog version (I13). */
+  public long getFenceRefusalCount() {
+    return context.fenceRefusalCount().sum();
+  }
+
+  /** Lists the deleted rows with an unfinished cascade, on followers as well as leaders. */
+  public List<Tombstone> listRootTombstones() {
+    return replicasById.values().stream()
+        .flatMap(replica -> replica.getState().getTombstones().stream())
+        .filter(tombstone -> tombstone.depth() == 0)
+        .toList();
   }
 
   LoopContext getContext() {

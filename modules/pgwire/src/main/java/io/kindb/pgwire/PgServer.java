@@ -104,6 +104,10 @@ public final class PgServer implements AutoCloseable {
   }
 
   /** Stops listening and closes all connections, which rolls back their transactions. */
+  public int getConnectionCount() {
+    return clients.size();
+  }
+
   @Override
   public void close() {
     listeners.close().awaitUninterruptibly();

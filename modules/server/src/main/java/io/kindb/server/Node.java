@@ -120,6 +120,10 @@ public final class Node implements AutoCloseable {
     return partitionHosts.get(loop.getIndex());
   }
 
+  public NodeMonitor createMonitor() {
+    return new NodeMonitor(control, gateways, partitionHosts);
+  }
+
   /** Passes every leadership to another node, so that a shutdown causes no election. On loop 0. */
   public Promise<Unit> handOverLeaderships() {
     ReplicationNode opened = replication;

@@ -90,7 +90,7 @@ public final class LocalNode {
 
   /** Otherwise another program's answers could be taken for this node's. */
   void checkPortsAreFree() {
-    for (int port : List.of(address.port(), address.getPeerPort())) {
+    for (int port : List.of(address.port(), address.getPeerPort(), address.getAdminPort())) {
       if (!isPortFree(port)) {
         throw new CommandException(
             "port %d, which node %d needs, is in use; choose other ports with --port", port, index);

@@ -3,6 +3,7 @@ package io.kindb.control.node;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.ClusterInspector;
+import io.kindb.control.ClusterSettings;
 import io.kindb.control.ControlOptions;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.image.Assignment;
@@ -95,6 +96,11 @@ public final class ControlNode {
   /** Returns the schema changer of the gateway's loop. */
   public SchemaChanger getSchemaChanger(Gateway gateway) {
     return new JobSubmitter(gateway, fetcher, getClient(gateway.loop()));
+  }
+
+  /** Returns the newest settings that this node knows. The node must have joined. */
+  public ClusterSettings getSettings() {
+    return store.getTopology().settings();
   }
 
   public ClusterInspector getInspector(EventLoop loop) {

@@ -12,7 +12,6 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.ByteReader;
-import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
 import java.util.List;
@@ -61,10 +60,8 @@ public final class CascadeLister {
                 columnId ->
                     ValueCodec.readValue(reader, table.columns().get(columnId).type().dataType()))
             .toList();
-    long ageMicros =
-        (gateway.clock().nextTimestamp() - tombstone.cascadeId().timestamp())
-            >> HybridClock.LOGICAL_BITS;
+    long ageMillis = tombstone.computeAgeMillis(gateway.clock().nextTimestamp());
     return new RunningCascade(
-        table, keyValues, tombstone.catalogVersion(), ageMicros / 1000, status.rowCount());
+        table, keyValues, tombstone.catalogVersion(), ageMillis, status.rowCount());
   }
 }

@@ -33,11 +33,13 @@ final class FenceKeeper {
     long nodeVersion = leadership.context.schemas().getLatestVersion();
     if (tag.version() > nodeVersion) {
       leadership.context.catalogRefresher().accept(tag.version());
+      leadership.context.fenceRefusalCount().increment();
       return new PartitionResponse.PartitionBehind();
     }
     // A version exists only after the one two below it has been retired everywhere.
     minimumVersion = Math.max(minimumVersion, nodeVersion - 1);
     if (tag.version() < minimumVersion) {
+      leadership.context.fenceRefusalCount().increment();
       return new PartitionResponse.SenderBehind(minimumVersion);
     }
     if (tag.version() > fence.installedVersion()) {

@@ -5,6 +5,7 @@ import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 
 /**
@@ -24,4 +25,5 @@ public record LoopContext(
     PinRegistry pins,
     StepScheduler stepScheduler,
     StaleEntryCollector staleEntryCollector,
-    OutcomeHorizon outcomeHorizon) {}
+    OutcomeHorizon outcomeHorizon,
+    LongAdder fenceRefusalCount) {}

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.HybridClock;
 import java.util.List;
 
 /**
@@ -25,4 +26,9 @@ public record Tombstone(
 
   /** The entries that reference the deleted row through one foreign key. */
   public record ChildRange(int foreignKeyId, byte[] prefix) {}
+
+  /** Returns the time from the start of the deleting transaction to {@code timestamp}. */
+  public long computeAgeMillis(long timestamp) {
+    return ((timestamp - cascadeId.timestamp()) >> HybridClock.LOGICAL_BITS) / 1000;
+  }
 }

@@ -11,11 +11,14 @@ import io.kindb.runtime.netty.NettyRuntime;
 import io.kindb.runtime.netty.RuntimeOptions;
 import io.kindb.server.Node;
 import io.kindb.server.NodeOptions;
+import io.kindb.server.admin.AdminServer;
+import io.kindb.server.admin.StatusSource;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.storage.Storage;
 import io.kindb.storage.rocksdb.RocksStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +37,9 @@ final class Server implements AutoCloseable {
   private final Node node;
   private final CompletableFuture<Node.Exit> exit = new CompletableFuture<>();
   private @Nullable PgServer sqlServer;
+  private @Nullable AdminServer adminServer;
   private volatile boolean acceptingSessions;
+  private volatile boolean draining;
 
   /** Opens the store. Nothing runs until {@link #start}. */
   Server(ServerOptions options, DataDirectory directory, Consumer<Throwable> fatalErrorHandler) {
@@ -71,11 +76,12 @@ final class Server implements AutoCloseable {
     node.getExit().onValue(exit::complete);
   }
 
-  /** Binds both ports, then starts to join the cluster. */
+  /** Binds the ports, then starts to join the cluster. */
   void start() {
     runtime.start();
-    listenForClients();
+    PgServer clients = listenForClients();
     runtime.listen(options.listenAddress());
+    listenForOperators(clients);
     LOGGER.info(
         "listening on {} as {} with {}",
         options.listenAddress().getHostAddress(),
@@ -90,6 +96,7 @@ final class Server implements AutoCloseable {
 
   /** Lets running statements and transactions finish, then hands over all leaderships. */
   void drain() {
+    draining = true;
     if (sqlServer != null) {
       sqlServer.drain(DRAIN_TIMEOUT_MILLIS);
     }
@@ -100,6 +107,9 @@ final class Server implements AutoCloseable {
 
   @Override
   public void close() {
+    if (adminServer != null) {
+      adminServer.close();
+    }
     if (sqlServer != null) {
       sqlServer.close();
     }
@@ -108,7 +118,7 @@ final class Server implements AutoCloseable {
     storage.close();
   }
 
-  private void listenForClients() {
+  private PgServer listenForClients() {
     String password = options.credentials().password();
     var sqlOptions =
         new PgServerOptions(
@@ -130,6 +140,23 @@ final class Server implements AutoCloseable {
               .formatted(options.listenAddress().getHostAddress(), port, exception.getMessage()),
           new IOException(exception));
     }
+    return sqlServer;
+  }
+
+  private void listenForOperators(PgServer clients) {
+    var source =
+        new StatusSource(
+            runtime,
+            node.createMonitor(),
+            () -> acceptingSessions && !draining,
+            clients::getConnectionCount);
+    adminServer =
+        new AdminServer(
+            new InetSocketAddress(
+                options.listenAddress(), options.advertisedAddress().getAdminPort()),
+            options.credentials().password(),
+            options.tlsFiles(),
+            source);
   }
 
   private SessionFactory getSessionFactory(EventLoop loop) {

@@ -7,9 +7,7 @@ import static io.kindb.sql.type.SqlType.INTEGER;
 import static io.kindb.sql.type.SqlType.INTEGER_ARRAY;
 import static io.kindb.sql.type.SqlType.TEXT;
 
-import io.kindb.catalog.Column;
 import io.kindb.catalog.Sequence;
-import io.kindb.catalog.Table;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.control.SchemaChangeStatus;
@@ -18,8 +16,6 @@ import io.kindb.integrity.audit.Finding;
 import io.kindb.integrity.cascade.RunningCascade;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.EvaluationContext;
-import io.kindb.sql.type.SqlType;
-import io.kindb.sql.type.TypeCodec;
 import io.kindb.txn.sequence.SequenceCounter;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -74,7 +70,7 @@ final class ClusterViews {
     return new RelationDefinition<CascadeRow>(
             Namespace.KINDB, "cascades", ClusterViews::listCascades)
         .addColumn("table_name", TEXT, row -> row.cascade().table().name())
-        .addColumn("key", TEXT, ClusterViews::formatKey)
+        .addColumn("key", TEXT, row -> CascadeKeys.formatKey(row.cascade(), row.timeZone()))
         .addColumn("catalog_version", BIGINT, row -> row.cascade().catalogVersion())
         .addColumn("age_ms", BIGINT, row -> row.cascade().ageMillis())
         .addColumn("rows_done", BIGINT, row -> row.cascade().rowCount());
@@ -147,18 +143,5 @@ final class ClusterViews {
                 cascades.stream()
                     .map(cascade -> new CascadeRow(cascade, context.getTimeZone()))
                     .toList());
-  }
-
-  /** Formats the deleted row's key as its values in parentheses. */
-  private static String formatKey(CascadeRow row) {
-    Table table = row.cascade().table();
-    List<String> values = new ArrayList<>();
-    for (int index = 0; index < row.cascade().keyValues().size(); index++) {
-      Column column = table.columns().get(table.primaryKeyColumnIds().get(index));
-      values.add(
-          TypeCodec.of(SqlType.of(column.type().dataType()))
-              .formatText(row.cascade().keyValues().get(index), row.timeZone()));
-    }
-    return "(" + String.join(", ", values) + ")";
   }
 }

@@ -1,0 +1,143 @@
+package io.kindb.cli;
+
+import static io.kindb.cli.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.NodeAddress;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The HTTP port of real nodes. It needs chromium. */
+@Timeout(300)
+class AdminPortTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE "<b>links</b>" (id integer PRIMARY KEY,
+        parent_id integer CONSTRAINT "<i>parent</i>" REFERENCES "<b>links</b>" ON DELETE CASCADE);
+      INSERT INTO "<b>links</b>" SELECT i, nullif(i - 1, 0) FROM generate_series(1, 10000) i;
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void reportsSchemaCascadesAndFailedNode() throws Exception {
+    var cluster = new TestCluster(directory.resolve("cluster"));
+    cluster.start();
+    try {
+      NodeAddress address = cluster.getAddress(0);
+      cluster.execute(SCHEMA);
+      assertThat(fetchPath(address, "/ready", "").statusCode()).isEqualTo(200);
+      assertThat(renderStatusPage(address))
+          .contains(address.toString(), "&lt;b&gt;links&lt;/b&gt;", "&lt;i&gt;parent&lt;/i&gt;")
+          .doesNotContain("<b>", "<i>");
+      assertThat(readMetric(address, "kindb_cluster_under_replicated_partitions")).isZero();
+
+      cluster.execute("SET cascade_wait = 0; DELETE FROM \"<b>links</b>\" WHERE id = 1");
+      waitUntil(() -> readMetric(address, "kindb_oldest_cascade_age_seconds") > 0);
+      waitUntil(() -> fetchPath(address, "/status.json", "").body().contains("\"key\":\"(1)\""));
+
+      cluster.getNode(2).kill();
+      waitUntil(() -> readMetric(address, "kindb_cluster_under_replicated_partitions") == 16);
+      assertThat(readMetric(address, "kindb_cluster_nodes{state=\"unreachable\"}")).isOne();
+    } finally {
+      cluster.stop();
+    }
+  }
+
+  @Test
+  void needsPasswordExceptForProbes() throws Exception {
+    var address = new NodeAddress("127.0.0.1", TestCluster.findFreePorts());
+    Path log = directory.resolve("node.log");
+    var builder =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            Main.class.getName(),
+            "node",
+            "--data-dir=" + directory.resolve("node"),
+            "--port=" + address.port(),
+            "--memory=512M",
+            "--loops=1");
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put("KINDB_PASSWORD", "s3cret:word");
+    Process node = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    try {
+      waitUntil(() -> Files.readString(log).contains("listening on") || !node.isAlive());
+
+      assertThat(fetchPath(address, "/health", "").statusCode()).isEqualTo(200);
+      assertThat(fetchPath(address, "/ready", "").statusCode()).as("not joined").isEqualTo(503);
+      for (String path : List.of("/", "/metrics", "/status.json", "/health/../metrics")) {
+        assertThat(fetchPath(address, path, "").statusCode()).isEqualTo(401);
+        assertThat(fetchPath(address, path, "s3cret").statusCode()).isEqualTo(401);
+      }
+      assertThat(fetchPath(address, "/metrics", "s3cret:word").body())
+          .contains("kindb_ready 0.0", "kindb_fence_refusals_total 0.0");
+      assertThat(fetchPath(address, "/absent", "s3cret:word").statusCode()).isEqualTo(404);
+      assertThat(log).content().doesNotContain("s3cret");
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+  }
+
+  /** Returns the page's DOM after its scripts have run. */
+  private String renderStatusPage(NodeAddress address) throws IOException, InterruptedException {
+    var command =
+        new ArrayList<>(
+            List.of(
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + directory.resolve("browser"),
+                "--virtual-time-budget=1000",
+                "--dump-dom",
+                createUri(address, "/").toString()));
+    if (System.getProperty("user.name").equals("root")) {
+      command.add("--no-sandbox");
+    }
+    return Programs.runProgram(command);
+  }
+
+  /** Returns NaN if the metric is absent. */
+  private static double readMetric(NodeAddress address, String name)
+      throws IOException, InterruptedException {
+    return fetchPath(address, "/metrics", "")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .findFirst()
+        .orElse(Double.NaN);
+  }
+
+  private static HttpResponse<String> fetchPath(NodeAddress address, String path, String password)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request = HttpRequest.newBuilder(createUri(address, path));
+    if (!password.isEmpty()) {
+      byte[] credentials = ("kindb:" + password).getBytes(StandardCharsets.UTF_8);
+      request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
+    }
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private static URI createUri(NodeAddress address, String path) {
+    return URI.create("http://%s:%d%s".formatted(address.host(), address.getAdminPort(), path));
+  }
+}

@@ -1,0 +1,69 @@
+package io.kindb.server;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.control.ClusterInspector;
+import io.kindb.control.PartitionStatus;
+import io.kindb.control.node.ControlNode;
+import io.kindb.integrity.cascade.CascadeLister;
+import io.kindb.integrity.cascade.RunningCascade;
+import io.kindb.partition.PartitionHost;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.Gateway;
+import java.util.List;
+
+/** Reports the state of a node and its cluster. It works only on request. */
+public final class NodeMonitor {
+  /**
+   * The counters of one event loop.
+   *
+   * @param requestCount the requests that the loop's gateway has sent to partitions
+   * @param cascadeAgesMillis one for each unfinished cascade whose root has a replica on the loop
+   */
+  public record LoopStatistics(
+      long requestCount,
+      long fenceRefusalCount,
+      PartitionHost.Backlog backlog,
+      List<Long> cascadeAgesMillis) {}
+
+  private final ControlNode control;
+  private final List<Gateway> gateways;
+  private final List<PartitionHost> partitionHosts;
+
+  NodeMonitor(ControlNode control, List<Gateway> gateways, List<PartitionHost> partitionHosts) {
+    this.control = control;
+    this.gateways = gateways;
+    this.partitionHosts = partitionHosts;
+  }
+
+  /** Called on {@code loop}. */
+  public LoopStatistics collectStatistics(EventLoop loop) {
+    Gateway gateway = gateways.get(loop.getIndex());
+    PartitionHost host = partitionHosts.get(loop.getIndex());
+    long timestamp = gateway.clock().nextTimestamp();
+    return new LoopStatistics(
+        gateway.router().getRequestCount(),
+        host.getFenceRefusalCount(),
+        host.computeBacklog(),
+        host.listRootTombstones().stream().map(root -> root.computeAgeMillis(timestamp)).toList());
+  }
+
+  /** Asks every node. Called on {@code loop}, once the node serves SQL. */
+  public Promise<ClusterState> collectClusterState(EventLoop loop) {
+    ClusterInspector inspector = control.getInspector(loop);
+    Catalog catalog = gateways.get(loop.getIndex()).getLatestSchema().getCatalog();
+    int replicaCount = control.getSettings().replicaCount();
+    Promise<List<PartitionStatus>> partitionReport = inspector.listPartitions();
+    return inspector
+        .listNodes()
+        .then(
+            nodes ->
+                partitionReport.map(
+                    partitions -> new ClusterState(replicaCount, nodes, partitions, catalog)));
+  }
+
+  /** Asks every partition. Called on {@code loop}, once the node serves SQL. */
+  public Promise<List<RunningCascade>> listCascades(EventLoop loop) {
+    return CascadeLister.listCascades(gateways.get(loop.getIndex()));
+  }
+}

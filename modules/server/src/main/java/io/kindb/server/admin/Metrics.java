@@ -1,0 +1,149 @@
+package io.kindb.server.admin;
+
+import io.kindb.control.NodeStatus;
+import io.kindb.control.PartitionStatus;
+import io.kindb.server.ClusterState;
+import io.kindb.server.NodeMonitor.LoopStatistics;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryUsage;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** One scrape. A metric whose source does not answer is left out, and never reported as 0. */
+final class Metrics {
+  static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+
+  private Metrics() {}
+
+  static byte[] formatMetrics(StatusSource source) throws IOException {
+    var metrics = new Metrics();
+    metrics.addGauge("kindb_ready", "1 if the node accepts SQL.", source.isReady() ? 1 : 0);
+    metrics.addGauge(
+        "kindb_sql_connections", "Open client connections.", source.getConnectionCount());
+    metrics.addJvmMetrics();
+    source.collectStatistics().ifPresent(metrics::addLoopMetrics);
+    source
+        .collectClusterState()
+        .ifPresent(state -> metrics.addClusterMetrics(state, source.getNodeId()));
+    var output = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(output, metrics.snapshots.build());
+    return output.toByteArray();
+  }
+
+  private void addJvmMetrics() {
+    MemoryUsage heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+    addGauge("kindb_heap_used_bytes", "Used Java heap.", (double) heap.getUsed());
+    addGauge("kindb_heap_max_bytes", "Limit of the Java heap.", (double) heap.getMax());
+    addCounter(
+        "kindb_gc_seconds",
+        "Time spent in garbage collections.",
+        sumValues(
+                ManagementFactory.getGarbageCollectorMXBeans(),
+                GarbageCollectorMXBean::getCollectionTime)
+            / 1000);
+  }
+
+  private void addLoopMetrics(List<LoopStatistics> loops) {
+    addCounter(
+        "kindb_partition_requests",
+        "Requests that this node has sent to partitions.",
+        sumValues(loops, LoopStatistics::requestCount));
+    addCounter(
+        "kindb_fence_refusals",
+        "Requests that this node's partitions have refused for their catalog version.",
+        sumValues(loops, LoopStatistics::fenceRefusalCount));
+    List<Long> agesMillis =
+        loops.stream().flatMap(loop -> loop.cascadeAgesMillis().stream()).toList();
+    addGauge(
+        "kindb_cascades",
+        "Unfinished cascades whose deleted row has a replica on this node.",
+        agesMillis.size());
+    addGauge(
+        "kindb_oldest_cascade_age_seconds",
+        "Age of the oldest of those cascades, or 0.",
+        agesMillis.stream().reduce(0L, Math::max) / 1000.0);
+    addGauge(
+        "kindb_tombstones",
+        "Deleted rows with unfinished descendants, in this node's replicas.",
+        sumValues(loops, loop -> loop.backlog().tombstoneCount()));
+    addGauge(
+        "kindb_prepared_transactions",
+        "Undecided transactions in this node's replicas.",
+        sumValues(loops, loop -> loop.backlog().preparedCount()));
+    addGauge(
+        "kindb_stale_index_entries",
+        "Index entries that wait for removal, in this node's replicas.",
+        sumValues(loops, loop -> loop.backlog().staleEntryCount()));
+  }
+
+  private void addClusterMetrics(ClusterState state, int localNodeId) {
+    addGauge(
+        "kindb_catalog_version",
+        "This node's catalog version.",
+        (double) state.catalog().version());
+    for (NodeStatus node : state.nodes()) {
+      if (node.nodeId() == localNodeId) {
+        addGauge("kindb_replicas", "Partition replicas on this node.", node.replicaCount());
+        addGauge("kindb_leaders", "Partitions that this node leads.", node.leaderCount());
+      }
+    }
+    addStateCounts(
+        "kindb_cluster_nodes",
+        "The cluster's nodes, as seen from this one.",
+        List.of("live", "decommissioning", "unreachable"),
+        state.nodes().stream().map(NodeStatus::state).toList());
+    addStateCounts(
+        "kindb_cluster_partitions",
+        "The cluster's partitions, as seen from this node.",
+        List.of("ready", "moving", "unavailable"),
+        state.partitions().stream().map(PartitionStatus::state).toList());
+    addGauge(
+        "kindb_cluster_under_replicated_partitions",
+        "Partitions with fewer reachable replicas than configured.",
+        state.listUnderReplicatedIds().size());
+  }
+
+  private void addStateCounts(
+      String name, String help, List<String> possibleStates, List<String> states) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+    for (String state : possibleStates) {
+      gauge.dataPoint(createPoint(Labels.of("state", state), Collections.frequency(states, state)));
+    }
+    snapshots.metricSnapshot(gauge.build());
+  }
+
+  private void addGauge(String name, String help, double value) {
+    snapshots.metricSnapshot(
+        GaugeSnapshot.builder()
+            .name(name)
+            .help(help)
+            .dataPoint(createPoint(Labels.EMPTY, value))
+            .build());
+  }
+
+  /** The exposed name ends in {@code _total}. */
+  private void addCounter(String name, String help, double value) {
+    var point = CounterSnapshot.CounterDataPointSnapshot.builder().value(value).build();
+    snapshots.metricSnapshot(
+        CounterSnapshot.builder().name(name).help(help).dataPoint(point).build());
+  }
+
+  private static GaugeSnapshot.GaugeDataPointSnapshot createPoint(Labels labels, double value) {
+    return GaugeSnapshot.GaugeDataPointSnapshot.builder().labels(labels).value(value).build();
+  }
+
+  private static <T> double sumValues(List<T> items, ToLongFunction<T> value) {
+    return (double) items.stream().mapToLong(value).sum();
+  }
+}

@@ -1,0 +1,82 @@
+package io.kindb.server.admin;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.Table;
+import io.kindb.control.NodeStatus;
+import io.kindb.control.PartitionStatus;
+import io.kindb.integrity.cascade.RunningCascade;
+import io.kindb.server.ClusterState;
+import io.kindb.sql.ddl.CatalogConstraint;
+import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.system.CascadeKeys;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON that the status page draws.
+ *
+ * @param cascades the oldest ones first; null if a partition did not answer
+ */
+record StatusDocument(
+    int format,
+    int nodeId,
+    long catalogVersion,
+    List<NodeStatus> nodes,
+    List<PartitionStatus> partitions,
+    List<Integer> underReplicatedIds,
+    @Nullable List<Cascade> cascades,
+    List<String> tables,
+    List<Reference> foreignKeys) {
+  private static final int FORMAT = 1;
+
+  record Cascade(String table, String key, long catalogVersion, long ageMillis, long rowCount) {}
+
+  record Reference(
+      String name, String child, String parent, ReferentialAction onDelete, boolean validated) {}
+
+  static StatusDocument createDocument(
+      int nodeId, ClusterState state, @Nullable List<RunningCascade> cascades) {
+    return new StatusDocument(
+        FORMAT,
+        nodeId,
+        state.catalog().version(),
+        state.nodes(),
+        state.partitions(),
+        state.listUnderReplicatedIds(),
+        cascades == null ? null : describeCascades(cascades),
+        CatalogRelation.streamTables(state.catalog()).map(Table::name).toList(),
+        describeForeignKeys(state.catalog()));
+  }
+
+  private static List<Cascade> describeCascades(List<RunningCascade> cascades) {
+    return cascades.stream()
+        .sorted(Comparator.comparingLong(RunningCascade::ageMillis).reversed())
+        .map(
+            cascade ->
+                new Cascade(
+                    cascade.table().name(),
+                    CascadeKeys.formatKey(cascade, ZoneOffset.UTC),
+                    cascade.catalogVersion(),
+                    cascade.ageMillis(),
+                    cascade.rowCount()))
+        .toList();
+  }
+
+  private static List<Reference> describeForeignKeys(Catalog catalog) {
+    var references = new ArrayList<Reference>();
+    for (CatalogConstraint constraint : CatalogConstraint.streamConstraints(catalog).toList()) {
+      if (constraint
+          instanceof CatalogConstraint.OfForeignKey(Table child, ForeignKey key, Table parent)) {
+        references.add(
+            new Reference(
+                key.name(), child.name(), parent.name(), key.onDelete(), key.validated()));
+      }
+    }
+    return references;
+  }
+}

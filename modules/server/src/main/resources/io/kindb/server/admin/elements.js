@@ -1,0 +1,24 @@
+// Names and keys are users' text. They enter the page only as text nodes and attribute values.
+
+function fillElement(element, attributes, children) {
+  Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+  children.forEach((child) => element.append(child));
+  return element;
+}
+
+export function createElement(tag, attributes = {}, children = []) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes = {}, children = []) {
+  return fillElement(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
+}
+
+export function createTable(headings, rows) {
+  const createRow = (tag, cells) => createElement('tr', {}, cells.map((cell) => createElement(tag, {}, [cell])));
+  return createElement('table', {}, [createRow('th', headings), ...rows.map((cells) => createRow('td', cells))]);
+}
+
+export function createText(className, text) {
+  return createElement('span', { class: className }, [text]);
+}

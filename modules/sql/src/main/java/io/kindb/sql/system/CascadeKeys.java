@@ -1,0 +1,28 @@
+package io.kindb.sql.system;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.Table;
+import io.kindb.integrity.cascade.RunningCascade;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Formats the keys that identify running cascades. */
+public final class CascadeKeys {
+  private CascadeKeys() {}
+
+  /** Formats the deleted row's key as its values in parentheses. */
+  public static String formatKey(RunningCascade cascade, ZoneId timeZone) {
+    Table table = cascade.table();
+    List<String> values = new ArrayList<>();
+    for (int index = 0; index < cascade.keyValues().size(); index++) {
+      Column column = table.columns().get(table.primaryKeyColumnIds().get(index));
+      values.add(
+          TypeCodec.of(SqlType.of(column.type().dataType()))
+              .formatText(cascade.keyValues().get(index), timeZone));
+    }
+    return "(" + String.join(", ", values) + ")";
+  }
+}
