@@ -60,9 +60,9 @@ final class NodeMonitor {
     Heartbeat heartbeat = heartbeats.get(member.nodeId());
     long silenceMillis =
         clock.getAsLong() - (heartbeat == null ? startMillis : heartbeat.timeMillis());
-    // A late heartbeat must not keep a member active whose address another one has taken.
+    // A late heartbeat must not keep a member active whose address a newer one has taken.
     boolean isAddressTaken =
-        streamOthersAtAddress(member, topology).anyMatch(other -> isLive(other.nodeId()));
+        streamSuccessors(member, topology).anyMatch(other -> isLive(other.nodeId()));
     long timeoutMillis =
         isAddressTaken
             ? LIVENESS_TIMEOUT_MILLIS
@@ -78,24 +78,17 @@ final class NodeMonitor {
         member.nodeId(), heartbeat == null ? member.descriptor() : heartbeat.descriptor(), state);
   }
 
-  /** A dead node stays a member, so that it can return, unless another one has its address. */
+  /** A dead node stays a member, so that it can return, unless a newer one has its address. */
   private static boolean isUnneeded(Member member, Topology topology) {
     return switch (member.state()) {
       case ACTIVE -> false;
       case LEAVING -> true;
-      case DEAD ->
-          streamOthersAtAddress(member, topology)
-              .anyMatch(
-                  other ->
-                      other.nodeId() > member.nodeId() || other.state() == Member.State.ACTIVE);
+      case DEAD -> streamSuccessors(member, topology).findAny().isPresent();
     };
   }
 
-  private static Stream<Member> streamOthersAtAddress(Member member, Topology topology) {
-    return topology.members().values().stream()
-        .filter(
-            other ->
-                other.nodeId() != member.nodeId()
-                    && other.descriptor().address().equals(member.descriptor().address()));
+  private static Stream<Member> streamSuccessors(Member member, Topology topology) {
+    return topology.members().tailMap(member.nodeId() + 1).values().stream()
+        .filter(other -> other.descriptor().address().equals(member.descriptor().address()));
   }
 }

@@ -65,6 +65,7 @@ final class TopologyManager {
           var change = TopologyChange.create(null);
           if (topology.findMemberByStoreId(node.storeId()) == null) {
             change.members().add(new Member(topology.nextNodeId(), node, Member.State.ACTIVE));
+            monitor.recordHeartbeat(topology.nextNodeId(), node);
             for (Member member : topology.members().values()) {
               if (member.state() == Member.State.ACTIVE
                   && member.descriptor().address().equals(node.address())) {

@@ -33,6 +33,13 @@ class NodeMonitorTest {
     assertThat(collectChangedMembers()).containsExactly(REPLACED.withState(Member.State.DEAD));
   }
 
+  @Test
+  void lateHeartbeatOfReplacedNodeDoesNotAffectItsSuccessor() {
+    nowMillis += 10_000;
+    monitor.recordHeartbeat(REPLACED.nodeId(), REPLACED.descriptor());
+    assertThat(collectChangedMembers()).isEmpty();
+  }
+
   private List<Member> collectChangedMembers() {
     var members = new TreeMap<>(Map.of(REPLACED.nodeId(), REPLACED, SUCCESSOR.nodeId(), SUCCESSOR));
     var change = ImageDelta.TopologyChange.create(null);
