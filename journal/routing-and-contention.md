@@ -40,3 +40,10 @@ REPEATABLE READ and long scans need a timestamp after every acknowledged commit.
 for their clocks would cost one message per node, but is wrong under stale placement: two lagging replicas of the old
 configuration can both miss a commit of the new one. The gateway asks every partition's leader instead. That costs one
 request per partition, and needs all of them.
+
+## Leases against intents
+
+32 pgbench clients that each updated the 25 children of one of 40 parents reached 45 to 133 statements/s, with a p99 of
+9 s. A first attempt leased the rows that it knew to be contended, while a retry held intents on the others and waited for
+those. Each such deadlock lasted until a lease expired. An autocommit statement with several rows now takes no leases and
+relies on its retry, which queues at its smallest key: 1,119 and 1,723 statements/s in two runs, with a p99 below 160 ms.

@@ -133,7 +133,13 @@ final class StatementRun<T> {
     if (!hasWork) {
       return Promise.done();
     }
-    boolean canQueue = contendedRows.isEmpty() && !attempt.isRetryDisabled() && !isRepeatableRead();
+    // Leases on some of a statement's rows would deadlock with another's intents on all of them.
+    boolean retriesWithIntents = kind == StatementKind.AUTOCOMMIT && writes.getWrites().size() > 1;
+    boolean canQueue =
+        !retriesWithIntents
+            && contendedRows.isEmpty()
+            && !attempt.isRetryDisabled()
+            && !isRepeatableRead();
     Promise<Unit> queued =
         canQueue ? state.leaseContendedRows(schema, writes.getWrites()) : Promise.done();
     return queued.then(_ -> getWriteAttempt(schema).execute(attempt, optimistic));
