@@ -1,0 +1,57 @@
+# The whole-cluster simulation
+
+## Problem
+
+KinDB has its own consensus, commit and cascade protocols. Scripted tests cover the interleavings that someone thought
+of. We needed a search for the others, and evidence that the search can find anything.
+
+## Design
+
+- **Many small histories.** The model has at most 25 rows, and a range of keys is retired after two unknown outcomes,
+  because each can double the checker's work. Large subtrees get a simpler check of their own: whole or absent.
+- **Rare paths are counted from outside.** A decorator on the simulated messenger sees every call that a node serves.
+  Decoding frames would have missed local calls, and counters would have put test code on the request path.
+- **Safeguards are removed from the source, not switched off.** A flag could be set in a released node. The script
+  first accepted any failing seed, and credited two mutations to a seed that failed without them. It now replays the seed.
+- **Speed needed no work.** A profile of 24 seeds was flat (3% in the top method). 500 seeds took 341 s of CPU,
+  JIT compilation included.
+
+## What the mutations showed
+
+12 of 17 were caught within 9 seeds. Five survived 60 seeds, and each pointed to a gap in the workload:
+
+| Survivor | Why | Added | Then caught by seed |
+|---|---|---|---|
+| Ancestor check | Deep chains are rare among 25 sparse rows | An insert three levels below a concurrent delete | 8 |
+| Tombstone blocks inserts | The model lets doomed rows linger | Inserting a deleted tenant again, then counting its old rows | 5 |
+| Leadership confirmation | A paused leader reads of the election in its queue; its clients' reads began before it | A suspension that also drops messages, and new reads at its end | 7 |
+| Uncertainty restart | Messages spread the clock faster than clients act | Skew, and a read through another node at the moment of an acknowledgement | 1 |
+| Retention of commits | Few outages outlasted the 5 to 10 s retention | Two nodes down for 10 to 20 s | 193 |
+
+## What the seeds found
+
+Of the first 60 seeds one failed: an UPDATE reported 23503 from two different points in time. It now reads its row again
+before it reports a violation. Two later failures were the model's: a transaction's intermediate references need no parent
+at commit.
+
+A review of the model for leniency found that a transaction could take effect anywhere between BEGIN and COMMIT, that
+only one in ten committed, and that a rolled-back constraint change needed no cause. The first two hid real faults.
+After tightening them, and adding wide transactions, long faults and late duplicates:
+
+| Failure | Fix |
+|---|---|
+| A delete in a transaction ignored RESTRICT on a row that it also cascaded to | It is refused. The first reaction, to relax the model because no orphan results, was wrong: the docs promise a refusal |
+| A transaction expanded a delete under SET NULL, and committed after the action became CASCADE | 40001 |
+| A snapshot moved its timestamp and kept its old pin: a wrong total, in 1 of 6,000 seeds | Fixed in `txn.read` |
+| A late heartbeat made a replaced node active, delaying its repair by 300 s | A live successor at its address keeps it dead |
+| That rule, written symmetrically, let the heartbeat kill the successor | Only a newer member supersedes |
+| A late join request admitted a removed store, whose moves blocked the rebalancer | The leader asks the node before admitting it |
+| A replaced member stayed listed after its successor was decommissioned | Both leave |
+
+The last two also showed that the final check was wrong to require every member to be live: a lost store may stay listed.
+It now requires that every running node is live and that they hold exactly three replicas of each partition.
+
+## What the model still accepts
+
+A doomed row may appear among the children of any parent. A 40001 needs no cause. An error inside a transaction block is
+not checked against the state, only that the block has no effect.
