@@ -43,17 +43,23 @@ final class DoomCheck {
     this.scope = scope;
   }
 
-  /** Fails with {@code violation}, or with a {@link RetryException} if {@code row} is doomed. */
+  /**
+   * Fails with {@code violation}, or with a {@link RetryException} if {@code row} is doomed. A
+   * cascade that ends during the walk leaves no tombstone, so the row is read again afterwards.
+   */
   Promise<Unit> failUnlessDoomed(TableSchema table, Row row, SqlException violation) {
     AncestorGraph graph = createGraph();
     List<Node> parents = graph.addAncestors(table, row);
+    if (parents.isEmpty()) {
+      return Promise.failed(violation);
+    }
     return graph
         .load()
         .then(
-            _ ->
-                Promise.failed(
-                    Objects.<RuntimeException>requireNonNullElse(
-                        findDoom(parents).retry, violation)));
+            _ -> {
+              RetryException retry = findDoom(parents).retry;
+              return retry == null ? failUnlessChanged(table, row, violation) : Promise.failed(retry);
+            });
   }
 
   /**
@@ -104,6 +110,19 @@ final class DoomCheck {
                     .filter(index -> !findDoom(parentsByRow.get(index)).hasTombstone())
                     .mapToObj(rows::get)
                     .toList());
+  }
+
+  private Promise<Unit> failUnlessChanged(TableSchema table, Row row, SqlException violation) {
+    return scope
+        .keys()
+        .getRows(List.of(row.key()))
+        .then(
+            storedRows -> {
+              byte[] value = storedRows.getFirst().value();
+              boolean isUnchanged =
+                  value != null && table.getRowCodec().decodeRow(row.key(), value).keyStamp() == row.keyStamp();
+              return Promise.failed(isUnchanged ? violation : new RetryException(Reason.CHECK_CONFLICT));
+            });
   }
 
   private RuntimeException createRefusal(

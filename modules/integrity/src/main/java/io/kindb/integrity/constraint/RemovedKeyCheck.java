@@ -23,6 +23,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -62,11 +64,55 @@ final class RemovedKeyCheck {
   }
 
   Promise<Unit> checkKeys() {
+    if (!removedKeys.isEmpty() && request.isCommit() && hasEscapedChild()) {
+      return Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT));
+    }
     if (removedKeys.isEmpty() || !request.isOptimistic()) {
       return Parallel.forEach(removedKeys, this::checkKey);
     }
     NavigableSet<byte[]> replacedEntries = collectReplacedEntries();
     return Parallel.forEach(removedKeys, key -> assumeNoChildren(key, replacedEntries));
+  }
+
+  /**
+   * Returns whether another transaction added a child after a delete was expanded, and a later
+   * statement of this one updated that child. Its entry is then accounted for, but the delete should
+   * have removed the row.
+   */
+  private boolean hasEscapedChild() {
+    var deletesByPrefix = new TreeMap<byte[], RowChange>(Bytes.ORDER);
+    for (RemovedKey key : removedKeys) {
+      if (key.behavior == DeleteBehavior.CASCADE && isDeleteOfCommittedKey(key)) {
+        deletesByPrefix.put(key.prefix, key.delta.change());
+      }
+    }
+    return !deletesByPrefix.isEmpty() && deltas.stream().anyMatch(delta -> isUpdatedAfterDelete(delta, deletesByPrefix));
+  }
+
+  private boolean isDeleteOfCommittedKey(RemovedKey key) {
+    RowChange change = key.delta.change();
+    RowChange earlier = scope.buffer().findChange(change.key(), change.position());
+    Row deletedRow = earlier == null ? null : earlier.row();
+    return change.kind() == Kind.REMOVE && !change.rekeyed() && (deletedRow == null || deletedRow.keyStamp() == key.row.keyStamp());
+  }
+
+  private boolean isUpdatedAfterDelete(RowDelta child, NavigableMap<byte[], RowChange> deletesByPrefix) {
+    Row oldRow = child.oldRow();
+    Row newRow = child.getNewRow();
+    if (oldRow == null || newRow == null || newRow.creationStamp() != oldRow.creationStamp()) {
+      return false;
+    }
+    for (Edge edge : child.table().getParentEdges()) {
+      byte[] entryKey = edge.getReverseIndex().computeEntryKey(oldRow);
+      var delete = entryKey == null ? null : deletesByPrefix.floorEntry(entryKey);
+      if (delete != null
+          && Bytes.startsWith(requireNonNull(entryKey), delete.getKey())
+          && child.change().statementNumber() > delete.getValue().statementNumber()
+          && scope.buffer().findChange(oldRow.key(), delete.getValue().position()) == null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The row was not read, but its key is the prefix of its children's entries. */
