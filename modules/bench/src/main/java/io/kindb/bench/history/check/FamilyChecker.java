@@ -29,6 +29,9 @@ final class FamilyChecker {
   private long lastReadStartMicros = Long.MIN_VALUE;
   private boolean hasViolation;
 
+/** Tells apart two exchanges that are equal to the microsecond. */
+private int invocationCount;
+
   FamilyChecker(Family family, RuleTimeline actionTimeline) {
     this.family = family;
     this.actionTimeline = actionTimeline;
@@ -83,7 +86,7 @@ final class FamilyChecker {
           || (response.hasUnknownOutcome() && exchange.request() instanceof FamilyRequest.Read)) {
         continue;
       }
-      var invocation = new Invocation(exchange, findLinkActions(exchange));
+      var invocation = new Invocation(invocationCount++, exchange, findLinkActions(exchange));
       events.add(new Event(response.startMicros(), false, invocation));
       if (!response.hasUnknownOutcome()) {
         events.add(new Event(response.endMicros(), true, invocation));

@@ -24,7 +24,7 @@ import java.util.Set;
  */
 final class Linearizer {
   /** An exchange, with the delete actions of links that it may follow. */
-  record Invocation(Exchange exchange, Set<DeleteAction> linkActions) {}
+  record Invocation(int id, Exchange exchange, Set<DeleteAction> linkActions) {}
 
   /** A state, and the open invocations that have taken effect in it. */
   private record Candidate(FamilyState state, Set<Invocation> applied) {}
