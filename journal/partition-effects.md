@@ -72,3 +72,6 @@ Reading that code for the same kind of fault found two more, neither seen in a t
 a dropped index, which have no before-images; dropping now makes earlier timestamps unreadable. And the snapshot's
 timestamp came from the gateway's clock, so after a pause it could be later than its catalog version's retirement; it is now
 the highest clock of the partitions that accepted the version.
+
+My first fix for the dropped keys made the whole *partition* unreadable at earlier timestamps. The differential run, whose 32
+workers drop tables all the time, then lost scans of unrelated tables to 40001. It is now tracked per relation.

@@ -2,6 +2,7 @@ package io.kindb.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.Row;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -55,11 +56,17 @@ class SnapshotReadTest extends PartitionTestBase {
   }
 
   @Test
-  void droppedRelationCannotBePinnedAtEarlierTimestamp() {
-    long inserted = commit(insertParent(ALONE, 1, 10));
-    partition.call(new PartitionRequest.DropRelations(new int[] {TestPartition.PARENTS}));
-    assertThat(partition.call(new PartitionRequest.Pin(7, inserted)))
-        .isEqualTo(new PartitionResponse.SnapshotUnavailable());
+  void dropMakesOnlyThatRelationUnreadableAtEarlierTimestamps() {
+    Row child = createRow(TestPartition.CHILDREN, 5, 1);
+    commit(insertParent(ALONE, 1, 10));
+    long inserted = commit(insertChild(ALONE, child));
+    partition.call(new PartitionRequest.DropRelations(new int[] {TestPartition.CHILDREN}));
+    partition.call(new PartitionRequest.Pin(7, inserted));
+    for (ReadTime time : List.of(createSnapshot(inserted), new ReadTime.Pinned(7))) {
+      assertThat(readValue(getParentKey(1), time)).isEqualTo(10L);
+      assertThat(partition.call(new PartitionRequest.GetRows(TAG, time, List.of(child.key()))))
+          .isEqualTo(new PartitionResponse.SnapshotUnavailable());
+    }
   }
 
   @Test

@@ -14,7 +14,6 @@ import io.kindb.txn.RetryException.Reason;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +57,9 @@ final class DoomCheck {
         .then(
             _ -> {
               RetryException retry = findDoom(parents).retry;
-              return retry == null ? failUnlessChanged(table, row, violation) : Promise.failed(retry);
+              return retry == null
+                  ? failUnlessChanged(table, row, violation)
+                  : Promise.failed(retry);
             });
   }
 
@@ -120,8 +121,11 @@ final class DoomCheck {
             storedRows -> {
               byte[] value = storedRows.getFirst().value();
               boolean isUnchanged =
-                  value != null && table.getRowCodec().decodeRow(row.key(), value).keyStamp() == row.keyStamp();
-              return Promise.failed(isUnchanged ? violation : new RetryException(Reason.CHECK_CONFLICT));
+                  value != null
+                      && table.getRowCodec().decodeRow(row.key(), value).keyStamp()
+                          == row.keyStamp();
+              return Promise.failed(
+                  isUnchanged ? violation : new RetryException(Reason.CHECK_CONFLICT));
             });
   }
 

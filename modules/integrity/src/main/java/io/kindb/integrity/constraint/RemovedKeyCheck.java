@@ -21,10 +21,10 @@ import io.kindb.txn.read.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.TreeMap;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +76,8 @@ final class RemovedKeyCheck {
 
   /**
    * Returns whether another transaction added a child after a delete was expanded, and a later
-   * statement of this one updated that child. Its entry is then accounted for, but the delete should
-   * have removed the row.
+   * statement of this one updated that child. Its entry is then accounted for, but the delete
+   * should have removed the row.
    */
   private boolean hasEscapedChild() {
     var deletesByPrefix = new TreeMap<byte[], RowChange>(Bytes.ORDER);
@@ -86,17 +86,21 @@ final class RemovedKeyCheck {
         deletesByPrefix.put(key.prefix, key.delta.change());
       }
     }
-    return !deletesByPrefix.isEmpty() && deltas.stream().anyMatch(delta -> isUpdatedAfterDelete(delta, deletesByPrefix));
+    return !deletesByPrefix.isEmpty()
+        && deltas.stream().anyMatch(delta -> isUpdatedAfterDelete(delta, deletesByPrefix));
   }
 
   private boolean isDeleteOfCommittedKey(RemovedKey key) {
     RowChange change = key.delta.change();
     RowChange earlier = scope.buffer().findChange(change.key(), change.position());
     Row deletedRow = earlier == null ? null : earlier.row();
-    return change.kind() == Kind.REMOVE && !change.rekeyed() && (deletedRow == null || deletedRow.keyStamp() == key.row.keyStamp());
+    return change.kind() == Kind.REMOVE
+        && !change.rekeyed()
+        && (deletedRow == null || deletedRow.keyStamp() == key.row.keyStamp());
   }
 
-  private boolean isUpdatedAfterDelete(RowDelta child, NavigableMap<byte[], RowChange> deletesByPrefix) {
+  private boolean isUpdatedAfterDelete(
+      RowDelta child, NavigableMap<byte[], RowChange> deletesByPrefix) {
     Row oldRow = child.oldRow();
     Row newRow = child.getNewRow();
     if (oldRow == null || newRow == null || newRow.creationStamp() != oldRow.creationStamp()) {

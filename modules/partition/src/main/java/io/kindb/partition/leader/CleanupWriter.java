@@ -1,5 +1,6 @@
 package io.kindb.partition.leader;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
@@ -9,7 +10,10 @@ import java.util.List;
 
 /** Merges the removals of entries and finished tombstones of one partition into few log entries. */
 final class CleanupWriter {
-  /** Longer runs of entries are deleted as a range, which makes earlier snapshots unreadable. */
+  /**
+   * Longer runs of entries are deleted as a range, which makes earlier snapshots of the index
+   * unreadable.
+   */
   private static final int MIN_RANGE_ENTRY_COUNT = 4_096;
 
   private static final int MAX_BATCH_KEY_COUNT = 256;
@@ -85,8 +89,8 @@ final class CleanupWriter {
     for (byte[] entryKey : cleanup.keys()) {
       leadership.recordEntryRemoval(entryKey, timestamp);
     }
-    if (!cleanup.ranges().isEmpty()) {
-      leadership.history.forbidReadsBefore(timestamp);
+    for (Effect.KeySpan range : cleanup.ranges()) {
+      leadership.history.recordBulkRemoval(Keys.getRelationId(range.startKey()), timestamp);
     }
     applied.complete(Unit.VALUE);
   }

@@ -128,7 +128,12 @@ public final class PartitionLeader {
     }
     // The dropped keys have no before-images, and a pin is not fenced.
     return replicate(drop)
-        .andFinally(() -> leadership.history.forbidReadsBefore(leadership.nextTimestamp()));
+        .andFinally(
+            () -> {
+              for (int relationId : relationIds) {
+                leadership.history.recordBulkRemoval(relationId, leadership.nextTimestamp());
+              }
+            });
   }
 
   private Promise<PartitionResponse> replicate(Effect effect) {

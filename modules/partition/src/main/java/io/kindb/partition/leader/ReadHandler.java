@@ -28,14 +28,7 @@ final class ReadHandler {
 
   Promise<PartitionResponse> read(PartitionRequest.Read request) {
     Function<SnapshotView, PartitionResponse> reader =
-        view ->
-            switch (request) {
-              case PartitionRequest.GetRows get ->
-                  view.getRows(get.keys(), key -> leadership.state.findTombstone(key) != null);
-              case PartitionRequest.ScanRows scan -> view.scanRows(scan);
-              case PartitionRequest.ProjectRows scan -> view.projectRows(scan);
-              case PartitionRequest.ScanEntries scan -> view.scanEntries(scan);
-            };
+        view -> view.answerRead(request, key -> leadership.state.findTombstone(key) != null);
     if (request.time() instanceof ReadTime.Snapshot(long timestamp, long observedClock)) {
       leadership.context.runtime().getClock().observeTimestamp(timestamp);
       long clock = observedClock == 0 ? leadership.nextTimestamp() : observedClock;
@@ -81,11 +74,7 @@ final class ReadHandler {
     if (refusal != null) {
       return Promise.of(refusal);
     }
-    if (timestamp < leadership.history.getOldestReadableTimestamp()) {
-      return mayAdvance
-          ? attemptRead(tag, leadership.nextTimestamp(), observedClock, true, reader)
-          : Promise.of(new PartitionResponse.SnapshotUnavailable());
-    }
+
     var view =
         SnapshotView.createView(
             leadership.storage,
@@ -93,7 +82,13 @@ final class ReadHandler {
             leadership.pendingWrites,
             timestamp,
             observedClock);
-    PartitionResponse response = reader.apply(view);
+    boolean retained = timestamp >= leadership.history.getOldestReadableTimestamp();
+    PartitionResponse response = retained ? reader.apply(view) : null;
+    if (response == null || view.isIncomplete()) {
+      return mayAdvance
+          ? attemptRead(tag, leadership.nextTimestamp(), observedClock, true, reader)
+          : Promise.of(new PartitionResponse.SnapshotUnavailable());
+    }
     if (!view.getBlockers().isEmpty()) {
       return Leadership.awaitReleases(view.getBlockers())
           .then(_ -> attemptRead(tag, timestamp, observedClock, mayAdvance, reader));

@@ -5,6 +5,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.storage.StorageSnapshot;
 import java.util.NavigableMap;
+import java.util.Set;
 
 /**
  * A partition's state at one timestamp. It outlives the leadership and the replica that pinned it.
@@ -15,6 +16,7 @@ public final class PinnedState {
   private final StorageSnapshot storage;
   private final NavigableMap<byte[], Change> changes;
 
+  private final Set<Integer> unreadableRelationIds;
   private final long timestamp;
 
   /** No write that voted by {@code timestamp} may be pending. */
@@ -23,16 +25,15 @@ public final class PinnedState {
     this.storage = storage;
     this.timestamp = timestamp;
     changes = history.copyChangesAfter(timestamp);
+    unreadableRelationIds = history.findUnreadableRelationIds(timestamp);
   }
 
   PartitionResponse answerRead(PartitionRequest.Read request) {
-    var view = new SnapshotView(storage, changes, NO_PENDING_WRITES, timestamp, timestamp);
-    return switch (request) {
-      case PartitionRequest.GetRows get -> view.getRows(get.keys(), _ -> false);
-      case PartitionRequest.ScanRows scan -> view.scanRows(scan);
-      case PartitionRequest.ProjectRows scan -> view.projectRows(scan);
-      case PartitionRequest.ScanEntries scan -> view.scanEntries(scan);
-    };
+    var view =
+        new SnapshotView(
+            storage, changes, unreadableRelationIds, NO_PENDING_WRITES, timestamp, timestamp);
+    PartitionResponse response = view.answerRead(request, _ -> false);
+    return view.isIncomplete() ? new PartitionResponse.SnapshotUnavailable() : response;
   }
 
   void close() {

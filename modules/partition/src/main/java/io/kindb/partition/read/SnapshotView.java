@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to read a partition at a timestamp. While it reads, it notes the pending writers that
  * it should have waited for and the versions that make it uncertain. Its results are valid only if
- * there are neither.
+ * there are neither and it is complete.
  */
 public final class SnapshotView {
   static final NavigableMap<byte[], Change> NO_CHANGES =
@@ -45,20 +46,24 @@ public final class SnapshotView {
 
   private final StorageReader storage;
   private final NavigableMap<byte[], Change> changes;
+  private final Set<Integer> unreadableRelationIds;
   private final PendingWrites pendingWrites;
   private final long timestamp;
   private final long observedClock;
   private final List<LockOwner> blockers = new ArrayList<>(0);
   private long restartTimestamp;
+  private boolean incomplete;
 
   SnapshotView(
       StorageReader storage,
       NavigableMap<byte[], Change> changes,
+      Set<Integer> unreadableRelationIds,
       PendingWrites pendingWrites,
       long timestamp,
       long observedClock) {
     this.storage = storage;
     this.changes = changes;
+    this.unreadableRelationIds = unreadableRelationIds;
     this.pendingWrites = pendingWrites;
     this.timestamp = timestamp;
     this.observedClock = observedClock;
@@ -71,11 +76,21 @@ public final class SnapshotView {
       long timestamp,
       long observedClock) {
     return new SnapshotView(
-        storage, history.getChangesAfter(timestamp), pendingWrites, timestamp, observedClock);
+        storage,
+        history.getChangesAfter(timestamp),
+        history.findUnreadableRelationIds(timestamp),
+        pendingWrites,
+        timestamp,
+        observedClock);
   }
 
   public long getTimestamp() {
     return timestamp;
+  }
+
+  /** Returns whether the read touched a relation whose state at the timestamp is lost. */
+  public boolean isIncomplete() {
+    return incomplete;
   }
 
   public List<LockOwner> getBlockers() {
@@ -87,7 +102,17 @@ public final class SnapshotView {
     return restartTimestamp;
   }
 
-  public PartitionResponse.Rows getRows(List<byte[]> keys, Predicate<byte[]> hasTombstone) {
+  public PartitionResponse answerRead(
+      PartitionRequest.Read request, Predicate<byte[]> hasTombstone) {
+    return switch (request) {
+      case PartitionRequest.GetRows get -> getRows(get.keys(), hasTombstone);
+      case PartitionRequest.ScanRows scan -> scanRows(scan);
+      case PartitionRequest.ProjectRows scan -> projectRows(scan);
+      case PartitionRequest.ScanEntries scan -> scanEntries(scan);
+    };
+  }
+
+  private PartitionResponse.Rows getRows(List<byte[]> keys, Predicate<byte[]> hasTombstone) {
     var values = new ArrayList<byte @Nullable []>(keys.size());
     var tombstoneIndexes = new IntArrayList();
     for (byte[] key : keys) {
@@ -101,14 +126,14 @@ public final class SnapshotView {
         timestamp, observedClock, values, tombstoneIndexes.toIntArray());
   }
 
-  public PartitionResponse.Page scanRows(PartitionRequest.ScanRows request) {
+  private PartitionResponse.Page scanRows(PartitionRequest.ScanRows request) {
     Batch batch =
         scanRange(request.startKey(), request.endKey(), request.descending(), request.limit());
     return new PartitionResponse.Page(
         timestamp, observedClock, batch.keys, batch.values, batch.hasMore);
   }
 
-  public PartitionResponse.Page projectRows(PartitionRequest.ProjectRows request) {
+  private PartitionResponse.Page projectRows(PartitionRequest.ProjectRows request) {
     PartitionResponse.Page page = scanRows(request.scan());
     if (page.keys().isEmpty()) {
       return page;
@@ -118,7 +143,7 @@ public final class SnapshotView {
         timestamp, observedClock, List.of(page.keys().getLast()), result, page.hasMore());
   }
 
-  public PartitionResponse.Page scanEntries(PartitionRequest.ScanEntries request) {
+  private PartitionResponse.Page scanEntries(PartitionRequest.ScanEntries request) {
     Batch batch =
         scanRange(request.startKey(), request.endKey(), request.descending(), request.limit());
     var page = new Batch();
@@ -142,7 +167,13 @@ public final class SnapshotView {
     pendingWrites.collectOwners(startKey, endKey, Math.max(timestamp, observedClock), blockers);
   }
 
+  private void checkReadable(byte[] key) {
+    incomplete |=
+        !unreadableRelationIds.isEmpty() && unreadableRelationIds.contains(Keys.getRelationId(key));
+  }
+
   private byte @Nullable [] getValue(byte[] key) {
+    checkReadable(key);
     if (!pendingWrites.isEmpty()) {
       collectBlockers(key, Bytes.computeSuccessor(key));
     }
@@ -154,6 +185,7 @@ public final class SnapshotView {
 
   /** Returns a batch that is empty only if the whole range is. */
   private Batch scanRange(byte[] startKey, byte[] endKey, boolean descending, int limit) {
+    checkReadable(startKey);
     byte[] start = startKey;
     byte[] end = endKey;
     while (Bytes.ORDER.compare(start, end) < 0) {

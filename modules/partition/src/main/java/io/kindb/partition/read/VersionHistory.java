@@ -1,8 +1,12 @@
 package io.kindb.partition.read;
 
 import io.kindb.runtime.Bytes;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,7 @@ public final class VersionHistory {
   private final HistoryBudget budget;
   private final TreeMap<byte[], Change> newestChanges = new TreeMap<>(Bytes.ORDER);
 
+  private final Map<Integer, Long> bulkRemovalTimestampsByRelationId = new HashMap<>();
   private long oldestReadableTimestamp;
   private long newestTimestamp;
 
@@ -48,9 +53,23 @@ public final class VersionHistory {
     recordRowChange(entryKey, ENTRY_VALUE, timestamp, Change.NEVER_UNCERTAIN);
   }
 
-  /** Records a change that has no before-images. */
-  public void forbidReadsBefore(long timestamp) {
-    oldestReadableTimestamp = Math.max(oldestReadableTimestamp, timestamp);
+  /** Records that keys of one relation were removed without before-images. */
+  public void recordBulkRemoval(int relationId, long timestamp) {
+    bulkRemovalTimestampsByRelationId.put(relationId, timestamp);
+  }
+
+  /** Returns the relations whose state at {@code timestamp} is lost. */
+  Set<Integer> findUnreadableRelationIds(long timestamp) {
+    if (bulkRemovalTimestampsByRelationId.isEmpty()) {
+      return Set.of();
+    }
+    bulkRemovalTimestampsByRelationId
+        .values()
+        .removeIf(removal -> removal <= oldestReadableTimestamp);
+    return bulkRemovalTimestampsByRelationId.entrySet().stream()
+        .filter(removal -> removal.getValue() > timestamp)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   /**
@@ -77,7 +96,7 @@ public final class VersionHistory {
 
   /** Forgets {@code change}, which is the oldest one of its key. */
   void evict(Change change) {
-    forbidReadsBefore(change.commitTimestamp);
+    oldestReadableTimestamp = Math.max(oldestReadableTimestamp, change.commitTimestamp);
     if (change.newer == null) {
       newestChanges.remove(change.key);
     } else {

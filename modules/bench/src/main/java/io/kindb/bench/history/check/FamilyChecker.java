@@ -29,8 +29,8 @@ final class FamilyChecker {
   private long lastReadStartMicros = Long.MIN_VALUE;
   private boolean hasViolation;
 
-/** Tells apart two exchanges that are equal to the microsecond. */
-private int invocationCount;
+  /** Tells apart two exchanges that are equal to the microsecond. */
+  private int invocationCount;
 
   FamilyChecker(Family family, RuleTimeline actionTimeline) {
     this.family = family;
