@@ -35,7 +35,7 @@ before it reports a violation. Two later failures were the model's: a transactio
 at commit.
 
 A review of the model for leniency found that a transaction could take effect anywhere between BEGIN and COMMIT, that
-only one in ten committed, and that a rolled-back constraint change needed no cause. The first two hid real faults.
+only one in ten committed, and that a rolled-back constraint change needed no cause. The first hid a real fault.
 After tightening them, and adding wide transactions, long faults and late duplicates:
 
 | Failure | Fix |

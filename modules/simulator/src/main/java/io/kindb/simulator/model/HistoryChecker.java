@@ -80,8 +80,12 @@ public final class HistoryChecker {
     while (!queue.isEmpty()) {
       Configuration configuration = queue.remove();
       if (configuration.linearizedCallIds.get(returned.id())) {
-        results.add(closeCall(configuration, returned));
-        continue;
+        Configuration closed = closeCall(configuration, returned);
+        results.add(closed);
+        // Other calls may also take effect between a delete and the end of its cascade.
+        if (closed.state.equals(configuration.state)) {
+          continue;
+        }
       }
       for (Call call : openCalls) {
         Configuration next = linearizeCall(configuration, call);

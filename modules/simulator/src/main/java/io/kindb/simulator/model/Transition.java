@@ -1,6 +1,7 @@
 package io.kindb.simulator.model;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -16,6 +17,7 @@ final class Transition {
   private final List<RowState> rows;
   private final int callId;
   private final Set<Integer> changingColumns;
+  private final Set<Integer> pendingInsertRows = new HashSet<>();
   private boolean inTransaction;
 
   private Transition(
@@ -66,6 +68,11 @@ final class Transition {
    */
   private boolean applyTransaction(List<Operation.Write> writes, Outcome outcome) {
     inTransaction = true;
+    for (Operation.Write write : writes) {
+      if (write instanceof Operation.Insert insert) {
+        pendingInsertRows.add(insert.row());
+      }
+    }
     return writes.stream().allMatch(write -> applyOperation(write, outcome)) && hasNoOrphans();
   }
 
@@ -87,6 +94,7 @@ final class Transition {
     if (rows.get(row).isLive()) {
       return false;
     }
+    pendingInsertRows.remove(row);
     rows.set(row, RowState.createLive(insert.tag()));
     return slots.allMatch(slot -> setReference(row, slot, insert.parents().get(slot), true));
   }
@@ -129,6 +137,7 @@ final class Transition {
         parent != NO_ROW
             && parent != row
             && rows.get(parent).isDoomed()
+            && !pendingInsertRows.contains(parent)
             && (joinsCascade || action == Action.SET_NULL);
     if (!acceptsDoomedParent) {
       rows.set(row, child.isLive() ? child.withReference(slot, parent, NO_ROW) : child);

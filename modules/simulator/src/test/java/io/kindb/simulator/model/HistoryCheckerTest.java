@@ -3,6 +3,7 @@ package io.kindb.simulator.model;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Table 1 references table 0, and table 2 references table 1. Row n is the only row of table n. */
@@ -48,6 +49,18 @@ class HistoryCheckerTest {
     recordCall(history, new Operation.ReadRow(2), new Outcome.NoRow());
     HistoryChecker.checkHistory(history);
     assertRejected(history, new Operation.ReadRow(1), new Outcome.NoRow());
+  }
+
+  @Test
+  void acceptsReadBetweenDeleteAndEndOfItsCascade() {
+    History history = createChain(Action.CASCADE);
+    Consumer<Outcome> delete = history.beginCall(new Operation.Delete(0));
+    recordCall(history, new Operation.ReadRow(0), new Outcome.NoRow());
+    Consumer<Outcome> read = history.beginCall(new Operation.ReadRow(2));
+    delete.accept(APPLIED);
+    read.accept(GRANDCHILD);
+    HistoryChecker.checkHistory(history);
+    assertRejected(history, new Operation.ReadRow(2), GRANDCHILD);
   }
 
   private static History createChain(Action lastAction) {
