@@ -43,6 +43,8 @@ After tightening them, and adding wide transactions, long faults and late duplic
 | A delete in a transaction ignored RESTRICT on a row that it also cascaded to | It is refused. The first reaction, to relax the model because no orphan results, was wrong: the docs promise a refusal |
 | A transaction expanded a delete under SET NULL, and committed after the action became CASCADE | 40001 |
 | A snapshot moved its timestamp and kept its old pin: a wrong total, in 1 of 6,000 seeds | Fixed in `txn.read` |
+| 23505 for a doomed row whose cascade ended during the check, or crossed an edge whose action was changing | The row is read again, and the check follows the previous action |
+| A child added after a transaction expanded its delete escaped through that transaction's UPDATE | 40001 |
 | A late heartbeat made a replaced node active, delaying its repair by 300 s | A live successor at its address keeps it dead |
 | That rule, written symmetrically, let the heartbeat kill the successor | Only a newer member supersedes |
 | A late join request admitted a removed store, whose moves blocked the rebalancer | The leader asks the node before admitting it |
@@ -51,7 +53,13 @@ After tightening them, and adding wide transactions, long faults and late duplic
 The last two also showed that the final check was wrong to require every member to be live: a lost store may stay listed.
 It now requires that every running node is live and that they hold exactly three replicas of each partition.
 
+Two failures were the checker's. It never tried a read between a delete and the end of its cascade unless that read had
+already returned, and it doomed a row whose parent the same transaction went on to insert.
+
 ## What the model still accepts
 
 A doomed row may appear among the children of any parent. A 40001 needs no cause. An error inside a transaction block is
 not checked against the state, only that the block has no effect.
+
+A UNIQUE value that a transaction inserts and deletes again is not locked, so another client can take it meanwhile and
+both commit. No duplicate is ever stored, but there is no linearization point, and the workload avoids the case.

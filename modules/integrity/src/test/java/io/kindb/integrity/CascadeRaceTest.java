@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.AcquireIntent;
 import io.kindb.partition.protocol.PartitionRequest.ApplySteps;
@@ -17,6 +18,7 @@ import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,38 @@ class CascadeRaceTest extends IntegrityTestBase {
     client.execute(insertRow("tasks", 111, 11));
     await(client.gateway.router().send(step.partitionId(), step.request()));
     assertThat(selectAll("tasks")).containsExactly("[111, 11, null]");
+  }
+
+  @Test
+  void doomedRowIsNoDuplicateWhenItsCascadeEndsDuringTheCheck() {
+    startTracker();
+    deleteWithoutCascade("workspaces", 1);
+    int projectsId = client.gateway.getLatestSchema().findTable("projects").getId();
+    client.gate.holdRequests(
+        request ->
+            request instanceof PartitionRequest.GetRows get
+                && get.keys().stream()
+                    .anyMatch(
+                        key ->
+                            Keys.getRelationId(key) == projectsId
+                                && !Arrays.equals(key, computeProjectKey(21))));
+    Promise<Integer> insert = client.start(insertRow("tasks", 111, 21));
+    releaseCascadeFor(insert);
+    cluster.waitUntilIdle();
+    otherClient.execute(insertRow("projects", 11, 2));
+    client.gate.releaseRequests();
+    assertThat(await(insert)).isEqualTo(1);
+  }
+
+  @Test
+  void childAddedAfterExpandedDeleteDoesNotEscapeByUpdate() {
+    startTracker();
+    client.begin();
+    client.execute(deleteRow("projects", 11));
+    assertThat(selectAll("tasks")).isEmpty();
+    otherClient.execute(insertRow("tasks", 112, 11));
+    client.execute(setColumn("tasks", 112, "project_id", 21));
+    client.awaitError(SqlState.SERIALIZATION_FAILURE, client.startCommit());
   }
 
   @Test
@@ -176,5 +210,14 @@ class CascadeRaceTest extends IntegrityTestBase {
     cluster.installCatalog(
         catalog.addForeignKey(
             "tasks", "project_id", "projects", CASCADE, options -> options.validated = false));
+  }
+
+  private byte[] computeProjectKey(long id) {
+    return client
+        .gateway
+        .getLatestSchema()
+        .findTable("projects")
+        .getPrimaryKeyCodec()
+        .encodePrefix(new Object[] {id});
   }
 }

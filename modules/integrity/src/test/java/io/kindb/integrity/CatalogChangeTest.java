@@ -97,6 +97,22 @@ class CatalogChangeTest extends IntegrityTestBase {
   }
 
   @Test
+  void insertWaitsForCascadeOfPreviousAction() {
+    client.execute(deleteRow("holds", 1));
+    deleteWithoutCascade("projects", 11);
+    cluster.publishCatalog(
+        catalog.addForeignKey(
+            "tasks",
+            "project_id",
+            "projects",
+            RESTRICT,
+            options -> options.previousBehavior = DeleteBehavior.CASCADE));
+    Promise<Integer> insert = client.start(insertRow("tasks", 111, 21));
+    releaseCascadeFor(insert);
+    assertThat(await(insert)).isEqualTo(1);
+  }
+
+  @Test
   void openTransactionFailsOnlyIfTableThatItWroteIsAltered() {
     client.begin();
     client.execute(insertRow("users", 8));

@@ -105,13 +105,19 @@ final class TestCluster {
 
   /** Installs the next catalog version on the partitions and retires its predecessor. */
   void installCatalog(CatalogBuilder catalog) {
-    long version = schemas.getLatestVersion() + 1;
-    schemas.install(catalog.build(version), null, PARTITION_COUNT);
+    long version = publishCatalog(catalog);
     PartitionRouter router = addClient().gateway.router();
     var request = new PartitionRequest.AdvanceFence(new Fence(version, version, version), 0);
     simulation.await(
         Parallel.forEachPartition(
             PARTITION_COUNT, partitionId -> router.send(partitionId, request)));
+  }
+
+  /** Adds a version without retiring its predecessor, and returns its number. */
+  long publishCatalog(CatalogBuilder catalog) {
+    long version = schemas.getLatestVersion() + 1;
+    schemas.install(catalog.build(version), null, PARTITION_COUNT);
+    return version;
   }
 
   /** Runs until no transaction is prepared and no cascade is running. */

@@ -143,7 +143,18 @@ final class DoomCheck {
   }
 
   private AncestorGraph createGraph() {
-    return new AncestorGraph(scope, edge -> edge.getDeleteBehavior() == DeleteBehavior.CASCADE);
+    return new AncestorGraph(scope, DoomCheck::mayCarryCascade);
+  }
+
+  /**
+   * The cascades of the previous catalog version still cross an edge that is being changed or
+   * dropped.
+   */
+  private static boolean mayCarryCascade(Edge edge) {
+    DeleteBehavior behavior = edge.getDeleteBehavior();
+    return behavior == DeleteBehavior.CASCADE
+        || edge.getForeignKey().previousBehavior() == DeleteBehavior.CASCADE
+        || (behavior == DeleteBehavior.GUARD && edge.isCascadeForWriters());
   }
 
   /** If the parent of a stored row is absent, that row has changed since it was read. */

@@ -83,11 +83,17 @@ final class RemovedKeyCheck {
     var deletesByPrefix = new TreeMap<byte[], RowChange>(Bytes.ORDER);
     for (RemovedKey key : removedKeys) {
       if (key.behavior == DeleteBehavior.CASCADE && isDeleteOfCommittedKey(key)) {
-        deletesByPrefix.put(key.prefix, key.delta.change());
+        deletesByPrefix.put(key.prefix, findOriginalDelete(key.delta.change()));
       }
     }
     return !deletesByPrefix.isEmpty()
         && deltas.stream().anyMatch(delta -> isUpdatedAfterDelete(delta, deletesByPrefix));
+  }
+
+  /** An expansion replaces the delete of an earlier statement. */
+  private static RowChange findOriginalDelete(RowChange removal) {
+    RowChange previous = removal.previous();
+    return previous != null && previous.kind() == Kind.DELETE ? previous : removal;
   }
 
   private boolean isDeleteOfCommittedKey(RemovedKey key) {

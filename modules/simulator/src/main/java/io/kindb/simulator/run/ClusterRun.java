@@ -46,6 +46,8 @@ public final class ClusterRun {
   private final RowSpaces spaces;
   private final RowWorkload rows;
   private final TenantLedger tenantLedger = new TenantLedger();
+  private final CounterWorkload counters;
+  private final FaultInjector faults;
   private boolean clientsStopped;
 
   private ClusterRun(long seed) {
@@ -58,6 +60,8 @@ public final class ClusterRun {
     schema = GeneratedSchema.generateSchema(random);
     spaces = new RowSpaces(simulation, schema);
     rows = new RowWorkload(random, schema.model(), spaces, statistics);
+    counters = new CounterWorkload(cluster, statistics);
+    faults = new FaultInjector(cluster, statistics, counters::startReads);
   }
 
   /** Throws if the run violates a promise or an internal invariant. */
@@ -82,8 +86,7 @@ public final class ClusterRun {
   private void runClients() {
     var transfers = new TransferWorkload(random, statistics);
     var changes = new SchemaChangeWorkload(random, schema, spaces, statistics);
-    var counters = new CounterWorkload(cluster, statistics);
-    var faults = new FaultInjector(cluster, statistics, counters::startReads);
+
     var tenants = new TenantWorkload(cluster, faults, tenantLedger, statistics);
     var clients = new ArrayList<Promise<Unit>>();
     startClients(ROW_CLIENT_COUNT, 200, rows::runOperation, clients);
@@ -138,7 +141,7 @@ public final class ClusterRun {
     SimulatedConnection connection =
         cluster.connect(
             IntStream.range(0, cluster.getNodeCount())
-                .filter(cluster::isReady)
+                .filter(index -> cluster.isReady(index) && !faults.mayStop(index))
                 .min()
                 .orElseThrow());
     rows.readFinalState(connection);

@@ -42,7 +42,7 @@ final class FaultInjector {
   private final int initialNodeCount;
   private final Set<Integer> longOutageIndexes = new HashSet<>();
   private boolean diskFaultInjected;
-  private boolean nodeDecommissioned;
+  private int decommissionedIndex = -1;
   private boolean stopped;
 
   /** {@code wakeListener} gets the index of a node that wakes with outdated leaderships. */
@@ -74,6 +74,11 @@ final class FaultInjector {
   void scheduleImminentFault() {
     simulation.schedule(
         random.nextLong(baseConditions.maxDelayMicros() * 15 / 1_000), this::injectFault);
+  }
+
+  /** A late duplicate of a refused decommission can stop its node at any time. */
+  boolean mayStop(int nodeIndex) {
+    return nodeIndex == decommissionedIndex;
   }
 
   /** Ends all faults and starts every node. */
@@ -216,8 +221,8 @@ final class FaultInjector {
   private void decommissionNode(int nodeIndex) {
     boolean isNeeded =
         nodeIndex >= initialNodeCount && statistics.getCount(RunStatistics.MOVE) == 0;
-    if (!nodeDecommissioned && !isNeeded && cluster.isReady(nodeIndex)) {
-      nodeDecommissioned = true;
+    if (decommissionedIndex < 0 && !isNeeded && cluster.isReady(nodeIndex)) {
+      decommissionedIndex = nodeIndex;
       statistics.countEvent("fault: decommission");
       cluster.callAdmin(new AdminRequest.Decommission(cluster.getNodeId(nodeIndex)));
     }

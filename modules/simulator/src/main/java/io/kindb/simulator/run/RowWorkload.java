@@ -35,7 +35,7 @@ final class RowWorkload {
     RowSpace space = spaces.drawSpace();
     int choice = random.nextInt(100);
     if (choice < 8) {
-      return runTransaction(client, space, drawTransaction());
+      return runTransaction(client, space, drawTransaction(space.schema()));
     }
     int row = random.nextInt(model.getRowCount());
     int column = random.nextInt(model.parentTables().size());
@@ -120,24 +120,22 @@ final class RowWorkload {
         .andThen(outcome -> statistics.countOutcome(operation, outcome));
   }
 
-  private List<Operation.Write> drawTransaction() {
+  private List<Operation.Write> drawTransaction(GeneratedSchema schema) {
     List<Operation.Write> writes =
         Stream.generate(this::drawWrite).limit(random.nextInt(2, 5)).toList();
-    return mayDeleteOwnInsert(writes) ? drawTransaction() : writes;
+    return mayDeleteOwnUniqueKey(writes, schema) ? drawTransaction(schema) : writes;
   }
 
   /**
-   * A row that a transaction inserts and deletes again is never locked, so it has no linearization
-   * point. A final delete of another row leaves it to the cascade, after the commit.
+   * A UNIQUE value that a transaction inserts and deletes again is never locked, so it has no
+   * linearization point.
    */
-  private static boolean mayDeleteOwnInsert(List<Operation.Write> writes) {
-    if (writes.size() == 2
-        && writes.getFirst() instanceof Operation.Insert insert
-        && writes.getLast() instanceof Operation.Delete(int row)) {
-      return insert.row() == row;
-    }
+  private boolean mayDeleteOwnUniqueKey(List<Operation.Write> writes, GeneratedSchema schema) {
     return writes.stream()
-        .dropWhile(write -> !(write instanceof Operation.Insert))
+        .dropWhile(
+            write ->
+                !(write instanceof Operation.Insert insert
+                    && schema.hasSurrogateKey().get(model.getTable(insert.row()))))
         .anyMatch(Operation.Delete.class::isInstance);
   }
 

@@ -215,6 +215,22 @@ class HistoryCheckerTest {
     assertViolations(Guarantee.CORRECT_ERRORS);
   }
 
+  @Test
+  void acceptsTwoEqualReads() {
+    var read =
+        new Exchange(
+            new Read(false),
+            createResponse(Response.SUCCESS, new Response.Snapshot(INITIAL, 0, 0)));
+    checker.checkEntry(new HistoryEntry.Round(FAMILY, List.of(read, read)));
+    assertViolations();
+  }
+
+  @Test
+  void rejectsTwoEqualInsertsThatBothSucceed() {
+    recordRace(new Insert(TASK_1, PROJECT_0), new Insert(TASK_1, PROJECT_0));
+    assertThat(checker.createReport(true).violationCounts()).hasSize(1);
+  }
+
   private void deleteLinkByCascadeAfterChangeToSetNull(String ddlSqlState) {
     recordWrite(new Insert(LINK_0, PROJECT_0));
     recordRuleChange(Rule.ACTION, ddlSqlState);
