@@ -40,3 +40,13 @@ Reading every table after every statement dominated the run, so contents are now
 a statement changed something or the responses differ. Inside a transaction KinDB's tables are not
 read at all, because a read makes it expand pending cascades and would hide that path. A case that
 differs inside a transaction is replayed with the reads to locate the statement.
+
+## Long runs
+
+With 32 workers, schemas are created and dropped without a pause. That found no wrong answer, but two ways
+in which unrelated DDL made statements fail with 40001:
+
+- 4 times in 210,000 statements, a short query met a new catalog version on every attempt for 5 s. That
+  timeout was meant for a node that cannot get the catalog, and now restarts with each newer version.
+- About 300 times in 760,000 statements, a read could not obtain its snapshot. In that build every DROP TABLE
+  made all earlier snapshots of a partition unreadable. Now it affects only the dropped table.

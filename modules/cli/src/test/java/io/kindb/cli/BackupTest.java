@@ -125,6 +125,20 @@ class BackupTest {
     assertThat(runSql(kindb, "SELECT sum(i) FROM numbers")).isEqualTo("7200060000\n");
   }
 
+  @Test
+  void loadsPgDumpWithOwnersAndCommentsThroughPsql() throws Exception {
+    runSql(
+        postgres.address(),
+        SCHEMA
+            + "ALTER SCHEMA public OWNER TO kindb; COMMENT ON TABLE notes IS 'a';"
+            + "COMMENT ON COLUMN notes.a IS 'b';");
+    Programs.runClient(postgres.address(), "pg_dump", "--file", dumpFile.toString());
+
+    loadDumpWithPsql(kindb);
+
+    assertThat(runSql(kindb, CONTENTS_QUERY)).isEqualTo(runSql(postgres.address(), CONTENTS_QUERY));
+  }
+
   private void loadDumpWithPsql(NodeAddress address) throws Exception {
     Programs.runClient(address, "psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", dumpFile.toString());
   }

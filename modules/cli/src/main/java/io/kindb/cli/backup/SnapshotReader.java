@@ -21,16 +21,24 @@ final class SnapshotReader {
     void acceptLine(String line) throws IOException;
   }
 
+  /**
+   * A result that is large enough to be streamed has the snapshot pinned at once. By the usual
+   * time, a second later, a giant cascade may have evicted the row versions that it needs.
+   */
+  private static final String STREAMED_QUERY =
+      "(SELECT repeat(' ', 1024) FROM generate_series(1, 2048))";
+
   private final Connection connection;
 
   /** Ends any transaction that is open on {@code connection}. */
-  SnapshotReader(Connection connection) throws SQLException {
+  SnapshotReader(Connection connection) throws SQLException, IOException {
     this.connection = connection;
     try (Statement statement = connection.createStatement()) {
       statement.execute("ROLLBACK");
       statement.execute("SET TimeZone = 'UTC'");
       statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     }
+    streamLines(STREAMED_QUERY, _ -> {});
   }
 
   /** Runs a query whose result fits in memory. */

@@ -46,6 +46,12 @@ public sealed interface DdlCommand {
   record SetOwner(RelationKind kind, QualifiedName name, boolean ifExists, @Nullable String owner)
       implements DdlCommand {}
 
+  /** {@code ALTER SCHEMA name OWNER TO owner}; {@code owner} is null for CURRENT_USER. */
+  record SetSchemaOwner(String name, @Nullable String owner) implements DdlCommand {}
+
+  /** {@code COMMENT ON}. Comments are not stored, so neither the object nor the text is kept. */
+  record Comment() implements DdlCommand {}
+
   record Drop(RelationKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements DdlCommand {}
 

@@ -9,6 +9,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlCommand.AlterTable;
+import io.kindb.sql.ast.DdlCommand.Comment;
 import io.kindb.sql.ast.DdlCommand.CreateIndex;
 import io.kindb.sql.ast.DdlCommand.CreateSchema;
 import io.kindb.sql.ast.DdlCommand.CreateSequence;
@@ -16,6 +17,7 @@ import io.kindb.sql.ast.DdlCommand.CreateTable;
 import io.kindb.sql.ast.DdlCommand.Drop;
 import io.kindb.sql.ast.DdlCommand.Rename;
 import io.kindb.sql.ast.DdlCommand.SetOwner;
+import io.kindb.sql.ast.DdlCommand.SetSchemaOwner;
 import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
 import io.kindb.sql.ast.DdlCommand.Truncate;
 import io.kindb.sql.ast.DdlStatement;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Executes DDL statements. Each instance belongs to one event loop. */
 public final class DdlExecutor {
@@ -71,6 +74,8 @@ public final class DdlExecutor {
       case CreateSchema _ -> "CREATE SCHEMA";
       case Rename rename -> "ALTER " + rename.kind();
       case SetOwner setOwner -> "ALTER " + setOwner.kind();
+      case SetSchemaOwner _ -> "ALTER SCHEMA";
+      case Comment _ -> "COMMENT";
       case Drop drop -> "DROP " + drop.kind();
       case Truncate _ -> "TRUNCATE TABLE";
     };
@@ -88,6 +93,11 @@ public final class DdlExecutor {
       case CreateSchema create -> checkSchemaCreation(create, draft);
       case Rename rename -> new RenameCommands(draft).renameRelation(rename);
       case SetOwner setOwner -> checkOwner(setOwner, draft, context.getUserName());
+      case SetSchemaOwner setOwner -> checkSchemaOwner(setOwner, context.getUserName());
+      case Comment _ ->
+          draft.addNotice(
+              new SqlException(
+                  SqlState.SUCCESSFUL_COMPLETION, "comments are not stored, skipping"));
       case Drop drop -> new DropCommands(draft, drop.cascade()).dropRelations(drop);
       case Truncate truncate -> new TruncateCommand(draft).truncateTables(truncate);
     }
@@ -107,11 +117,22 @@ public final class DdlExecutor {
 
   /** The only role owns every relation, so a valid OWNER TO changes nothing. */
   private static void checkOwner(SetOwner command, CatalogDraft draft, String userName) {
-    if (draft.resolveRelation(command.name(), command.ifExists()) != null
-        && command.owner() != null
-        && !command.owner().equals(userName)) {
+    if (draft.resolveRelation(command.name(), command.ifExists()) != null) {
+      checkRole(command.owner(), userName);
+    }
+  }
+
+  private static void checkSchemaOwner(SetSchemaOwner command, String userName) {
+    if (!command.name().equals(CatalogRelation.SCHEMA_NAME)) {
+      throw SqlException.createUnsupported("a schema other than " + CatalogRelation.SCHEMA_NAME);
+    }
+    checkRole(command.owner(), userName);
+  }
+
+  private static void checkRole(@Nullable String roleName, String userName) {
+    if (roleName != null && !roleName.equals(userName)) {
       throw new SqlException(
-          SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(command.owner()));
+          SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(roleName));
     }
   }
 }

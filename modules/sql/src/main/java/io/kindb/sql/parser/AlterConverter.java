@@ -34,6 +34,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_se
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_set_def_column;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_table_action;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_validate_constraint;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SCHEMA;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENCE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SESSION_USER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SET;
@@ -71,8 +72,10 @@ import io.kindb.sql.ast.TableConstraint;
 import io.kindb.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Converts ALTER TABLE, ALTER INDEX and ALTER SEQUENCE. */
+/** Converts ALTER TABLE, ALTER INDEX, ALTER SEQUENCE and ALTER SCHEMA. */
 final class AlterConverter {
   private AlterConverter() {}
 
@@ -86,6 +89,7 @@ final class AlterConverter {
               node.peekRule() == RULE_alter_owner_statement
                   ? AlterConverter::convertSequenceOwner
                   : AlterConverter::convertAlterSequence);
+      case SCHEMA -> node.readRule(RULE_alter_owner_statement, AlterConverter::convertSchemaOwner);
       default -> throw node.createUnsupportedError();
     };
   }
@@ -152,8 +156,25 @@ final class AlterConverter {
         });
   }
 
-  private static SetOwner readOwner(
+  private static DdlCommand convertSchemaOwner(SyntaxNode node) {
+    String name =
+        node.readRule(
+            RULE_owner_member_object,
+            schema -> {
+              schema.requireTokens(SCHEMA);
+              return schema.readText();
+            });
+    return readRole(node, owner -> new DdlCommand.SetSchemaOwner(name, owner));
+  }
+
+  private static DdlCommand readOwner(
       SyntaxNode parent, RelationKind kind, QualifiedName name, boolean ifExists) {
+    return readRole(parent, owner -> new SetOwner(kind, name, ifExists, owner));
+  }
+
+  /** Passes the role of OWNER TO to {@code factory}, or null for the current user. */
+  private static DdlCommand readRole(
+      SyntaxNode parent, Function<@Nullable String, DdlCommand> factory) {
     return parent.readRule(
         RULE_owner_to,
         node -> {
@@ -163,7 +184,7 @@ final class AlterConverter {
               role.getType() == CURRENT_USER
                   || role.getType() == CURRENT_ROLE
                   || role.getType() == SESSION_USER;
-          return new SetOwner(kind, name, ifExists, currentUser ? null : role.getText());
+          return factory.apply(currentUser ? null : role.getText());
         });
   }
 

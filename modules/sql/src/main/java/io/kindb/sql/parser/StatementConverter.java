@@ -6,6 +6,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DISCARD
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RESET;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_additional_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_analyze_keyword;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_comment_on_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_copy_from_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_copy_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_copy_to_statement;
@@ -51,6 +52,8 @@ final class StatementConverter {
       case RULE_analyze_keyword -> UtilityConverter.readAnalyze(node);
       case RULE_schema_alter -> createDdl(node, node.readNextRule(AlterConverter::convertAlter));
       case RULE_schema_drop -> createDdl(node, node.readNextRule(DdlConverter::convertDrop));
+      case RULE_comment_on_statement ->
+          createDdl(node, node.readNextRule(UtilityConverter::convertComment));
       case RULE_truncate_stmt -> createDdl(node, node.readNextRule(DdlConverter::convertTruncate));
       default -> readKeywordStatement(node);
     };
