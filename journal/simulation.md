@@ -60,6 +60,3 @@ already returned, and it doomed a row whose parent the same transaction went on 
 
 A doomed row may appear among the children of any parent. A 40001 needs no cause. An error inside a transaction block is
 not checked against the state, only that the block has no effect.
-
-A UNIQUE value that a transaction inserts and deletes again is not locked, so another client can take it meanwhile and
-both commit. No duplicate is ever stored, but there is no linearization point, and the workload avoids the case.

@@ -12,6 +12,7 @@ import static io.kindb.integrity.Statements.setColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.WriteQuota;
 import java.util.List;
@@ -40,6 +41,42 @@ class TransactionBlockTest extends IntegrityTestBase {
     client.execute(insertRow("projects", 22, 2));
     otherClient.execute(deleteRow("workspaces", 2));
     client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
+  }
+
+  @Test
+  void commitFailsIfAnotherTransactionTookAUniqueKeyThatItReleased() {
+    startWithUniqueCodes();
+    client.begin();
+    client.execute(insertRow("users", 1, 5));
+    client.execute(deleteRow("users", 1));
+    otherClient.execute(insertRow("users", 2, 5));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @Test
+  void commitFailsIfItDeletesALaterHolderOfAUniqueKeyThatItReleased() {
+    startWithUniqueCodes();
+    client.begin();
+    client.execute(insertRow("users", 1, 5));
+    client.execute(setColumn("users", 1, "code", 6));
+    otherClient.execute(insertRow("users", 2, 5));
+    client.execute(deleteRow("users", 2));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    assertThat(selectAll("users")).containsExactly("[2, 5]");
+  }
+
+  @Test
+  void uniqueKeyCanPassBetweenRowsOfOneTransaction() {
+    startWithUniqueCodes();
+    client.execute(insertRow("users", 1, 5));
+    client.begin();
+    client.execute(setColumn("users", 1, "code", 6));
+    client.execute(insertRow("users", 2, 5));
+    client.execute(setColumn("users", 2, "code", 7));
+    client.execute(setColumn("users", 1, "code", 5));
+    client.execute(insertRow("users", 3, 6));
+    client.commit();
+    assertThat(selectAll("users")).containsExactly("[1, 5]", "[2, 7]", "[3, 6]");
   }
 
   @Test
@@ -177,5 +214,12 @@ class TransactionBlockTest extends IntegrityTestBase {
         PROGRAM_LIMIT_EXCEEDED,
         insertRows("users", WriteQuota.MAX_ROW_COUNT + 1, number -> new Integer[] {10 + number}));
     assertThat(selectAll("users")).hasSize(1);
+  }
+
+  private void startWithUniqueCodes() {
+    startCluster(
+        new CatalogBuilder()
+            .addTable("users", "code")
+            .addIndex("users", "code", Index.Kind.UNIQUE));
   }
 }

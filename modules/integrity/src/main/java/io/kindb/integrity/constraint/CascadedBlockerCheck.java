@@ -24,10 +24,13 @@ final class CascadedBlockerCheck {
   private record Reference(Edge edge, Row child, byte[] parentKey) {}
 
   private final WriteScope scope;
+  private final int startPosition;
   private final List<Reference> references = new ArrayList<>(0);
 
-  CascadedBlockerCheck(WriteScope scope) {
+  /** Only the statement's deletes from buffer position {@code startPosition} on are considered. */
+  CascadedBlockerCheck(WriteScope scope, int startPosition) {
     this.scope = scope;
+    this.startPosition = startPosition;
   }
 
   void addRow(TableSchema table, Row row) {
@@ -72,7 +75,10 @@ final class CascadedBlockerCheck {
     while (!queue.isEmpty()) {
       Node node = queue.remove();
       RowChange removal = node.getOwnRemoval();
-      if (removal != null && !removal.rekeyed() && removal.statementNumber() == statementNumber) {
+      if (removal != null
+          && !removal.rekeyed()
+          && removal.position() >= startPosition
+          && removal.statementNumber() == statementNumber) {
         throw scope.errors().createStillReferencedBy(reference.edge, reference.child);
       }
       node.parents.stream().filter(visited::add).forEach(queue::add);

@@ -58,7 +58,11 @@ public final class ConstraintChecker {
                 Promise.start(() -> new UniqueCheck(scope, request, plan).checkDeltas(deltas)),
                 Promise.start(this::checkRemovals),
                 Promise.start(() -> new ReferenceCheck(scope, request, plan).checkDeltas(deltas))))
-        .map(_ -> Unit.VALUE);
+        .then(
+            _ ->
+                request.isCommit()
+                    ? new TransientKeyCheck(scope, plan).checkDeltas(deltas)
+                    : Promise.done());
   }
 
   /** Returns the transaction's commit, after {@link #checkConstraints} has succeeded. */

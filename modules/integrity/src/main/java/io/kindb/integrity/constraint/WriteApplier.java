@@ -23,6 +23,7 @@ import io.kindb.txn.read.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,10 +54,11 @@ public final class WriteApplier {
   private final CascadedBlockerCheck blockerCheck;
   private List<RowWrite> wave;
 
-  private WriteApplier(WriteScope scope, List<RowWrite> writes, boolean expandsDeletes) {
+  private WriteApplier(
+      WriteScope scope, List<RowWrite> writes, boolean expandsDeletes, int startPosition) {
     this.scope = scope;
     this.buffer = scope.buffer();
-    this.blockerCheck = new CascadedBlockerCheck(scope);
+    this.blockerCheck = new CascadedBlockerCheck(scope, startPosition);
     this.wave = writes;
     this.expandsDeletes = expandsDeletes;
   }
@@ -70,20 +72,37 @@ public final class WriteApplier {
       puts |= write instanceof RowWrite.Put;
     }
     // A statement that does both might take a key that its own tombstone would hold.
-    var applier = new WriteApplier(scope, writes, deletes && puts);
+    var applier = new WriteApplier(scope, writes, deletes && puts, 0);
     Promise<Unit> applied = applier.applyWaves();
     return deletes ? applied.then(_ -> applier.blockerCheck.checkReferences()) : applied;
   }
 
-  /** Replaces all the transaction's cascading deletes with the changes that they would make. */
+  /**
+   * Replaces all the transaction's cascading deletes with the changes that they would make. Other
+   * transactions may have added RESTRICT references since the probes, so each statement's deletes
+   * are checked again, in order: the cascade of an earlier statement excuses a reference.
+   */
   public static Promise<Unit> expandCascades(WriteScope scope) {
-    var deletes = new ArrayList<RowWrite>();
+    var deletesByStatement = new TreeMap<Integer, List<RowWrite>>();
     for (RowDelta delta : scope.buffer().collectDeltas(scope.schema(), 0)) {
       if (delta.change().kind() == Kind.DELETE && Edges.hasCascadeSteps(delta.table())) {
-        deletes.add(new RowWrite.Delete(delta.table(), requireNonNull(delta.oldRow())));
+        deletesByStatement
+            .computeIfAbsent(delta.change().statementNumber(), _ -> new ArrayList<>())
+            .add(new RowWrite.Delete(delta.table(), requireNonNull(delta.oldRow())));
       }
     }
-    return new WriteApplier(scope, deletes, true).applyWaves();
+    Iterator<List<RowWrite>> statements = deletesByStatement.values().iterator();
+    return Promise.repeatWhile(
+        () -> {
+          if (!statements.hasNext()) {
+            return Promise.of(false);
+          }
+          var applier = new WriteApplier(scope, statements.next(), true, scope.buffer().getSize());
+          return applier
+              .applyWaves()
+              .then(_ -> applier.blockerCheck.checkReferences())
+              .map(_ -> true);
+        });
   }
 
   private Promise<Unit> applyWaves() {

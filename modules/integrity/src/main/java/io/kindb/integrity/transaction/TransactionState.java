@@ -31,6 +31,7 @@ import io.kindb.txn.read.KeyReader;
 import io.kindb.txn.read.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -165,11 +166,27 @@ final class TransactionState {
   /** A buffered delete must not cascade by other rules than those that its statement ran under. */
   private void checkCascadesUnchanged(Schema previous, Schema schema) {
     if (!buffer.getTombstoneTableIds().isEmpty()
-        && !previous.getCatalog().foreignKeys().equals(schema.getCatalog().foreignKeys())) {
+        && !listKeysBelowDeletes(previous).equals(listKeysBelowDeletes(schema))) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "a foreign key was changed during a transaction that deletes rows");
     }
+  }
+
+  /** Lists the foreign keys that lead to a table with buffered deletes, at any distance. */
+  private List<ForeignKey> listKeysBelowDeletes(Schema schema) {
+    List<ForeignKey> keys = schema.getCatalog().foreignKeys();
+    var tableIds = new HashSet<Integer>(buffer.getTombstoneTableIds());
+    int previousCount;
+    do {
+      previousCount = tableIds.size();
+      for (ForeignKey key : keys) {
+        if (tableIds.contains(key.parentTableId())) {
+          tableIds.add(key.childTableId());
+        }
+      }
+    } while (tableIds.size() > previousCount);
+    return keys.stream().filter(key -> tableIds.contains(key.parentTableId())).toList();
   }
 
   /** Completes when {@code table} can be read: the transaction's own cascades are visible in it. */

@@ -35,7 +35,7 @@ final class RowWorkload {
     RowSpace space = spaces.drawSpace();
     int choice = random.nextInt(100);
     if (choice < 8) {
-      return runTransaction(client, space, drawTransaction(space.schema()));
+      return runTransaction(client, space, drawTransaction());
     }
     int row = random.nextInt(model.getRowCount());
     int column = random.nextInt(model.parentTables().size());
@@ -120,23 +120,8 @@ final class RowWorkload {
         .andThen(outcome -> statistics.countOutcome(operation, outcome));
   }
 
-  private List<Operation.Write> drawTransaction(GeneratedSchema schema) {
-    List<Operation.Write> writes =
-        Stream.generate(this::drawWrite).limit(random.nextInt(2, 5)).toList();
-    return mayDeleteOwnUniqueKey(writes, schema) ? drawTransaction(schema) : writes;
-  }
-
-  /**
-   * A UNIQUE value that a transaction inserts and deletes again is never locked, so it has no
-   * linearization point.
-   */
-  private boolean mayDeleteOwnUniqueKey(List<Operation.Write> writes, GeneratedSchema schema) {
-    return writes.stream()
-        .dropWhile(
-            write ->
-                !(write instanceof Operation.Insert insert
-                    && schema.hasSurrogateKey().get(model.getTable(insert.row()))))
-        .anyMatch(Operation.Delete.class::isInstance);
+  private List<Operation.Write> drawTransaction() {
+    return Stream.generate(this::drawWrite).limit(random.nextInt(2, 5)).toList();
   }
 
   private Operation.Write drawWrite() {

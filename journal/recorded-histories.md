@@ -1,0 +1,62 @@
+# Recorded histories
+
+## The checker
+
+The checker was written from the documentation alone. Rules per scenario were rejected for a linearizability search,
+because a rule misses what its author did not foresee. No request spans two families of rows, so each search is small and a
+family keeps only its possible states. A group of 1,000 rows that are written together is one element of that state.
+Each DDL statement drops an object that only its predecessor has, so a delayed duplicate cannot restore an old rule.
+It passes on PostgreSQL 15, and `HistoryCheckerTest` plants a violation of each of its ten rules.
+
+## Runs on 5adbe1d
+
+A local run of 60 s on four nodes, with SIGKILL of two single nodes and then of all, had no violation in 1,086 families.
+
+The long run used six, then eight, two-core servers and a client on separate virtual machines, 256 partitions,
+`cascade_wait=0` and about 850 requests a second, which kept the servers near 85% CPU. Its first 20 minutes had power loss
+(single nodes, and twice all), two-way and one-way partitions, pauses up to 80 s, delay, 5% and 25% packet loss, a slow disk,
+clock steps of +300 s and -3,600 s, one replaced machine, two joins and 683 acknowledged schema changes.
+
+| After 20 minutes, 45,488 families | Count | p50 | p99 | Maximum |
+|---|---|---|---|---|
+| Cascades, narrow families | 43,268 | 0.21 s | 2.1 s | 25.8 s |
+| Cascades, thousands of rows | 223 | 2.6 s | 67 s | 76 s |
+
+- Four cascades were not confirmed within 60 s. No read that began after 60 s found an orphan. Under DDL every second, reads
+  of several seconds were refused repeatedly with 40001, one family for about 100 s.
+- The checker reported one `SAVED_WRITES` violation: family 40777 read a balance of 2 where the model had 6.
+
+## Seeds
+
+| Commit | Seeds | Failed | Causes |
+|---|---|---|---|
+| 5d51607 | 1,600 | 14 | 3: RESTRICT did not refuse an expanded delete (fixed in a004962). 11: moves did not complete |
+| a004962 | 6,000 | 18 | 1 wrong total, 3 moves, 14 not linearizable (mostly 23505 for a doomed row) |
+
+A seed cost about 0.9 core-seconds. Seed 7 of 5d51607 had the same trace hash on four virtual machines.
+
+## The whole record, and a second run
+
+The full 30 minutes had one `SAVED_WRITES` alarm, a fault of the checker: two reads that were equal to the microsecond became
+one element of a set. With an id for each exchange, the same record passes. The result of `kindb check` after that run was
+not kept. A run of 7 minutes on 3442e38 had no violation and a clean `kindb check`.
+
+## 100,800 seeds
+
+On 3442e38, 99 failed. On 4f7ec07, 29 failed: 27 were not linearizable, and in 5292554 and 5472169 a statement had no answer
+for 120 s. That sweep covered 5.4 million simulated seconds, 102 million operations, 1.4 million moves, 2.4 million cascade
+steps during a move, 12.8 million fence refusals and 430,000 commit recoveries. Thirteen failures were read; the causes are
+inferred from their histories and the code.
+
+| Seeds | Cause | State |
+|---|---|---|
+| 8, such as 5390990 | A row with a CASCADE and a RESTRICT reference was added after a transaction's probe, and the expansion of the delete removed it unchecked | The expansion now checks. No scripted test yet, and no sweep since |
+| 5550649 | The transaction deleted such a row explicitly | Open |
+| 5250365, 5320340, 5440852 | 23503 while a transaction replaced the parent; probably a UNIQUE entry and its row read at different times | Open |
+| 5311107 | 23503 for a delete | Not understood |
+
+The workload had been narrowed to avoid a UNIQUE value that a transaction takes and releases. That hid a fault, so
+`TransientKeyCheck` now checks such values at commit, and the workload draws them again.
+
+The first fix for a cascade across an action change refused a transaction when any foreign key changed, which ended 713 of 800
+differential cases. It now compares only the keys below the deleted tables.
