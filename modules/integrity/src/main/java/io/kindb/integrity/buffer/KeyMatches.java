@@ -12,6 +12,10 @@ public final class KeyMatches {
   final List<RowChange> ownChanges = new ArrayList<>(0);
   final List<byte[]> entryKeys = new ArrayList<>(0);
   final List<byte[]> staleEntryKeys = new ArrayList<>(0);
+
+  /** The stale entries, and those whose rows have a tombstone. */
+  final List<byte[]> unconfirmedEntryKeys = new ArrayList<>(0);
+
   byte @Nullable [] tombstoneKey;
   @Nullable KeyRange remainder;
 

@@ -1,5 +1,6 @@
 package io.kindb.integrity.buffer;
 
+import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -9,6 +10,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.RowCursor;
 import io.kindb.integrity.ScanRange;
 import io.kindb.integrity.ValueCursor;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.read.KeyCursor;
 import io.kindb.txn.read.KeyRange;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows as the transaction sees them: a key that it has written hides the committed row. */
@@ -91,6 +94,30 @@ public final class RowReader {
 
   /** Looks up all rows under {@code prefix}. More than the transaction size limit gives 54000. */
   public Promise<KeyMatches> matchPrefix(TableSchema table, IndexSchema index, byte[] prefix) {
+    return index.getIndex().kind() == Index.Kind.UNIQUE
+        ? matchUniqueKey(table, index, prefix, List.of())
+        : matchAllPages(table, index, prefix);
+  }
+
+  /**
+   * Without a snapshot, an entry is read before its row, and a commit in between may replace both.
+   * So the lookup is repeated until each entry that its row does not confirm was already known to
+   * be stale, in {@code staleEntryKeys}, before the scan. A stale entry never becomes valid again.
+   */
+  private Promise<KeyMatches> matchUniqueKey(
+      TableSchema table, IndexSchema index, byte[] prefix, List<byte[]> staleEntryKeys) {
+    return matchAllPages(table, index, prefix)
+        .then(
+            matches -> {
+              var knownKeys = new TreeSet<byte[]>(Bytes.ORDER);
+              knownKeys.addAll(staleEntryKeys);
+              return knownKeys.containsAll(matches.unconfirmedEntryKeys)
+                  ? Promise.of(matches)
+                  : matchUniqueKey(table, index, prefix, matches.unconfirmedEntryKeys);
+            });
+  }
+
+  private Promise<KeyMatches> matchAllPages(TableSchema table, IndexSchema index, byte[] prefix) {
     return matchFirstPage(table, index, prefix)
         .then(
             matches ->
@@ -218,7 +245,10 @@ public final class RowReader {
     Row row = decodeRow(table, rowKey, stored.value());
     if (row != null && index.confirmEntry(entryKey, row)) {
       matches.rows.add(row);
-    } else if (stored.tombstone()) {
+      return;
+    }
+    matches.unconfirmedEntryKeys.add(entryKey);
+    if (stored.tombstone()) {
       matches.tombstoneKey = rowKey;
     } else {
       matches.staleEntryKeys.add(entryKey);
