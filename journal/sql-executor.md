@@ -45,3 +45,7 @@ The expected values of the compatible scripts were generated by PostgreSQL 15. 3
 ## Not done
 
 There are no statistics, no spilling to disk, and no pushdown of filters or `count(*)` into partitions: a scan ships whole rows to the gateway, at about 2 µs a row. Conditions are not pushed into derived tables or WITH items. `WHERE parent = ? AND id < ? ORDER BY id DESC` filters, and does not seek, when `id` is not a column of the index.
+
+## Values that follow the sort
+
+`SELECT nextval('s') ... ORDER BY x LIMIT 2` drew a value for every input row, in scan order, because the projection lay below the sort. PostgreSQL postpones volatile and set-returning values, and expensive ones under a LIMIT, unless they are keys. The same cause gave `DISTINCT ON` one row of each set instead of all. `OutputPlanner` now postpones the same values. One difference remains: beside a set-returning call, PostgreSQL evaluates the list once more at the end of each set, which leaves gaps in a sequence.

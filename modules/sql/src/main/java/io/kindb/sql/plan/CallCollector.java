@@ -101,8 +101,23 @@ final class CallCollector {
         expressions.add(call.filter());
       }
     }
-    setCallIndexes.keySet().forEach(call -> expressions.addAll(call.arguments()));
+    expressions.addAll(listSetCallArguments());
     return expressions;
+  }
+
+  List<BoundExpression> listSetCallArguments() {
+    return setCallIndexes.keySet().stream().flatMap(call -> call.arguments().stream()).toList();
+  }
+
+  /** Returns the columns that hold the results of set-returning calls. */
+  BitSet getSetCallColumns() {
+    var columns = new BitSet();
+    setCallIndexes.values().forEach(columns::set);
+    return columns;
+  }
+
+  int getColumnCount() {
+    return columnCount;
   }
 
   Operator planAggregates(
@@ -141,7 +156,8 @@ final class CallCollector {
     return operator;
   }
 
-  Operator planSetCalls(Operator input) {
+  /** The rows of {@code input} have {@code extraColumnCount} columns after those of the calls. */
+  Operator planSetCalls(Operator input, int extraColumnCount) {
     return setCallIndexes.isEmpty()
         ? input
         : new ProjectSet(
@@ -149,6 +165,6 @@ final class CallCollector {
             List.copyOf(setCallIndexes.keySet()),
             List.copyOf(setCallIndexes.values()),
             ordinalityIndex,
-            columnCount);
+            columnCount + extraColumnCount);
   }
 }

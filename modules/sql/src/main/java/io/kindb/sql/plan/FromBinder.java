@@ -156,7 +156,7 @@ final class FromBinder {
       outputs.add(OutputColumn.of("ordinality", calls.addOrdinality()));
     }
     QueryPlan plan =
-        QueryPlan.project(calls.planSetCalls(Values.ONE_EMPTY_ROW), outputs)
+        QueryPlan.project(calls.planSetCalls(Values.ONE_EMPTY_ROW, 0), outputs)
             .resolveUnknownTypes(context);
     return addDerived(plan, nested.getArguments(), alias);
   }

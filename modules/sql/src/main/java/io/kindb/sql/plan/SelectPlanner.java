@@ -4,13 +4,10 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
-import io.kindb.sql.execution.Distinct;
 import io.kindb.sql.execution.Filter;
 import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Operator;
-import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.RowOrder;
-import io.kindb.sql.execution.Sort;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
@@ -25,8 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * Plans one SELECT block with its ORDER BY, LIMIT and locking clauses. The operators are, from the
- * bottom: joins, aggregation, HAVING, windows, set-returning calls, projection, sort, DISTINCT,
- * limit and locking.
+ * bottom: joins, aggregation, HAVING, windows, those of {@link OutputPlanner}, limit and locking.
  */
 final class SelectPlanner {
   private final Environment environment;
@@ -74,10 +70,8 @@ final class SelectPlanner {
     BitSet readColumns = context.collectColumns(outputs.getValues());
     readColumns.or(context.collectColumns(calls.listGroupedExpressions()));
     operator =
-        Project.of(
-            calls.planSetCalls(calls.planWindows(operator, readColumns)), outputs.getValues());
-    operator = ordered ? operator : Sort.of(operator, order);
-    operator = distinctColumns.isEmpty() ? operator : new Distinct(operator, distinctColumns);
+        new OutputPlanner(context, calls, outputs.getValues(), order, distinctColumns)
+            .planOutputs(calls.planWindows(operator, readColumns), ordered, query.limit() != null);
     operator = QueryPlanner.planLimit(environment, query, operator);
     for (UnaryOperator<Operator> lock : locks) {
       operator = lock.apply(operator);

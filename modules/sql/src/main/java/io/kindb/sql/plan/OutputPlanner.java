@@ -1,0 +1,131 @@
+package io.kindb.sql.plan;
+
+import io.kindb.sql.execution.Distinct;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Project;
+import io.kindb.sql.execution.RowOrder;
+import io.kindb.sql.execution.Slot;
+import io.kindb.sql.execution.Sort;
+import io.kindb.sql.execution.Subquery;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Plans the set-returning calls, projection, sort and DISTINCT of a SELECT block.
+ *
+ * <p>As in PostgreSQL, a query with ORDER BY <i>postpones</i> some values that are no sort or
+ * DISTINCT keys until after both steps: volatile ones, set-returning ones unless a key is one too,
+ * and subqueries if there is a LIMIT. They are so computed in output order, and not beyond the
+ * limit.
+ */
+record OutputPlanner(
+    PlanContext context,
+    CallCollector calls,
+    List<BoundExpression> values,
+    RowOrder order,
+    List<BoundColumn> distinctColumns) {
+  private static final BoundConstant UNUSED_COLUMN = new BoundConstant(null, SqlType.ANY);
+
+  /** {@code ordered} tells whether {@code input} already has the order. */
+  Operator planOutputs(Operator input, boolean ordered, boolean limited) {
+    var keyIndexes = new BitSet();
+    order.keys().forEach(key -> keyIndexes.set(key.columnIndex()));
+    distinctColumns.forEach(column -> keyIndexes.set(column.index()));
+    boolean postponesSetCalls = keyIndexes.stream().noneMatch(this::returnsSet);
+    var postponedIndexes = new BitSet();
+    if (!order.keys().isEmpty()) {
+      IntStream.range(0, values.size())
+          .filter(index -> !keyIndexes.get(index))
+          .filter(
+              index ->
+                  returnsSet(index) ? postponesSetCalls : isPostponed(values.get(index), limited))
+          .forEach(postponedIndexes::set);
+    }
+    if (postponedIndexes.isEmpty()) {
+      return planKeys(Project.of(calls.planSetCalls(input, 0), values), 0, ordered);
+    }
+    return postponesSetCalls
+        ? planFinalValues(
+            calls.planSetCalls(
+                planSortedRows(input, postponedIndexes, ordered, true), values.size()),
+            postponedIndexes)
+        : planFinalValues(
+            planSortedRows(calls.planSetCalls(input, 0), postponedIndexes, ordered, false),
+            postponedIndexes);
+  }
+
+  /** The rows hold the input columns that are still needed, followed by the outputs so far. */
+  private Operator planSortedRows(
+      Operator input, BitSet postponedIndexes, boolean ordered, boolean postponesSetCalls) {
+    BitSet readColumns =
+        context.collectColumns(postponedIndexes.stream().mapToObj(values::get).toList());
+    if (postponesSetCalls) {
+      readColumns.or(context.collectColumns(calls.listSetCallArguments()));
+      readColumns.andNot(calls.getSetCallColumns());
+    }
+    var expressions = new ArrayList<BoundExpression>();
+    for (int index = 0; index < calls.getColumnCount(); index++) {
+      expressions.add(
+          readColumns.get(index) ? new BoundColumn(index, SqlType.ANY, -1) : UNUSED_COLUMN);
+    }
+    for (int index = 0; index < values.size(); index++) {
+      expressions.add(postponedIndexes.get(index) ? UNUSED_COLUMN : values.get(index));
+    }
+    return planKeys(Project.of(input, expressions), calls.getColumnCount(), ordered);
+  }
+
+  private Operator planFinalValues(Operator input, BitSet postponedIndexes) {
+    var expressions = new ArrayList<BoundExpression>();
+    for (int index = 0; index < values.size(); index++) {
+      BoundExpression value = values.get(index);
+      expressions.add(
+          postponedIndexes.get(index)
+              ? value
+              : new BoundColumn(
+                  calls.getColumnCount() + index, value.type(), value.typeModifier()));
+    }
+    return Project.of(input, expressions);
+  }
+
+  /** Sorts and deduplicates rows whose outputs start at column {@code offset}. */
+  private Operator planKeys(Operator input, int offset, boolean ordered) {
+    List<RowOrder.Key> keys =
+        order.keys().stream()
+            .map(
+                key ->
+                    new RowOrder.Key(
+                        offset + key.columnIndex(), key.type(), key.descending(), key.nullsFirst()))
+            .toList();
+    Operator sorted = ordered ? input : Sort.of(input, new RowOrder(keys));
+    List<BoundColumn> columns =
+        distinctColumns.stream()
+            .map(
+                column ->
+                    new BoundColumn(offset + column.index(), column.type(), column.typeModifier()))
+            .toList();
+    return columns.isEmpty() ? sorted : new Distinct(sorted, columns);
+  }
+
+  private boolean returnsSet(int index) {
+    return context.collectColumns(List.of(values.get(index))).intersects(calls.getSetCallColumns());
+  }
+
+  private boolean isPostponed(BoundExpression value, boolean limited) {
+    return value.isVolatile()
+        || value.containsMatch(
+            node ->
+                node instanceof BoundSlot slot
+                    && switch (context.getSlot(slot)) {
+                      case Slot.Argument _ -> false;
+                      case Subquery _ -> limited;
+                      case Slot.Deferred _ -> true;
+                    });
+  }
+}
