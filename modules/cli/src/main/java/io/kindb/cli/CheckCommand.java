@@ -11,19 +11,19 @@ import picocli.CommandLine.Command;
 @Command(
     name = "check",
     description =
-        "Audit a cluster for orphans, missing index entries and diverged replicas. Exit with 0 only if there are none.")
+        "Audit a cluster for orphans, missing index entries and diverged replicas."
+            + " Exit with 0 only if every replica was compared and there are none.")
 final class CheckCommand extends HostCommand {
   @Override
   void execute() {
     int violationCount = 0;
-    boolean complete = true;
+    String incompleteReason = null;
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement();
         ResultSet violations = statement.executeQuery("SELECT * FROM kindb.check")) {
       while (violations.next()) {
         if (violations.getString("kind").equals("unchecked_replicas")) {
-          printLine("The audit is incomplete: %s", violations.getString("detail"));
-          complete = false;
+          incompleteReason = violations.getString("detail");
         } else {
           printLine("%s", formatRow(violations));
           violationCount++;
@@ -33,10 +33,14 @@ final class CheckCommand extends HostCommand {
       throw new CommandException(
           "the audit through %s did not finish: %s", host, exception.getMessage());
     }
+    if (incompleteReason != null) {
+      throw new CommandException(
+          "the audit found %d violations, and is incomplete: %s", violationCount, incompleteReason);
+    }
     if (violationCount > 0) {
       throw new CommandException("the audit found %d violations", violationCount);
     }
-    printLine("%s", complete ? "The cluster is clean." : "The other replicas are clean.");
+    printLine("The cluster is clean.");
   }
 
   private static String formatRow(ResultSet row) throws SQLException {

@@ -114,6 +114,16 @@ class LocalClusterTest {
     cluster.assertClean();
   }
 
+  @Test
+  void checkFailsUntilEveryReplicaCanBeCompared() throws Exception {
+    cluster.getNode(2).kill();
+    TestCluster.Result result = TestCluster.runCommand("check", "--host", cluster.getAddress(0));
+    assertThat(result.exitStatus()).as(result.output()).isEqualTo(1);
+    assertThat(result.output()).contains("incomplete: 16 replicas were not compared");
+    cluster.runClusterCommand("start-node", "--node", 2);
+    cluster.assertClean();
+  }
+
   private long queryNodeId(int index) throws SQLException {
     return cluster
         .queryNumbers(

@@ -21,6 +21,9 @@ final class ReplicaAudit {
   /** Each partition in progress occupies a worker thread on every replica. */
   private static final int CONCURRENT_PARTITION_COUNT = 16;
 
+  /** A replica that is behind or moving at one log index is usually present at a later one. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
   private static final long CHECKSUM_TIMEOUT_MILLIS = 30_000;
   private static final long CATCH_UP_TIMEOUT_MILLIS = 2_000;
   private static final long POLL_INTERVAL_MILLIS = 10;
@@ -44,13 +47,13 @@ final class ReplicaAudit {
           Promise.repeatWhile(
               () ->
                   lastPartitionId < partitionCount
-                      ? checkPartition(++lastPartitionId).map(_ -> true)
+                      ? checkPartition(++lastPartitionId, MAX_ATTEMPT_COUNT).map(_ -> true)
                       : Promise.of(false)));
     }
     return Promise.all(workers).map(_ -> Unit.VALUE);
   }
 
-  private Promise<Unit> checkPartition(int partitionId) {
+  private Promise<Unit> checkPartition(int partitionId, int remainingAttemptCount) {
     cancellation.throwIfCancelled();
     long checksumId = gateway.clock().nextTimestamp();
     List<Integer> nodeIds =
@@ -64,16 +67,21 @@ final class ReplicaAudit {
                 Parallel.forEach(
                     nodeIds,
                     nodeId -> fetchChecksum(partitionId, nodeId, checksumId, checksumsByNodeId)))
-        .map(
-            unit -> {
-              tally.uncheckedReplicaCount += nodeIds.size() - checksumsByNodeId.size();
+        .then(
+            _ -> {
+              List<Integer> missingNodeIds =
+                  nodeIds.stream().filter(id -> !checksumsByNodeId.containsKey(id)).toList();
               if (checksumsByNodeId.values().stream().distinct().count() > 1) {
                 String detail =
                     "Partition %d has different checksums by node: %s."
                         .formatted(partitionId, checksumsByNodeId);
                 tally.addFinding(new Finding(Finding.Kind.REPLICA_DIVERGENCE, "", "", "", detail));
+              } else if (remainingAttemptCount > 1
+                  && !unreachableNodeIds.containsAll(missingNodeIds)) {
+                return checkPartition(partitionId, remainingAttemptCount - 1);
               }
-              return unit;
+              tally.uncheckedReplicaCount += missingNodeIds.size();
+              return Promise.done();
             });
   }
 
