@@ -53,7 +53,7 @@ inferred from their histories and the code.
 | 8, such as 5390990 | A row with a CASCADE and a RESTRICT reference was added after a transaction's probe, and the expansion of the delete removed it unchecked | The expansion now checks. No scripted test yet, and no sweep since |
 | 5550649 | The transaction deleted such a row explicitly | Open |
 | 5250365, 5320340, 5440852 | 23503 while a transaction replaced the parent: a UNIQUE entry was read before that commit, and its row after it | A lookup by UNIQUE key scans again after it finds a stale entry (`UniqueKeyRaceTest`). The same race hid a 23505 until COMMIT |
-| 5311107 | 23503 for a delete | Not understood |
+| 5311107 | 23503 for a delete: its probe read a child, which was then deleted, and found a blocker of a new row with the same key | The path to a blocker, the blocker and its ancestors are read again before a refusal (`ProbePathTest`) |
 
 The workload had been narrowed to avoid a UNIQUE value that a transaction takes and releases. That hid a fault, so
 `TransientKeyCheck` now checks such values at commit, and the workload draws them again.

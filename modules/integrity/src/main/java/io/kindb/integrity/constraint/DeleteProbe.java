@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Searches the subtrees of deleted rows for blocking references. It reads only the edges that are
  * blocking or lead to one. Before a commit, the caller holds an intent on each root: no blocker can
- * then appear below it (I10), so the walk takes no locks.
+ * then appear below it (I10), so the walk takes no locks. A row can still leave the subtree, and
+ * its key can be reused outside it, so a blocker counts only if the path to it is unchanged
+ * afterwards.
  *
  * <p>Pages are read in parallel from a stack, so memory grows with the depth of the subtree and not
  * with its size. The exception is a cycle of tables, whose visited keys must be remembered.
@@ -36,7 +38,8 @@ final class DeleteProbe {
   private static final int MAX_VISITED_KEY_COUNT = 2_000_000;
 
   /** The references to {@code parent} on one edge: those in {@code remainder}, or else all. */
-  private record Task(Edge edge, Row parent, @Nullable KeyRange remainder, int statementNumber) {}
+  private record Task(
+      Edge edge, RowPath parent, @Nullable KeyRange remainder, int statementNumber) {}
 
   private final WriteScope scope;
   private final CheckRequest request;
@@ -61,9 +64,13 @@ final class DeleteProbe {
    * Adds a row that statement {@code statementNumber} deletes. Its first edge is searched first.
    */
   void addRow(TableSchema table, Row row, int statementNumber) {
+    addPath(table, new RowPath(row, null), statementNumber);
+  }
+
+  private void addPath(TableSchema table, RowPath path, int statementNumber) {
     for (Edge edge : table.getChildEdges().reversed()) {
       if (request.isBlocking(edge, edge.getDeleteBehavior()) || leadsToBlockingEdge(edge)) {
-        tasks.push(new Task(edge, row, null, statementNumber));
+        tasks.push(new Task(edge, path, null, statementNumber));
       }
     }
   }
@@ -91,7 +98,7 @@ final class DeleteProbe {
           .matchNextPage(childTable, index, task.remainder)
           .then(page -> handlePage(task, page));
     }
-    byte[] prefix = task.edge.computeChildrenPrefix(task.parent.values());
+    byte[] prefix = task.edge.computeChildrenPrefix(task.parent.getRow().values());
     return prefix == null
         ? Promise.done()
         : reader.matchFirstPage(childTable, index, prefix).then(page -> handlePage(task, page));
@@ -108,7 +115,7 @@ final class DeleteProbe {
     }
     for (Row child : page.getRows()) {
       if (markVisited(task.edge.getChild(), child)) {
-        addRow(task.edge.getChild(), child, task.statementNumber);
+        addPath(task.edge.getChild(), new RowPath(child, task.parent), task.statementNumber);
       }
     }
     return Promise.done();

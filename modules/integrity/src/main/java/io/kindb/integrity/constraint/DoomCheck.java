@@ -3,6 +3,7 @@ package io.kindb.integrity.constraint;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange;
@@ -12,6 +13,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.RetryException.Reason;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -58,7 +60,7 @@ final class DoomCheck {
             _ -> {
               RetryException retry = findDoom(parents).retry;
               return retry == null
-                  ? failUnlessChanged(table, row, violation)
+                  ? failUnlessChanged(List.of(row), violation)
                   : Promise.failed(retry);
             });
   }
@@ -67,10 +69,11 @@ final class DoomCheck {
    * Fails unless this transaction's own cascades excuse all {@code children}. That of an earlier
    * statement excuses any reference, and that of the same statement a NO ACTION reference.
    *
-   * @param statementNumber the statement that deletes {@code parent} or changes its key
+   * @param path leads from the row that the statement writes to the parent of {@code children}
+   * @param statementNumber the statement that deletes that parent or changes its key
    */
   Promise<Unit> checkBlockers(
-      Edge edge, DeleteBehavior behavior, Row parent, List<Row> children, int statementNumber) {
+      Edge edge, DeleteBehavior behavior, RowPath path, List<Row> children, int statementNumber) {
     if (children.isEmpty()) {
       return Promise.done();
     }
@@ -80,17 +83,20 @@ final class DoomCheck {
     int excusedBelow = behavior == DeleteBehavior.NO_ACTION ? NOT_DELETED : statementNumber;
     return graph
         .load()
-        .map(
-            unit -> {
+        .then(
+            _ -> {
               for (int index = 0; index < children.size(); index++) {
                 Doom doom = findDoom(parentsByChild.get(index));
                 if (doom.deletingStatement >= excusedBelow) {
-                  throw doom.retry != null
-                      ? doom.retry
-                      : createRefusal(edge, behavior, parent, children.get(index));
+                  Row blocker = children.get(index);
+                  return doom.retry != null
+                      ? Promise.failed(doom.retry)
+                      : failUnlessChanged(
+                          listEvidence(path.listRows(), blocker, parentsByChild.get(index)),
+                          createRefusal(edge, behavior, path.getRow(), blocker));
                 }
               }
-              return unit;
+              return Promise.done();
             });
   }
 
@@ -113,20 +119,44 @@ final class DoomCheck {
                     .toList());
   }
 
-  private Promise<Unit> failUnlessChanged(TableSchema table, Row row, SqlException violation) {
+  /**
+   * Reads the stored {@code rows} again. If none has changed its keys, they all held those keys at
+   * one instant, between the last first read and the first second read.
+   */
+  private Promise<Unit> failUnlessChanged(List<Row> rows, RuntimeException refusal) {
     return scope
         .keys()
-        .getRows(List.of(row.key()))
+        .getRows(rows.stream().map(Row::key).toList())
         .then(
             storedRows -> {
-              byte[] value = storedRows.getFirst().value();
-              boolean isUnchanged =
-                  value != null
-                      && table.getRowCodec().decodeRow(row.key(), value).keyStamp()
-                          == row.keyStamp();
-              return Promise.failed(
-                  isUnchanged ? violation : new RetryException(Reason.CHECK_CONFLICT));
+              for (int index = 0; index < rows.size(); index++) {
+                byte[] value = storedRows.get(index).value();
+                if (value == null || RowCodec.getKeyStamp(value) != rows.get(index).keyStamp()) {
+                  return Promise.failed(new RetryException(Reason.CHECK_CONFLICT));
+                }
+              }
+              return Promise.failed(refusal);
             });
+  }
+
+  /** Returns the stored rows whose keys make {@code blocker} refuse the write. */
+  private List<Row> listEvidence(List<Row> pathRows, Row blocker, List<Node> blockerParents) {
+    var rows = new ArrayList<>(pathRows);
+    rows.add(blocker);
+    var visited = new HashSet<>(blockerParents);
+    var queue = new ArrayDeque<>(blockerParents);
+    while (!queue.isEmpty()) {
+      Node node = queue.remove();
+      rows.addAll(node.matches.getRows());
+      node.parents.stream().filter(visited::add).forEach(queue::add);
+    }
+    // The base of a buffered change is confirmed by its version, but a blind delete has no base.
+    rows.removeIf(
+        row -> {
+          RowChange change = scope.buffer().findChange(row.key());
+          return change != null && change.kind() != RowChange.Kind.BLIND_DELETE;
+        });
+    return rows;
   }
 
   private RuntimeException createRefusal(

@@ -221,7 +221,11 @@ final class RemovedKeyCheck {
     }
     return new DoomCheck(scope)
         .checkBlockers(
-            key.edge, key.behavior, key.row, blockers, key.delta.change().statementNumber())
+            key.edge,
+            key.behavior,
+            new RowPath(key.row, null),
+            blockers,
+            key.delta.change().statementNumber())
         .then(
             unit ->
                 successor != null && request.isCommit()
