@@ -1,8 +1,7 @@
 package io.kindb.cli;
 
 import io.kindb.server.process.Credentials;
-import java.io.IOException;
-import java.nio.file.Files;
+import io.kindb.server.process.Secret;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -27,18 +26,9 @@ final class CredentialOptions {
         readSecret(clusterSecretFile, "KINDB_CLUSTER_SECRET"));
   }
 
-  private static String readSecret(@Nullable Path file, String variableName) {
-    if (file == null) {
-      return System.getenv().getOrDefault(variableName, "");
-    }
-    try {
-      String secret = Files.readString(file).lines().findFirst().orElse("").replace("\uFEFF", "");
-      if (secret.isEmpty()) {
-        throw new CommandException("the first line of %s is empty", file);
-      }
-      return secret;
-    } catch (IOException exception) {
-      throw new CommandException("cannot read %s: %s", file, exception);
-    }
+  private static Secret readSecret(@Nullable Path file, String variableName) {
+    return file == null
+        ? Secret.create(System.getenv().getOrDefault(variableName, ""))
+        : Secret.readFile(file);
   }
 }

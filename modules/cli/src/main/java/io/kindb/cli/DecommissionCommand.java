@@ -24,7 +24,8 @@ final class DecommissionCommand extends HostCommand {
   void execute() throws InterruptedException {
     checkRange("--node", nodeId, 1, Integer.MAX_VALUE);
     try (var client =
-        new AdminClient(findRemainingNode(), credentialOptions.readCredentials().clusterSecret())) {
+        new AdminClient(
+            findRemainingNode(), credentialOptions.readCredentials().clusterSecret().getValue())) {
       int reportedCount = -1;
       while (client.send(new AdminRequest.Decommission(nodeId))
           instanceof AdminResponse.Decommissioning(int remainingCount)) {

@@ -18,10 +18,10 @@ abstract class HostCommand extends Subcommand {
   @Mixin CredentialOptions credentialOptions = new CredentialOptions();
 
   final Connection openConnection() throws SQLException {
-    return SqlConnections.connect(host, credentialOptions.readCredentials().password());
+    return SqlConnections.connect(host, credentialOptions.readCredentials().password().getValue());
   }
 
   final AdminClient openAdminClient() {
-    return new AdminClient(host, credentialOptions.readCredentials().clusterSecret());
+    return new AdminClient(host, credentialOptions.readCredentials().clusterSecret().getValue());
   }
 }

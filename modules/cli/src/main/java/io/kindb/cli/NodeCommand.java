@@ -1,11 +1,12 @@
 package io.kindb.cli;
 
 import io.kindb.control.ControlOptions;
-import io.kindb.pgwire.PgServerOptions;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.server.process.NodeProcess;
 import io.kindb.server.process.ResourceBudget;
 import io.kindb.server.process.ServerOptions;
+import io.kindb.server.process.TlsFiles;
+import io.netty.handler.ssl.JdkSslContext;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -79,7 +80,7 @@ final class NodeCommand extends Subcommand {
   @Option(
       names = "--tls-cert-file",
       paramLabel = "FILE",
-      description = "PEM certificate chain that enables TLS for SQL clients and HTTP.")
+      description = "PEM certificate chain that enables TLS on all three ports.")
   @Nullable Path certificateFile;
 
   @Option(
@@ -107,17 +108,17 @@ final class NodeCommand extends Subcommand {
             new ControlOptions(joinAddresses, zone),
             new ResourceBudget(memoryBytes, loopCount),
             credentialOptions.readCredentials(),
-            getTlsFiles()));
+            createTlsContext()));
   }
 
-  private PgServerOptions.@Nullable TlsFiles getTlsFiles() {
+  private @Nullable JdkSslContext createTlsContext() {
     if (certificateFile == null && keyFile == null) {
       return null;
     }
     if (certificateFile == null || keyFile == null) {
       throw new CommandException("--tls-cert-file and --tls-key-file must be given together");
     }
-    return new PgServerOptions.TlsFiles(certificateFile, keyFile);
+    return new TlsFiles(certificateFile, keyFile).createContext();
   }
 
   @SuppressWarnings("AddressSelection")

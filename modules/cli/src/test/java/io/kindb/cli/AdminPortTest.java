@@ -10,11 +10,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,22 +58,11 @@ class AdminPortTest {
 
   @Test
   void needsPasswordExceptForProbes() throws Exception {
-    var address = new NodeAddress("127.0.0.1", TestCluster.findFreePorts());
-    Path log = directory.resolve("node.log");
-    var builder =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            Main.class.getName(),
-            "node",
-            "--data-dir=" + directory.resolve("node"),
-            "--port=" + address.port(),
-            "--memory=512M",
-            "--loops=1");
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    builder.environment().put("KINDB_PASSWORD", "s3cret:word");
-    Process node = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
-    try {
-      waitUntil(() -> Files.readString(log).contains("listening on") || !node.isAlive());
+    Map<String, String> environment = Map.of("KINDB_PASSWORD", "s3cret:word");
+    try (var node =
+        TestNode.start(directory, TestCluster.findFreePorts(), environment, List.of())) {
+      node.waitForLog("listening on");
+      NodeAddress address = node.address();
 
       assertThat(fetchPath(address, "/health", "").statusCode()).isEqualTo(200);
       assertThat(fetchPath(address, "/ready", "").statusCode()).as("not joined").isEqualTo(503);
@@ -84,9 +73,7 @@ class AdminPortTest {
       assertThat(fetchPath(address, "/metrics", "s3cret:word").body())
           .contains("kindb_ready 0.0", "kindb_fence_refusals_total 0.0");
       assertThat(fetchPath(address, "/absent", "s3cret:word").statusCode()).isEqualTo(404);
-      assertThat(log).content().doesNotContain("s3cret");
-    } finally {
-      node.destroyForcibly().waitFor();
+      assertThat(node.logFile()).content().doesNotContain("s3cret");
     }
   }
 

@@ -11,14 +11,12 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Function;
-import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /** Accepts PostgreSQL clients. The public methods block, so they are called outside the loops. */
 public final class PgServer implements AutoCloseable {
@@ -38,7 +36,6 @@ public final class PgServer implements AutoCloseable {
    *
    * @param getEventLoop returns the loop on whose thread a channel of {@code group} runs
    * @param getSessionFactory is called on the loop that it receives
-   * @throws IllegalArgumentException if the TLS files are unusable
    */
   public PgServer(
       EventLoopGroup group,
@@ -46,12 +43,12 @@ public final class PgServer implements AutoCloseable {
       Function<Channel, EventLoop> getEventLoop,
       Function<EventLoop, SessionFactory> getSessionFactory,
       PgServerOptions options) {
-    String password = options.password();
-    requiresPassword = password != null;
+    Supplier<List<String>> passwords = options.passwords();
+    requiresPassword = passwords != null;
     var admission =
         new Admission(
-            password == null ? null : ScramVerifier.create(password),
-            createSslContext(options.tlsFiles()),
+            passwords == null ? null : new ScramVerifier(passwords),
+            options.tlsContext(),
             new SessionRegistry(options.maxConnections()));
     var initializer =
         new ChannelInitializer<>() {
@@ -103,27 +100,14 @@ public final class PgServer implements AutoCloseable {
     clients.newCloseFuture().awaitUninterruptibly(timeoutMillis);
   }
 
-  /** Stops listening and closes all connections, which rolls back their transactions. */
   public int getConnectionCount() {
     return clients.size();
   }
 
+  /** Stops listening and closes all connections, which rolls back their transactions. */
   @Override
   public void close() {
     listeners.close().awaitUninterruptibly();
     clients.close().awaitUninterruptibly();
-  }
-
-  private static @Nullable SslContext createSslContext(PgServerOptions.@Nullable TlsFiles files) {
-    if (files == null) {
-      return null;
-    }
-    try {
-      return SslContextBuilder.forServer(
-              files.certificateChain().toFile(), files.privateKey().toFile())
-          .build();
-    } catch (SSLException exception) {
-      throw new IllegalArgumentException("cannot use " + files, exception);
-    }
   }
 }

@@ -51,7 +51,7 @@ final class ScramExchange {
     return "r="
         + nonce
         + ",s="
-        + encodeBase64(verifier.salt())
+        + encodeBase64(verifier.getSalt())
         + ",i="
         + ScramVerifier.ITERATION_COUNT;
   }
@@ -66,16 +66,14 @@ final class ScramExchange {
     String authMessage =
         clientFirstBare + "," + formatServerFirst() + "," + message.group("unsigned");
     byte[] proof = Base64.getDecoder().decode(message.group("proof"));
-    if (!ScramFunctions.verifyClientProof(
-        ScramVerifier.MECHANISM, proof, verifier.storedKey(), authMessage)) {
-      throw new SqlException(
-          SqlState.INVALID_PASSWORD,
-          "password authentication failed for user \"" + userName + "\"");
-    }
-    return "v="
-        + encodeBase64(
-            ScramFunctions.serverSignature(
-                ScramVerifier.MECHANISM, verifier.serverKey(), authMessage));
+    return verifier
+        .verifyProof(proof, authMessage)
+        .map(signature -> "v=" + encodeBase64(signature))
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.INVALID_PASSWORD,
+                    "password authentication failed for user \"" + userName + "\""));
   }
 
   private static Matcher matchMessage(Pattern syntax, String message) {

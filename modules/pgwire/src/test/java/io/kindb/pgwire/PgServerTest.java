@@ -9,23 +9,18 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.math.BigDecimal;
 import java.net.InetAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.KeyStore;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,7 +42,7 @@ class PgServerTest {
   @ParameterizedTest
   @ValueSource(strings = {"binaryTransfer=false", "prepareThreshold=-1"})
   void echoesParameters(String option) throws SQLException {
-    startServer(null, null);
+    startServer(null);
     List<Object> values =
         List.of(
             7,
@@ -74,21 +69,21 @@ class PgServerTest {
 
   @Test
   void checksPassword() throws SQLException {
-    startServer(PASSWORD, null);
+    startServer(PASSWORD);
     connect(PASSWORD, "").close();
     assertSqlState("28P01", () -> connect("incorrect", ""));
   }
 
   @Test
   void refusesWildcardAddressWithoutPassword() {
-    startServer(null, null);
+    startServer(null);
     assertThatThrownBy(() -> server.bind(InetAddress.ofLiteral("0.0.0.0"), 0))
         .hasMessageContaining("requires a client password");
   }
 
   @Test
   void cancelsRunningStatement() throws SQLException {
-    startServer(null, null);
+    startServer(null);
     try (Connection connection = connect("", "");
         Statement statement = connection.createStatement()) {
       statement.setQueryTimeout(1);
@@ -97,24 +92,14 @@ class PgServerTest {
     }
   }
 
-  @Test
-  void servesVerifiedTls(@TempDir Path directory) throws Exception {
-    PgServerOptions.TlsFiles files = generateCertificate(directory);
-    startServer(PASSWORD, files);
-    try (Connection connection =
-        connect(PASSWORD, "sslmode=verify-full&sslrootcert=" + files.certificateChain())) {
-      assertThat(connection.isValid(0)).isTrue();
-    }
-  }
-
-  private void startServer(String password, PgServerOptions.TlsFiles tlsFiles) {
+  private void startServer(String password) {
     server =
         new PgServer(
             group,
             NioServerSocketChannel.class,
             ChannelLoops::createLoop,
             _ -> (_, client) -> new ScriptedSession(client),
-            new PgServerOptions(password, 10, tlsFiles));
+            new PgServerOptions(password == null ? null : () -> List.of(password), 10, null));
     port = server.bind(InetAddress.ofLiteral("127.0.0.1"), 0).getPort();
   }
 
@@ -127,45 +112,5 @@ class PgServerTest {
     assertThatThrownBy(action)
         .isInstanceOfSatisfying(
             SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(expectedCode));
-  }
-
-  private static PgServerOptions.TlsFiles generateCertificate(Path directory) throws Exception {
-    Path storeFile = directory.resolve("server.p12");
-    String storePassword = "changeit";
-    Process keytool =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
-                "-genkeypair",
-                "-keyalg",
-                "EC",
-                "-alias",
-                "server",
-                "-dname",
-                "CN=kindb",
-                "-ext",
-                "SAN=ip:127.0.0.1",
-                "-keystore",
-                storeFile.toString(),
-                "-storepass",
-                storePassword)
-            .start();
-    assertThat(keytool.waitFor()).isZero();
-    KeyStore store = KeyStore.getInstance(storeFile.toFile(), storePassword.toCharArray());
-    return new PgServerOptions.TlsFiles(
-        writePem(
-            directory.resolve("server.crt"),
-            "CERTIFICATE",
-            store.getCertificate("server").getEncoded()),
-        writePem(
-            directory.resolve("server.key"),
-            "PRIVATE KEY",
-            store.getKey("server", storePassword.toCharArray()).getEncoded()));
-  }
-
-  private static Path writePem(Path file, String label, byte[] content) throws Exception {
-    return Files.writeString(
-        file,
-        "-----BEGIN %s-----\n%s\n-----END %s-----\n"
-            .formatted(label, Base64.getMimeEncoder().encodeToString(content), label));
   }
 }

@@ -5,6 +5,7 @@ import static io.kindb.pgwire.ProtocolClient.encodeMessage;
 import static io.kindb.pgwire.ProtocolClient.encodeUntyped;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StartupProtocolTest {
@@ -39,7 +40,8 @@ class StartupProtocolTest {
   void runsNoQueryBeforeAuthentication() {
     var unauthenticated =
         new ProtocolClient(
-            new Admission(ScramVerifier.create("password"), null, new SessionRegistry(1)));
+            new Admission(
+                new ScramVerifier(() -> List.of("password")), null, new SessionRegistry(1)));
     assertThat(unauthenticated.exchange(STARTUP, encodeMessage('Q', "select")))
         .isEqualTo("RE(08P01)");
     assertThat(unauthenticated.session).isNull();

@@ -11,6 +11,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.netty.FileSystemDisk;
 import io.kindb.runtime.netty.NettyRuntime;
+import io.kindb.runtime.netty.PeerSecurity;
 import io.kindb.runtime.netty.RuntimeOptions;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.rocksdb.RocksStorage;
@@ -43,7 +44,11 @@ final class BenchmarkNode implements AutoCloseable {
     storage = RocksStorage.open(directory.resolve("node" + nodeId + "/storage"), 256 << 20, 1);
     var options =
         new RuntimeOptions(
-            getAddress(basePort, nodeId), loopCount, "", 16 << 20, BenchmarkNode::halt);
+            getAddress(basePort, nodeId),
+            loopCount,
+            PeerSecurity.createWithoutCertificate(""),
+            16 << 20,
+            BenchmarkNode::halt);
     runtime = new NettyRuntime(options, disk);
     runtime.getNetwork().setIdentity(1, nodeId);
     for (int peerId = 1; peerId <= NODE_COUNT; peerId++) {

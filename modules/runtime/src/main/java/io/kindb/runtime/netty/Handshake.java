@@ -10,20 +10,23 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.List;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The three frames that open a connection. Each side proves that it has the cluster secret with an
- * HMAC over both nonces and the {@link Hello}. The connecting side proves it first, so a stranger
- * who connects obtains nothing to test guesses against.
+ * HMAC over both nonces, the {@link Hello} and the channel binding of {@link PeerTls}. The
+ * connecting side proves it first, so a stranger who connects obtains nothing to test guesses
+ * against. The challenge is never encrypted, and says whether TLS starts after it.
  */
 final class Handshake {
   /** Sent by the accepting side. The version is first in every future protocol. */
-  private record Challenge(int protocolVersion, byte[] nonce) {}
+  private record Challenge(int protocolVersion, byte[] nonce, boolean tlsFollows) {}
 
-  private record Transcript(byte[] acceptorNonce, byte[] connectorNonce, Hello hello) {}
+  private record Transcript(
+      byte[] acceptorNonce, byte[] connectorNonce, Hello hello, byte[] channelBinding) {}
 
   private record Request(byte[] nonce, Hello hello, byte[] proof) {}
 
@@ -51,12 +54,15 @@ final class Handshake {
   private static final Codec<Request> REQUEST = RecordCodec.create(Request.class);
   private static final Codec<Verdict> VERDICT = RecordCodec.create(Verdict.class);
 
-  private final SecretKeySpec key;
+  private final List<String> acceptedSecrets;
   private final byte[] nonce = new byte[16];
+  private String secret;
+  private byte @Nullable [] acceptorNonce;
   private @Nullable Transcript transcript;
 
-  Handshake(String clusterSecret) {
-    key = new SecretKeySpec(("kindb:" + clusterSecret).getBytes(StandardCharsets.UTF_8), ALGORITHM);
+  Handshake(List<String> acceptedSecrets) {
+    this.acceptedSecrets = acceptedSecrets;
+    secret = acceptedSecrets.getFirst();
     RANDOM.nextBytes(nonce);
   }
 
@@ -64,29 +70,36 @@ final class Handshake {
     return VERDICT.encode(new Verdict(reason, new byte[0]));
   }
 
-  byte[] createChallenge() {
-    return CHALLENGE.encode(new Challenge(PROTOCOL_VERSION, nonce));
+  byte[] createChallenge(boolean tlsFollows) {
+    return CHALLENGE.encode(new Challenge(PROTOCOL_VERSION, nonce, tlsFollows));
   }
 
-  byte[] answerChallenge(byte[] frame, Hello hello) {
+  /** Returns whether TLS starts after the challenge. */
+  boolean readChallenge(byte[] frame) {
     int peerVersion = new ByteReader(frame).readVarInt();
     if (peerVersion != PROTOCOL_VERSION) {
       throw new RefusedException(
           "the peer has protocolVersion=%d, expected %d".formatted(peerVersion, PROTOCOL_VERSION));
     }
-    transcript = new Transcript(CHALLENGE.decode(frame).nonce(), nonce, hello);
-    return REQUEST.encode(new Request(nonce, hello, computeProof(Role.CONNECTOR)));
+    Challenge challenge = CHALLENGE.decode(frame);
+    acceptorNonce = challenge.nonce();
+    return challenge.tlsFollows();
   }
 
-  Hello verifyRequest(byte[] frame) {
+  byte[] createRequest(Hello hello, byte[] channelBinding) {
+    transcript = new Transcript(requireNonNull(acceptorNonce), nonce, hello, channelBinding);
+    return REQUEST.encode(new Request(nonce, hello, computeProof(Role.CONNECTOR, secret)));
+  }
+
+  Hello verifyRequest(byte[] frame, byte[] channelBinding) {
     Request request = REQUEST.decode(frame);
-    transcript = new Transcript(nonce, request.nonce(), request.hello());
-    verifyProof(Role.CONNECTOR, request.proof());
+    transcript = new Transcript(nonce, request.nonce(), request.hello(), channelBinding);
+    secret = findProvenSecret(Role.CONNECTOR, request.proof());
     return request.hello();
   }
 
   byte[] createAcceptance() {
-    return VERDICT.encode(new Verdict(null, computeProof(Role.ACCEPTOR)));
+    return VERDICT.encode(new Verdict(null, computeProof(Role.ACCEPTOR, secret)));
   }
 
   void verifyVerdict(byte[] frame) {
@@ -94,19 +107,22 @@ final class Handshake {
     if (verdict.refusal() != null) {
       throw new RefusedException(verdict.refusal());
     }
-    verifyProof(Role.ACCEPTOR, verdict.proof());
+    findProvenSecret(Role.ACCEPTOR, verdict.proof());
   }
 
-  private void verifyProof(Role role, byte[] proof) {
-    if (!MessageDigest.isEqual(computeProof(role), proof)) {
-      throw new RefusedException("the cluster secrets differ");
-    }
+  private String findProvenSecret(Role role, byte[] proof) {
+    return acceptedSecrets.stream()
+        .filter(candidate -> MessageDigest.isEqual(computeProof(role, candidate), proof))
+        .findFirst()
+        .orElseThrow(() -> new RefusedException("the cluster secrets differ"));
   }
 
-  private byte[] computeProof(Role role) {
+  private byte[] computeProof(Role role, String clusterSecret) {
     try {
       Mac mac = Mac.getInstance(ALGORITHM);
-      mac.init(key);
+      mac.init(
+          new SecretKeySpec(
+              ("kindb:" + clusterSecret).getBytes(StandardCharsets.UTF_8), ALGORITHM));
       mac.update((byte) role.ordinal());
       return mac.doFinal(TRANSCRIPT.encode(requireNonNull(transcript)));
     } catch (GeneralSecurityException exception) {

@@ -6,6 +6,7 @@ import io.kindb.runtime.core.Connection;
 import io.kindb.runtime.core.Hello;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslContext;
 
 /**
  * The end that accepted a connection. Once the peer has authenticated, the channel moves to the
@@ -25,7 +26,11 @@ final class IncomingLink extends TcpLink {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    sendHandshakeFrame(handshake.createChallenge());
+    SslContext tlsContext = transport.getSecurity().tlsContext();
+    sendHandshakeFrame(handshake.createChallenge(tlsContext != null));
+    if (tlsContext != null) {
+      context.pipeline().addFirst(tlsContext.newHandler(context.alloc()));
+    }
   }
 
   @Override
@@ -36,7 +41,7 @@ final class IncomingLink extends TcpLink {
     requestReceived = true;
     Hello hello;
     try {
-      hello = handshake.verifyRequest(frame);
+      hello = handshake.verifyRequest(frame, PeerTls.exportChannelBinding(getChannel()));
     } catch (Handshake.RefusedException exception) {
       sendHandshakeFrame(Handshake.createRefusal(String.valueOf(exception.getMessage())));
       throw exception;

@@ -40,8 +40,11 @@ final class OutgoingLink extends TcpLink {
   protected void handleHandshakeFrame(byte[] frame) {
     if (!challengeAnswered) {
       challengeAnswered = true;
-      byte[] request = handshake.answerChallenge(frame, hello);
-      super.sendFrame(request, request.length);
+      if (handshake.readChallenge(frame)) {
+        PeerTls.startAsConnector(getChannel(), this::sendRequest);
+      } else {
+        sendRequest();
+      }
       return;
     }
     handshake.verifyVerdict(frame);
@@ -50,5 +53,10 @@ final class OutgoingLink extends TcpLink {
       byte[] queuedFrame = queuedFrames.remove();
       super.sendFrame(queuedFrame, queuedFrame.length);
     }
+  }
+
+  private void sendRequest() {
+    byte[] request = handshake.createRequest(hello, PeerTls.exportChannelBinding(getChannel()));
+    super.sendFrame(request, request.length);
   }
 }

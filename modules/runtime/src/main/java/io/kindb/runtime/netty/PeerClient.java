@@ -19,7 +19,7 @@ public final class PeerClient implements AutoCloseable {
         new RuntimeOptions(
             new NodeAddress("", 0),
             1,
-            clusterSecret,
+            PeerSecurity.createWithoutCertificate(clusterSecret),
             SEND_BUFFER_LIMIT_BYTES,
             fatalError::completeExceptionally);
     runtime = new NettyRuntime(options, null);

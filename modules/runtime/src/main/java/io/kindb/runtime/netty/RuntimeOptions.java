@@ -7,19 +7,12 @@ import java.util.function.Consumer;
  * The configuration of a {@link NettyRuntime}.
  *
  * @param advertisedAddress the address at which peers reach this node
- * @param clusterSecret shared by all nodes of a cluster, and empty if the cluster has none
  * @param sendBufferLimitBytes the backlog of a connection at which further messages are dropped
  * @param fatalErrorHandler receives whatever escapes a task, and must stop the node
  */
 public record RuntimeOptions(
     NodeAddress advertisedAddress,
     int loopCount,
-    String clusterSecret,
+    PeerSecurity security,
     int sendBufferLimitBytes,
-    Consumer<Throwable> fatalErrorHandler) {
-  @Override
-  public String toString() {
-    return "RuntimeOptions[advertisedAddress=%s, loopCount=%d]"
-        .formatted(advertisedAddress, loopCount);
-  }
-}
+    Consumer<Throwable> fatalErrorHandler) {}

@@ -25,7 +25,7 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
 
   TcpLink(TcpTransport transport) {
     this.transport = transport;
-    this.handshake = transport.createHandshake();
+    this.handshake = new Handshake(transport.getSecurity().clusterSecrets().get());
   }
 
   protected abstract void handleHandshakeFrame(byte[] frame);

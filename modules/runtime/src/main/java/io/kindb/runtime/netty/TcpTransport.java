@@ -94,8 +94,8 @@ final class TcpTransport implements Transport {
     }
   }
 
-  Handshake createHandshake() {
-    return new Handshake(options.clusterSecret());
+  PeerSecurity getSecurity() {
+    return options.security();
   }
 
   int getSendBufferLimitBytes() {

@@ -181,7 +181,12 @@ class NettyRuntimeTest {
     FileSystemDisk disk = FileSystemDisk.open(directory.resolve("node" + nodeId));
     var runtime =
         new NettyRuntime(
-            new RuntimeOptions(findFreeAddress(), loopCount, secret, 1 << 20, fatalErrors::add),
+            new RuntimeOptions(
+                findFreeAddress(),
+                loopCount,
+                PeerSecurity.createWithoutCertificate(secret),
+                1 << 20,
+                fatalErrors::add),
             disk);
     resources.addAll(List.of(disk, runtime));
     runtime.getNetwork().setIdentity(42, nodeId);

@@ -3,13 +3,12 @@ package io.kindb.server.admin;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
-import io.kindb.pgwire.PgServerOptions;
 import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Listens on the admin port. Every path but the two probes needs the password, if there is one. */
@@ -17,16 +16,16 @@ public final class AdminServer implements AutoCloseable {
   private final HttpServer server;
 
   /**
-   * @param password empty if none is required
-   * @param tlsFiles if given, the port speaks only HTTPS
+   * @param passwords absent if none is required
+   * @param tlsContext if given, the port speaks only HTTPS
    */
   public AdminServer(
       InetSocketAddress address,
-      String password,
-      PgServerOptions.@Nullable TlsFiles tlsFiles,
+      @Nullable Supplier<List<String>> passwords,
+      @Nullable JdkSslContext tlsContext,
       StatusSource source) {
     try {
-      server = tlsFiles == null ? HttpServer.create(address, 0) : bindHttps(address, tlsFiles);
+      server = tlsContext == null ? HttpServer.create(address, 0) : bindHttps(address, tlsContext);
     } catch (IOException exception) {
       throw new UncheckedIOException(
           "cannot listen for HTTP on %s:%d: %s"
@@ -37,7 +36,7 @@ public final class AdminServer implements AutoCloseable {
     var handler = new AdminHandler(source);
     server
         .createContext("/", handler)
-        .setAuthenticator(password.isEmpty() ? null : new PasswordAuthenticator(password));
+        .setAuthenticator(passwords == null ? null : new PasswordAuthenticator(passwords));
     server.setExecutor(task -> Thread.ofVirtual().name("admin-http").start(task));
     server.start();
   }
@@ -47,14 +46,8 @@ public final class AdminServer implements AutoCloseable {
     server.stop(0);
   }
 
-  private static HttpServer bindHttps(InetSocketAddress address, PgServerOptions.TlsFiles files)
+  private static HttpServer bindHttps(InetSocketAddress address, JdkSslContext context)
       throws IOException {
-    var context =
-        (JdkSslContext)
-            SslContextBuilder.forServer(
-                    files.certificateChain().toFile(), files.privateKey().toFile())
-                .sslProvider(SslProvider.JDK)
-                .build();
     HttpsServer server = HttpsServer.create(address, 0);
     server.setHttpsConfigurator(new HttpsConfigurator(context.context()));
     return server;

@@ -5,7 +5,9 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpPrincipal;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Basic authentication with any user name. The probes are exempt, because they disclose nothing,
@@ -14,11 +16,11 @@ import java.util.Set;
 final class PasswordAuthenticator extends BasicAuthenticator {
   private static final Set<String> PROBE_PATHS = Set.of("/health", "/ready");
 
-  private final byte[] password;
+  private final Supplier<List<String>> passwords;
 
-  PasswordAuthenticator(String password) {
+  PasswordAuthenticator(Supplier<List<String>> passwords) {
     super("KinDB", StandardCharsets.UTF_8);
-    this.password = password.getBytes(StandardCharsets.UTF_8);
+    this.passwords = passwords;
   }
 
   @Override
@@ -30,6 +32,10 @@ final class PasswordAuthenticator extends BasicAuthenticator {
 
   @Override
   public boolean checkCredentials(String userName, String offeredPassword) {
-    return MessageDigest.isEqual(offeredPassword.getBytes(StandardCharsets.UTF_8), password);
+    byte[] offeredBytes = offeredPassword.getBytes(StandardCharsets.UTF_8);
+    return passwords.get().stream()
+        .anyMatch(
+            password ->
+                MessageDigest.isEqual(offeredBytes, password.getBytes(StandardCharsets.UTF_8)));
   }
 }

@@ -8,6 +8,8 @@ import io.kindb.sql.parser.SqlParser;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +57,9 @@ public final class NodeProcess {
   private void runUntilStopped() {
     Runtime.getRuntime().addShutdownHook(new Thread(this::requestShutdown, "shutdown"));
     Thread.ofPlatform().daemon().name("parser-warm-up").start(SqlParser::warmUp);
-    try {
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          timer.scheduleWithFixedDelay(options.credentials()::reloadFiles, 1, 1, TimeUnit.SECONDS);
       boolean storeValid;
       do {
         directory.discardStoreIfInvalid();

@@ -8,6 +8,7 @@ import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.netty.NettyRuntime;
+import io.kindb.runtime.netty.PeerSecurity;
 import io.kindb.runtime.netty.RuntimeOptions;
 import io.kindb.server.Node;
 import io.kindb.server.NodeOptions;
@@ -19,8 +20,10 @@ import io.kindb.storage.rocksdb.RocksStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +52,8 @@ final class Server implements AutoCloseable {
         new RuntimeOptions(
             options.advertisedAddress(),
             budget.loopCount(),
-            options.credentials().clusterSecret(),
+            new PeerSecurity(
+                options.credentials().clusterSecret()::getAcceptedValues, options.tlsContext()),
             budget.getSendBufferLimitBytes(),
             fatalErrorHandler);
     runtime = new NettyRuntime(runtimeOptions, directory.getDisk());
@@ -119,10 +123,7 @@ final class Server implements AutoCloseable {
   }
 
   private PgServer listenForClients() {
-    String password = options.credentials().password();
-    var sqlOptions =
-        new PgServerOptions(
-            password.isEmpty() ? null : password, MAX_CLIENT_COUNT, options.tlsFiles());
+    var sqlOptions = new PgServerOptions(getPasswords(), MAX_CLIENT_COUNT, options.tlsContext());
     sqlServer =
         new PgServer(
             runtime.getEventLoopGroup(),
@@ -154,9 +155,14 @@ final class Server implements AutoCloseable {
         new AdminServer(
             new InetSocketAddress(
                 options.listenAddress(), options.advertisedAddress().getAdminPort()),
-            options.credentials().password(),
-            options.tlsFiles(),
+            getPasswords(),
+            options.tlsContext(),
             source);
+  }
+
+  private @Nullable Supplier<List<String>> getPasswords() {
+    Secret password = options.credentials().password();
+    return password.isSet() ? password::getAcceptedValues : null;
   }
 
   private SessionFactory getSessionFactory(EventLoop loop) {

@@ -1,8 +1,8 @@
 package io.kindb.server.process;
 
 import io.kindb.control.ControlOptions;
-import io.kindb.pgwire.PgServerOptions;
 import io.kindb.runtime.NodeAddress;
+import io.netty.handler.ssl.JdkSslContext;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +15,11 @@ public record ServerOptions(
     ControlOptions control,
     ResourceBudget budget,
     Credentials credentials,
-    PgServerOptions.@Nullable TlsFiles tlsFiles) {
+    @Nullable JdkSslContext tlsContext) {
   /** Throws an {@link IllegalArgumentException} if the node would be exposed without secrets. */
   void checkExposure() {
     if (!listenAddress.isLoopbackAddress()
-        && (credentials.password().isEmpty() || credentials.clusterSecret().isEmpty())) {
+        && !(credentials.password().isSet() && credentials.clusterSecret().isSet())) {
       throw new IllegalArgumentException(
           "listening on %s needs a client password (KINDB_PASSWORD or --password-file) and a cluster secret (KINDB_CLUSTER_SECRET or --cluster-secret-file)"
               .formatted(listenAddress.getHostAddress()));

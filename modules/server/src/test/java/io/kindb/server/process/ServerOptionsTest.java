@@ -16,15 +16,19 @@ class ServerOptionsTest {
   void addressOtherThanLoopbackNeedsBothSecrets() {
     for (Credentials credentials :
         List.of(
-            new Credentials("", ""),
-            new Credentials("password", ""),
-            new Credentials("", "secret"))) {
+            new Credentials(Secret.create(""), Secret.create("")),
+            new Credentials(Secret.create("password"), Secret.create("")),
+            new Credentials(Secret.create(""), Secret.create("secret")))) {
       assertThatThrownBy(() -> createOptions("0.0.0.0", credentials).checkExposure())
           .hasMessageContaining("needs a client password");
       assertThatCode(createOptions("127.0.0.1", credentials)::checkExposure)
           .doesNotThrowAnyException();
     }
-    assertThat(createOptions("0.0.0.0", new Credentials("opensesame", "secret")).toString())
+    assertThat(
+            createOptions(
+                    "0.0.0.0",
+                    new Credentials(Secret.create("opensesame"), Secret.create("secret")))
+                .toString())
         .doesNotContain("opensesame");
   }
 

@@ -1,0 +1,70 @@
+package io.kindb.runtime.netty;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.UncheckedIOException;
+import javax.net.ssl.ExtendedSSLSession;
+import javax.net.ssl.SSLException;
+
+/**
+ * TLS between nodes. The certificate is not verified: the {@link Handshake} authenticates the TLS
+ * session instead, by proving the cluster secret over its channel binding (RFC 9266). A relay has a
+ * different session with each end, so neither proof passes through it.
+ */
+final class PeerTls {
+  private static final String BINDING_LABEL = "EXPORTER-Channel-Binding";
+  private static final int BINDING_BYTES = 32;
+
+  /** Initialized on first use, so that a cluster without TLS does not load it. */
+  private static final class Connector {
+    static final SslContext CONTEXT = createContext();
+
+    private static SslContext createContext() {
+      try {
+        return SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .protocols("TLSv1.3")
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm(null)
+            .build();
+      } catch (SSLException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+  }
+
+  private PeerTls() {}
+
+  /** Runs {@code onSuccess} when the session is ready. A failure closes the channel. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  static void startAsConnector(Channel channel, Runnable onSuccess) {
+    SslHandler handler = Connector.CONTEXT.newHandler(channel.alloc());
+    handler
+        .handshakeFuture()
+        .addListener(
+            result -> {
+              if (result.isSuccess()) {
+                onSuccess.run();
+              }
+            });
+    channel.pipeline().addFirst(handler);
+  }
+
+  /** Returns bytes that only the two ends of the TLS session share, or none without TLS. */
+  static byte[] exportChannelBinding(Channel channel) {
+    SslHandler handler = channel.pipeline().get(SslHandler.class);
+    if (handler == null) {
+      return new byte[0];
+    }
+    try {
+      return ((ExtendedSSLSession) handler.engine().getSession())
+          .exportKeyingMaterialData(BINDING_LABEL, new byte[0], BINDING_BYTES);
+    } catch (SSLException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
