@@ -1,0 +1,39 @@
+# The cost of a write
+
+## Roofline
+
+Counts from the code, for the scattered layout with three replicas, before the changes below. A call is a request and its
+response between the gateway and a leader. Each log entry and each put happens on three replicas.
+
+| Request | Share of the mix | Calls | Log entries | Gets | Puts and deletes | Least possible: calls, entries |
+|---|--:|--:|--:|--:|--:|---|
+| Insert with two parents | 12% (with fewer parents too) | 6 | 6 | 3 | 3 | 3, 3 |
+| Update of plain columns | 12% | 2 | 1 | 2 | 1 | 1, 1 |
+| Reassign a task | 2.25% | 5, and 1 later | 4, and 1 later | 3 | 3 | 3, 2 |
+| Move a task | 0.75% | 11 | 8 | 7 | 3 | 7, 4 |
+| Delete a leaf with two parents | 2.9% | 1, and 2 later | 1, and 2 later | 1 | 3 | 1, 1 |
+
+Without cascades, that is about 1.2 calls, 1.1 log entries and 0.65 puts per request of the mix. `ReplicationBenchmark`
+puts an entry at 4 to 21 µs over its three replicas, and a put into a memtable costs 3 to 9 µs on each. So the puts alone
+take 6 to 18 µs of a budget of 75, and no protocol removes them. Half of the calls and entries can go.
+
+A loaded row is 2.7 keys, so 8 puts, each of which is also flushed and compacted. In a profile of a warm load (2.3 million
+rows, 81 µs a row, on a busy machine) the shares were:
+
+| Share | Where |
+|--:|---|
+| 37% | RocksDB: 13.6% compaction, 9.5% memtable inserts, 7.3% flushes, 6.2% gets |
+| 22% | The collector. About 70 objects per row stay live while its COPY commits, and so are copied |
+| 7% | The JIT compiler |
+| 3.3% | The value cache |
+| 3% | The lock table |
+| 2.3% | Before-images |
+| 1.5% | Parsing the input |
+
+## A JDBC batch with generated keys
+
+A batch of 2,000 inserts with `RETURN_GENERATED_KEYS` took 10 to 16 s, and I first suspected something quadratic in the write
+buffer. The cause is in the driver: it appends `RETURNING *`, and when a returned column has no size limit, such as `text`,
+`flushIfDeadlockRisk` sends Sync after every row. Each row is then its own transaction, and waits for a disk sync.
+Three-copy PostgreSQL took 3.9 and 4.1 s for that batch on the same busy machine, against 0.07 s without generated keys.
+Naming the key column, as in `prepareStatement(sql, new String[] {"id"})`, keeps the batch together.
