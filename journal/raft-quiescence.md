@@ -29,6 +29,16 @@ I had reasoned that a leader is never removed, because it transfers first. That 
 removal is uncommitted, which must be allowed to campaign or a change from two voters to one can
 deadlock. Four of the five defects come from that one case.
 
+## A finished move that was undone
+
+Two of 100,800 whole-cluster seeds (5292554 and 5472169 at 4f7ec07) left a partition without a leader for good. A move off a
+decommissioned node had finished, and the node had been removed. The partition's next leader still had the older placement, and
+moved the group back: it promoted the removed node, which had not stopped yet. With four voters, of which one then stopped and one
+lost its disk, no majority remained. I had assumed that Raft makes a stale target safe. It keeps the log safe, but not the replica
+count. Each assignment now counts its moves, the configuration records that count, and a leader refuses a lower one. A target that
+changes no member is recorded too, since it may cancel a move that another leader has yet to start. The report of a finished move
+carries the count instead of the voters, so a late report cannot finish a later move to the same nodes.
+
 ## Does the simulation detect anything?
 
 Each rule was removed in turn, for 300 seeds.

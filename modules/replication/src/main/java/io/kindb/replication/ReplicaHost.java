@@ -23,13 +23,17 @@ public interface ReplicaHost {
    * learner, sends it a snapshot, promotes it once it has caught up, removes the other members, and
    * transfers leadership. A later call replaces the target. Repeating a call is harmless.
    *
+   * @param targetVersion orders the targets of the group. The configuration records it, and a call
+   *     with a lower version is refused, so a caller with outdated knowledge cannot undo a move.
    * @param preferredLeaderNodeId one of {@code voters}, or {@link io.kindb.runtime.Network#NO_NODE}
    *     to keep the leader if it is among them
    * @return true once the target configuration is committed and this node is the expected leader;
    *     false if this node does not lead, stops leading (as it does when it hands leadership to the
-   *     preferred leader), or gets another target. The caller then repeats the call on the leader.
+   *     preferred leader), or gets or has had a newer target. The caller then repeats the call on
+   *     the leader.
    */
-  Promise<Boolean> reconfigureGroup(int groupId, List<Integer> voters, int preferredLeaderNodeId);
+  Promise<Boolean> reconfigureGroup(
+      int groupId, long targetVersion, List<Integer> voters, int preferredLeaderNodeId);
 
   /** Starts a leadership transfer if this node leads and {@code targetNodeId} is a live voter. */
   void transferLeadership(int groupId, int targetNodeId);

@@ -115,7 +115,7 @@ final class FailoverTest {
     simulation.runUntil(() -> second.isLeading(0) || third.isLeading(0), 4_000);
     simulation.runFor(500);
     TestNode leader = cluster.findLeader(0);
-    leader.getHost(0).reconfigureGroup(0, List.of(1, 2, 3), 1);
+    leader.getHost(0).reconfigureGroup(0, 0, List.of(1, 2, 3), 1);
     assertThat(simulation.tryRunUntil(() -> !leader.isLeading(0), 5_000)).isFalse();
   }
 

@@ -96,7 +96,7 @@ final class FaultScenario {
     Target initial = initialTargets.get(groupId);
     Target target = targets.get(groupId);
     host.bootstrapGroup(groupId, initial.voters, initial.leaderNodeId);
-    host.reconfigureGroup(groupId, target.voters, target.leaderNodeId);
+    host.reconfigureGroup(groupId, 0, target.voters, target.leaderNodeId);
     if (!target.voters.contains(node.nodeId) && random.nextInt(10) == 0) {
       host.verifyMembership(groupId, target.voters);
     }

@@ -3,6 +3,8 @@ package io.kindb.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,32 @@ final class MoveTest {
   }
 
   @Test
+  void refusesToUndoAMoveOnALeaderWithAnOlderTarget() {
+    TestCluster cluster = createCluster(7);
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 4), 4);
+    checkTargetIsRefused(cluster, 0, List.of(1, 2, 3));
+  }
+
+  @Test
+  void refusesAMoveThatWasCancelledBeforeItsFirstChange() {
+    TestCluster cluster = createCluster(8);
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 3), 2);
+    checkTargetIsRefused(cluster, 0, List.of(1, 2, 4));
+  }
+
+  private static void checkTargetIsRefused(
+      TestCluster cluster, long targetVersion, List<Integer> voters) {
+    TestNode leader = cluster.awaitLeader(GROUP_ID);
+    Configuration expected = leader.getStatus(GROUP_ID).configuration();
+    Promise<Boolean> reached =
+        leader.getHost(GROUP_ID).reconfigureGroup(GROUP_ID, targetVersion, voters, Network.NO_NODE);
+    assertThat(cluster.simulation.await(reached)).isFalse();
+    cluster.awaitConvergence();
+    assertThat(cluster.findLeader(GROUP_ID).getStatus(GROUP_ID).configuration())
+        .isEqualTo(expected);
+  }
+
+  @Test
   void removesAReplicaThatWasDownUntilAllItsPeersWereReplaced() {
     TestCluster cluster = createCluster(4);
     TestNode stale = cluster.getNode(3);
@@ -108,7 +136,7 @@ final class MoveTest {
     for (int delayMillis = 0; delayMillis < 120; delayMillis += 2) {
       TestCluster cluster = createCluster(delayMillis);
       TestNode crashed = cluster.getNode(crashedNodeId);
-      cluster.getNode(1).getHost(GROUP_ID).reconfigureGroup(GROUP_ID, List.of(1, 3, 4), 4);
+      cluster.getNode(1).getHost(GROUP_ID).reconfigureGroup(GROUP_ID, 1, List.of(1, 3, 4), 4);
       cluster.simulation.runFor(delayMillis);
       crashed.machine.crash();
       crashed.start();
@@ -122,9 +150,9 @@ final class MoveTest {
   @Test
   void rejectsAnInvalidTarget() {
     ReplicaHost host = createCluster(6).getNode(1).getHost(GROUP_ID);
-    assertThatThrownBy(() -> host.reconfigureGroup(GROUP_ID, List.of(1, 2, 2), 1))
+    assertThatThrownBy(() -> host.reconfigureGroup(GROUP_ID, 1, List.of(1, 2, 2), 1))
         .hasMessageContaining("voters=[1, 2, 2]");
-    assertThatThrownBy(() -> host.reconfigureGroup(GROUP_ID, List.of(1, 2), 3))
+    assertThatThrownBy(() -> host.reconfigureGroup(GROUP_ID, 1, List.of(1, 2), 3))
         .hasMessageContaining("preferredLeaderNodeId=3");
   }
 

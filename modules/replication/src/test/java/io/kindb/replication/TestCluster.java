@@ -16,6 +16,7 @@ final class TestCluster {
   final ReplicationOptions options;
   final List<TestNode> nodes = new ArrayList<>();
   private final SortedMap<Integer, GroupHistory> histories = new TreeMap<>();
+  private long targetVersion;
 
   TestCluster(long seed, int nodeCount, ReplicationOptions options) {
     simulation = new Simulation(seed);
@@ -95,9 +96,11 @@ final class TestCluster {
 
   /** Repeats {@link ReplicaHost#reconfigureGroup} on each leader until it succeeds. */
   void moveGroup(int groupId, List<Integer> voters, int preferredLeaderNodeId) {
+    targetVersion++;
     for (int attempt = 0; attempt < 10; attempt++) {
       ReplicaHost host = awaitLeader(groupId).getHost(groupId);
-      if (simulation.await(host.reconfigureGroup(groupId, voters, preferredLeaderNodeId))) {
+      if (simulation.await(
+          host.reconfigureGroup(groupId, targetVersion, voters, preferredLeaderNodeId))) {
         return;
       }
     }

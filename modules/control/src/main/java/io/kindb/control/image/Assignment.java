@@ -9,10 +9,19 @@ import java.util.stream.Stream;
  *
  * @param voters the node ids, with the preferred leader first
  * @param previousVoters during a move, the nodes that the group is moving from; otherwise empty
+ * @param moveCount the number of moves that have been started, which orders the group's targets
  */
-public record Assignment(List<Integer> voters, List<Integer> previousVoters) {
+public record Assignment(List<Integer> voters, List<Integer> previousVoters, long moveCount) {
   public static Assignment of(List<Integer> voters) {
-    return new Assignment(voters, List.of());
+    return new Assignment(voters, List.of(), 0);
+  }
+
+  public Assignment startMove(List<Integer> newVoters) {
+    return new Assignment(newVoters, listNodeIds(), moveCount + 1);
+  }
+
+  public Assignment finishMove() {
+    return new Assignment(voters, List.of(), moveCount);
   }
 
   public boolean isMoving() {

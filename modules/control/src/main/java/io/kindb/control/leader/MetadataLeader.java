@@ -51,7 +51,7 @@ public final class MetadataLeader {
       case MetadataRequest.Watch watch -> watchImage(sourceNodeId, watch);
       case MetadataRequest.AdmitNode(NodeDescriptor node) -> admitNode(node);
       case MetadataRequest.ReportMove report -> {
-        topologyManager.recordMove(report.groupId(), report.voters());
+        topologyManager.recordMove(report.groupId(), report.moveCount());
         yield Promise.of(new MetadataResponse.Done());
       }
       case MetadataRequest.AcquireTurn(TransactionId requestId) -> jobQueue.acquireTurn(requestId);

@@ -53,14 +53,15 @@ final class MoveScheduler {
       if (!assignment.hasVoters(voters)) {
         (needsRepair(assignment, voters) ? repairs : candidates).add(groupId);
       } else if (assignment.getPreferredLeaderNodeId() != voters.getFirst()) {
-        changes.put(groupId, new Assignment(voters, assignment.previousVoters()));
+        changes.put(
+            groupId, new Assignment(voters, assignment.previousVoters(), assignment.moveCount()));
       }
     }
     repairs.reversed().forEach(candidates::addFirst);
     while (tokenCount >= 1 && !candidates.isEmpty()) {
       int groupId = candidates.removeFirst();
       Assignment assignment = topology.assignments().get(groupId);
-      var move = new Assignment(plan.get(groupId), assignment.listNodeIds());
+      Assignment move = assignment.startMove(plan.get(groupId));
       if (canStart(assignment, move, incomingCounts)) {
         listAddedNodeIds(move).forEach(nodeId -> incomingCounts.merge(nodeId, 1, Integer::sum));
         changes.put(groupId, move);

@@ -25,7 +25,7 @@ final class Rebalancer {
 
   private final EventLoop loop;
   private final MoveScheduler scheduler;
-  private final Map<Integer, List<Integer>> reportedVoters = new TreeMap<>();
+  private final Map<Integer, Long> reportedMoveCounts = new TreeMap<>();
   private @Nullable PlanInput input;
   private long inputChangeMillis;
   private long lastUpdateMillis;
@@ -39,8 +39,8 @@ final class Rebalancer {
     lastUpdateMillis = loop.getMonotonicMillis();
   }
 
-  void recordMove(int groupId, List<Integer> voters) {
-    reportedVoters.put(groupId, voters);
+  void recordMove(int groupId, long moveCount) {
+    reportedMoveCounts.merge(groupId, moveCount, Math::max);
   }
 
   /** Returns the number of groups that are not in place, or nothing while there is no plan. */
@@ -66,11 +66,11 @@ final class Rebalancer {
     scheduler.addTokens(topology.settings(), nowMillis - lastUpdateMillis);
     lastUpdateMillis = nowMillis;
     updatePlan(topology, nowMillis);
-    reportedVoters.forEach(
-        (groupId, voters) -> {
+    reportedMoveCounts.forEach(
+        (groupId, moveCount) -> {
           Assignment assignment = topology.assignments().get(groupId);
-          if (assignment.isMoving() && assignment.hasVoters(voters)) {
-            change.assignments().put(groupId, Assignment.of(assignment.voters()));
+          if (assignment.isMoving() && assignment.moveCount() == moveCount) {
+            change.assignments().put(groupId, assignment.finishMove());
           }
         });
     if (plan != null && plan.isDone()) {
@@ -78,7 +78,7 @@ final class Rebalancer {
           .assignments()
           .putAll(scheduler.selectChanges(topology.applyChange(change), plan.getValue()));
     }
-    reportedVoters.clear();
+    reportedMoveCounts.clear();
   }
 
   private void updatePlan(Topology topology, long nowMillis) {

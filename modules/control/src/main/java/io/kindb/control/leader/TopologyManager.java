@@ -50,8 +50,8 @@ final class TopologyManager {
     }
   }
 
-  void recordMove(int groupId, List<Integer> voters) {
-    rebalancer.recordMove(groupId, voters);
+  void recordMove(int groupId, long moveCount) {
+    rebalancer.recordMove(groupId, moveCount);
   }
 
   Optional<Integer> countPendingMoves() {

@@ -35,7 +35,7 @@ public sealed interface MetadataRequest {
 
   /** Reports the voters that a moving group has committed. Yields {@code Done}. */
   @Tag(3)
-  record ReportMove(int groupId, List<Integer> voters) implements MetadataRequest {}
+  record ReportMove(int groupId, long moveCount) implements MetadataRequest {}
 
   /**
    * Queues a DDL statement, in the order of {@code requestId}. Yields {@code Pending}, or {@code

@@ -16,14 +16,15 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Brings the replicas of one event loop in line with their assignments.
  *
  * <p>A group's leader reconfigures the group and reports when a move is done. A preferred leader
  * asks for the leadership, so it gets it only while it is running, caught up and not shutting down.
- * A replica that is no longer assigned asks the assigned nodes whether it may be deleted. Raft
- * makes each of these safe even on a stale image.
+ * A replica that is no longer assigned asks the assigned nodes whether it may be deleted. Each of
+ * these is safe on a stale image: the group refuses an assignment that precedes its latest move.
  */
 final class ReplicaAgent {
   private static final Topic<LeadershipRequest> LEADERSHIP_TOPIC =
@@ -45,7 +46,7 @@ final class ReplicaAgent {
   private final ImageStore store;
   private final ImageWatcher watcher;
   private final MetadataClient client;
-  private final Map<Integer, List<Integer>> targetsInProgress = new HashMap<>();
+  private final Map<Integer, Long> moveCountsInProgress = new HashMap<>();
   private boolean shuttingDown;
 
   ReplicaAgent(
@@ -155,18 +156,22 @@ final class ReplicaAgent {
 
   private void reconfigureGroup(int groupId, Assignment assignment) {
     List<Integer> voters = assignment.voters();
-    if (voters.equals(targetsInProgress.put(groupId, voters))) {
+    long moveCount = assignment.moveCount();
+    if (Objects.equals(moveCountsInProgress.put(groupId, moveCount), moveCount)) {
       return;
     }
     boolean handOver =
         !voters.contains(nodeId) && host.isPeerAlive(assignment.getPreferredLeaderNodeId());
     host.reconfigureGroup(
-            groupId, voters, handOver ? assignment.getPreferredLeaderNodeId() : Network.NO_NODE)
+            groupId,
+            moveCount,
+            voters,
+            handOver ? assignment.getPreferredLeaderNodeId() : Network.NO_NODE)
         .onValue(
             reached -> {
-              targetsInProgress.remove(groupId, voters);
+              moveCountsInProgress.remove(groupId, moveCount);
               if (reached) {
-                client.sendOnce(new MetadataRequest.ReportMove(groupId, voters));
+                client.sendOnce(new MetadataRequest.ReportMove(groupId, moveCount));
               }
             });
   }

@@ -24,7 +24,7 @@ class MoveSchedulerTest {
   @Test
   void runningMovesCountAgainstANodesLimit() {
     var assignments = new ArrayList<>(Collections.nCopies(20, Assignment.of(OLD_VOTERS)));
-    assignments.set(0, new Assignment(NEW_VOTERS, OLD_VOTERS));
+    assignments.set(0, Assignment.of(OLD_VOTERS).startMove(NEW_VOTERS));
     assertThat(selectChanges(6_000, assignments, Collections.nCopies(20, NEW_VOTERS)))
         .hasSize(MoveScheduler.MAX_INCOMING_MOVE_COUNT - 1)
         .doesNotContainKey(0);
@@ -47,12 +47,12 @@ class MoveSchedulerTest {
 
   @Test
   void runningMoveIsRedirectedOnlyFromASilentNode() {
-    List<Assignment> assignments = List.of(new Assignment(NEW_VOTERS, OLD_VOTERS));
+    List<Assignment> assignments = List.of(Assignment.of(OLD_VOTERS).startMove(NEW_VOTERS));
     List<Integer> planned = List.of(1, 2, 5);
     assertThat(selectChanges(60, assignments, List.of(planned))).isEmpty();
     liveNodeIds.remove(4);
     assertThat(selectChanges(60, assignments, List.of(planned)))
-        .containsEntry(0, new Assignment(planned, List.of(1, 2, 4, 3)));
+        .containsEntry(0, new Assignment(planned, List.of(1, 2, 4, 3), 2));
   }
 
   @Test

@@ -169,12 +169,13 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
         0);
   }
 
-  Promise<Boolean> reconfigure(List<Integer> voters, int preferredLeaderNodeId) {
-    if (raft.getLeader() == null) {
+  Promise<Boolean> reconfigure(
+      long targetVersion, List<Integer> voters, int preferredLeaderNodeId) {
+    if (raft.getLeader() == null || targetVersion < log.getLatestConfiguration().targetVersion()) {
       return Promise.of(false);
     }
     services.scheduler.flushQueue.add(this);
-    return requests.setTarget(voters, preferredLeaderNodeId);
+    return requests.setTarget(targetVersion, voters, preferredLeaderNodeId);
   }
 
   void handleMessage(int sourceNodeId, RaftMessage message) {

@@ -11,7 +11,7 @@ final class LeaderRequests {
   private record Confirmation(long round, Promise<Boolean> promise) {}
 
   private record Target(
-      List<Integer> voters, int preferredLeaderNodeId, Promise<Boolean> promise) {}
+      long version, List<Integer> voters, int preferredLeaderNodeId, Promise<Boolean> promise) {}
 
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>(2);
   private @Nullable Target target;
@@ -38,15 +38,16 @@ final class LeaderRequests {
     hasConfirmations = !confirmations.isEmpty();
   }
 
-  Promise<Boolean> setTarget(List<Integer> voters, int preferredLeaderNodeId) {
+  Promise<Boolean> setTarget(long version, List<Integer> voters, int preferredLeaderNodeId) {
     Target previous = target;
     if (previous != null
+        && previous.version == version
         && previous.voters.equals(voters)
         && previous.preferredLeaderNodeId == preferredLeaderNodeId) {
       return previous.promise;
     }
     var promise = new Promise<Boolean>();
-    target = new Target(voters, preferredLeaderNodeId, promise);
+    target = new Target(version, voters, preferredLeaderNodeId, promise);
     isTargetReached = false;
     if (previous != null) {
       previous.promise.complete(false);
@@ -62,7 +63,8 @@ final class LeaderRequests {
   void advanceTarget(Leader leader) {
     isTargetReached =
         target != null
-            && leader.advanceReconfiguration(target.voters, target.preferredLeaderNodeId);
+            && leader.advanceReconfiguration(
+                target.version, target.voters, target.preferredLeaderNodeId);
   }
 
   /**

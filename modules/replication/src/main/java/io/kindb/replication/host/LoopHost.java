@@ -86,12 +86,12 @@ public final class LoopHost implements ReplicaHost {
 
   @Override
   public Promise<Boolean> reconfigureGroup(
-      int groupId, List<Integer> voters, int preferredLeaderNodeId) {
+      int groupId, long targetVersion, List<Integer> voters, int preferredLeaderNodeId) {
     checkVoters(voters, preferredLeaderNodeId);
     GroupReplica replica = findReplica(groupId);
     return replica == null
         ? Promise.of(false)
-        : replica.reconfigure(List.copyOf(voters), preferredLeaderNodeId);
+        : replica.reconfigure(targetVersion, List.copyOf(voters), preferredLeaderNodeId);
   }
 
   @Override

@@ -100,11 +100,13 @@ public final class Leader {
    * <p>One configuration change is in the log at a time, and only after an entry of this term has
    * committed. Otherwise two leaders could use configurations whose majorities do not intersect.
    */
-  public boolean advanceReconfiguration(List<Integer> voters, int preferredLeaderNodeId) {
+  public boolean advanceReconfiguration(
+      long targetVersion, List<Integer> voters, int preferredLeaderNodeId) {
     if (!isServing() || !members.local.isVoter || log.hasUncommittedConfiguration()) {
       return false;
     }
-    Configuration next = new MembershipPlanner(state, members, voters).planNextConfiguration();
+    Configuration next =
+        new MembershipPlanner(state, members, targetVersion, voters).planNextConfiguration();
     if (next != null) {
       appendEntry(LogEntry.Kind.CONFIGURATION, Configuration.CODEC.encode(next));
       members.updateFromLog();

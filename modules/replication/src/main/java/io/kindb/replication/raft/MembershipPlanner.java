@@ -17,17 +17,30 @@ final class MembershipPlanner {
   private final RaftState state;
   private final Members members;
   private final Configuration current;
+  private final long targetVersion;
   private final List<Integer> targetVoters;
 
-  MembershipPlanner(RaftState state, Members members, List<Integer> targetVoters) {
+  MembershipPlanner(
+      RaftState state, Members members, long targetVersion, List<Integer> targetVoters) {
     this.state = state;
     this.members = members;
     this.current = state.log.getLatestConfiguration();
+    this.targetVersion = targetVersion;
     this.targetVoters = targetVoters;
   }
 
-  /** Returns null if no change is needed or possible now. The leader never removes itself. */
+  /**
+   * Returns null if no change is needed or possible now. The leader never removes itself. A target
+   * that needs no change of members is still recorded, because that invalidates the older targets.
+   */
   @Nullable Configuration planNextConfiguration() {
+    Configuration next = planMemberChange();
+    return next == null && current.targetVersion() < targetVersion
+        ? createConfiguration(current.voters(), current.learners())
+        : next;
+  }
+
+  private @Nullable Configuration planMemberChange() {
     for (int nodeId : current.learners()) {
       if (!targetVoters.contains(nodeId)) {
         return createConfiguration(current.voters(), removeNode(current.learners(), nodeId));
@@ -59,7 +72,7 @@ final class MembershipPlanner {
   }
 
   private Configuration createConfiguration(List<Integer> voters, List<Integer> learners) {
-    return new Configuration(state.log.getLastIndex() + 1, voters, learners);
+    return new Configuration(state.log.getLastIndex() + 1, voters, learners, targetVersion);
   }
 
   private static List<Integer> addNode(List<Integer> nodeIds, int nodeId) {

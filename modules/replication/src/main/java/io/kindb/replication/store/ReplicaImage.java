@@ -42,7 +42,7 @@ public record ReplicaImage(
 
   /** Returns the image of a new group, whose first entry is its committed configuration. */
   public static ReplicaImage createInitial(List<Integer> voters) {
-    var configuration = new Configuration(1, voters.stream().sorted().toList(), List.of());
+    var configuration = new Configuration(1, voters.stream().sorted().toList(), List.of(), 0);
     return new ReplicaImage(
         Phase.ACTIVE, 1, 1, Network.NO_NODE, new EntryId(1, 1), configuration, null, List.of(), 0);
   }

@@ -151,7 +151,7 @@ public final class ReplicationBenchmark {
     List<Integer> voters = List.of(leaderId, leaderId % VOTERS.size() + 1, 4);
     nodes
         .get(leaderId - 1)
-        .callHost(groupId, host -> host.reconfigureGroup(groupId, voters, leaderId));
+        .callHost(groupId, host -> host.reconfigureGroup(groupId, 0, voters, leaderId));
     BenchmarkNode.COMPLETED_COUNT.increment();
   }
 

@@ -63,7 +63,7 @@ final class RaftGroupTest {
     replica.acknowledge(2, 2, 3);
     assertThat(replica.log.getCommitIndex()).isEqualTo(1);
 
-    leader.advanceReconfiguration(List.of(1, 2), 1);
+    leader.advanceReconfiguration(0, List.of(1, 2), 1);
     assertThat(replica.log.hasUncommittedConfiguration()).isFalse();
   }
 

@@ -25,7 +25,7 @@ final class ScriptedReplica implements RaftContext {
   }
 
   ScriptedReplica(boolean isRestored, List<Integer> voters) {
-    log = new RaftLog(new EntryId(1, 1), new Configuration(1, voters, List.of()));
+    log = new RaftLog(new EntryId(1, 1), new Configuration(1, voters, List.of(), 0));
     group = new RaftGroup(0, NODE_ID, this, new RaftGroup.InitialState(log, 1, 0, isRestored));
   }
 
@@ -34,7 +34,7 @@ final class ScriptedReplica implements RaftContext {
   }
 
   static LogEntry createConfiguration(long term, long index, Integer... voters) {
-    var configuration = new Configuration(index, List.of(voters), List.of());
+    var configuration = new Configuration(index, List.of(voters), List.of(), 0);
     return new LogEntry(
         term, LogEntry.Kind.CONFIGURATION, Configuration.CODEC.encode(configuration));
   }
