@@ -113,6 +113,27 @@ class CatalogChangeTest extends IntegrityTestBase {
   }
 
   @Test
+  void bufferedDeleteFailsOnlyIfForeignKeyBelowItChanges() {
+    client.begin();
+    client.execute(deleteRow("workspaces", 2));
+    otherClient.begin();
+    otherClient.execute(deleteRow("users", 7));
+    cluster.installCatalog(
+        catalog.addForeignKey("projects", "workspace_id", "workspaces", RESTRICT));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    otherClient.commit();
+    assertThat(selectAll("users")).isEmpty();
+  }
+
+  @Test
+  void bufferedDeleteFailsIfDistantForeignKeyChanges() {
+    client.begin();
+    client.execute(deleteRow("workspaces", 2));
+    cluster.installCatalog(catalog.addForeignKey("holds", "task_id", "tasks", CASCADE));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @Test
   void openTransactionFailsOnlyIfTableThatItWroteIsAltered() {
     client.begin();
     client.execute(insertRow("users", 8));

@@ -26,7 +26,7 @@ import io.kindb.runtime.codec.CodecDerivation;
 public final class RecordCodec {
   private RecordCodec() {}
 
-  /** Returns the codec of {@code type}. Derivation is slow, so keep the result in a constant. */
+  /** Returns the codec of {@code type}. It is derived once for each type. */
   @SuppressWarnings("unchecked")
   public static <T> Codec<T> create(Class<T> type) {
     return (Codec<T>) CodecDerivation.getCodec(type);

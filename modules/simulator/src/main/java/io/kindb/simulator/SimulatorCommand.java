@@ -2,6 +2,7 @@ package io.kindb.simulator;
 
 import io.kindb.simulator.run.ClusterRun;
 import io.kindb.simulator.run.RunStatistics;
+import io.kindb.simulator.run.Scenario;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,6 +24,11 @@ public final class SimulatorCommand implements Callable<Integer> {
 
   @Option(names = "--fail-fast", description = "Starts no further seed after a failure.")
   private boolean failFast;
+
+  @Option(
+      names = "--scenario",
+      description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  private Scenario scenario = Scenario.FAULTS;
 
   private final RunStatistics statistics = new RunStatistics();
   private long passCount;
@@ -57,7 +63,7 @@ public final class SimulatorCommand implements Callable<Integer> {
 
   private void runSeed(long seed) {
     try {
-      recordResult(seed, ClusterRun.runSeed(seed));
+      recordResult(seed, ClusterRun.runSeed(seed, scenario));
     } catch (RuntimeException | AssertionError | StackOverflowError failure) {
       recordFailure(seed, failure);
     }

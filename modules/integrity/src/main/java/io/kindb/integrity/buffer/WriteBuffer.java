@@ -2,6 +2,7 @@ package io.kindb.integrity.buffer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
@@ -13,6 +14,7 @@ import io.kindb.txn.read.KeyRange;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -42,6 +44,7 @@ public final class WriteBuffer {
   private int liveRowCount;
   private long rowCount;
   private long byteCount;
+  private int statementCount;
   private int statementNumber;
 
   public WriteBuffer(WriteQuota quota) {
@@ -58,7 +61,21 @@ public final class WriteBuffer {
 
   /** Later changes belong to a new statement. */
   public void beginStatement() {
-    statementNumber++;
+    statementNumber = ++statementCount;
+  }
+
+  /** Changes until the next {@link #beginStatement} are the effects of an earlier statement. */
+  public void resumeStatement(int earlierNumber) {
+    statementNumber = earlierNumber;
+  }
+
+  public boolean hasSeveralStatements() {
+    for (RowChange change : log) {
+      if (change.statementNumber() != log.getFirst().statementNumber()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Throws unless the transaction may grow by this much. */
@@ -178,6 +195,13 @@ public final class WriteBuffer {
       }
     }
     return rows;
+  }
+
+  /** Returns a copy of the live rows whose entries on {@code edge} are under {@code prefix}. */
+  public Collection<Row> findChildren(Edge edge, byte[] prefix) {
+    TableSchema table = edge.getChild();
+    return findRows(table, edge.getReverseIndex(), KeyRange.forPrefix(prefix, table.getId()))
+        .values();
   }
 
   private void addSearchedIndex(TableSchema table, IndexSchema index) {

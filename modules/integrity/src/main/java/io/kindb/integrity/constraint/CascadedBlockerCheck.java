@@ -24,13 +24,10 @@ final class CascadedBlockerCheck {
   private record Reference(Edge edge, Row child, byte[] parentKey) {}
 
   private final WriteScope scope;
-  private final int startPosition;
   private final List<Reference> references = new ArrayList<>(0);
 
-  /** Only the statement's deletes from buffer position {@code startPosition} on are considered. */
-  CascadedBlockerCheck(WriteScope scope, int startPosition) {
+  CascadedBlockerCheck(WriteScope scope) {
     this.scope = scope;
-    this.startPosition = startPosition;
   }
 
   void addRow(TableSchema table, Row row) {
@@ -75,10 +72,7 @@ final class CascadedBlockerCheck {
     while (!queue.isEmpty()) {
       Node node = queue.remove();
       RowChange removal = node.getOwnRemoval();
-      if (removal != null
-          && !removal.rekeyed()
-          && removal.position() >= startPosition
-          && removal.statementNumber() == statementNumber) {
+      if (removal != null && !removal.rekeyed() && removal.statementNumber() == statementNumber) {
         throw scope.errors().createStillReferencedBy(reference.edge, reference.child);
       }
       node.parents.stream().filter(visited::add).forEach(queue::add);

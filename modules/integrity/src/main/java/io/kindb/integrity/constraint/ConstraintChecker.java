@@ -26,6 +26,7 @@ public final class ConstraintChecker {
   private final CheckRequest request;
   private final IntentSet intents;
   private final List<RowDelta> deltas;
+  private final BlockHistory history;
   private final CommitPlan plan = new CommitPlan();
   private @Nullable PendingCascades ownCascades;
 
@@ -33,6 +34,10 @@ public final class ConstraintChecker {
     this.scope = scope;
     this.intents = intents;
     deltas = scope.buffer().collectDeltas(scope.schema(), request.startPosition());
+    history =
+        request.isCommit() && scope.buffer().hasSeveralStatements()
+            ? new BlockHistory(deltas)
+            : BlockHistory.EMPTY;
     // A probe is expensive enough to be run once, so nothing is assumed beside it.
     boolean verifies = request.isOptimistic() && hasProbeRoot();
     this.request = verifies ? request.withMode(CheckMode.VERIFIED_COMMIT) : request;
@@ -53,11 +58,13 @@ public final class ConstraintChecker {
   /** Fails with a violation or a {@link RetryException}. A commit check may leave intents held. */
   public Promise<Unit> checkConstraints() {
     deltas.forEach(ConstraintChecker::checkTableState);
+    history.checkOwnParents();
     return Promise.all(
             List.of(
                 Promise.start(() -> new UniqueCheck(scope, request, plan).checkDeltas(deltas)),
                 Promise.start(this::checkRemovals),
-                Promise.start(() -> new ReferenceCheck(scope, request, plan).checkDeltas(deltas))))
+                Promise.start(
+                    () -> new ReferenceCheck(scope, request, plan).checkDeltas(deltas, history))))
         .then(
             _ ->
                 request.isCommit()
@@ -120,7 +127,7 @@ public final class ConstraintChecker {
 
   private Promise<Unit> checkRemovals() {
     var probeRoots = new ArrayList<RowDelta>(0);
-    var removedKeys = new RemovedKeyCheck(scope, request, plan, deltas);
+    var removedKeys = new RemovedKeyCheck(scope, request, plan, deltas, history);
     for (RowDelta delta : deltas) {
       if (isProbeRoot(delta, request.isOptimistic())) {
         probeRoots.add(delta);
@@ -148,7 +155,7 @@ public final class ConstraintChecker {
   }
 
   private Promise<Unit> runProbe(List<RowDelta> roots) {
-    var probe = new DeleteProbe(scope, request);
+    var probe = new DeleteProbe(scope, request, history);
     for (RowDelta root : roots.reversed()) {
       RowChange change = root.change();
       Row row =

@@ -43,12 +43,14 @@ final class DeleteProbe {
 
   private final WriteScope scope;
   private final CheckRequest request;
+  private final BlockHistory history;
   private final RowReader reader;
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final Map<Integer, Boolean> cyclicByTableId = new HashMap<>();
   private final Set<ByteBuffer> visitedKeys = new HashSet<>();
 
-  DeleteProbe(WriteScope scope, CheckRequest request) {
+  DeleteProbe(WriteScope scope, CheckRequest request, BlockHistory history) {
+    this.history = history;
     this.scope = scope;
     this.request = request;
     reader = scope.createRowReader();
@@ -110,6 +112,7 @@ final class DeleteProbe {
     }
     DeleteBehavior behavior = task.edge.getDeleteBehavior();
     if (behavior.isBlocking()) {
+      history.checkCascadedParent(task.edge, task.parent.getRow(), task.statementNumber);
       return new DoomCheck(scope)
           .checkBlockers(task.edge, behavior, task.parent, page.getRows(), task.statementNumber);
     }

@@ -67,7 +67,8 @@ final class DoomCheck {
 
   /**
    * Fails unless this transaction's own cascades excuse all {@code children}. That of an earlier
-   * statement excuses any reference, and that of the same statement a NO ACTION reference.
+   * statement excuses any reference, that of the same statement a NO ACTION reference, and that of
+   * a later one a deferrable NO ACTION reference.
    *
    * @param path leads from the row that the statement writes to the parent of {@code children}
    * @param statementNumber the statement that deletes that parent or changes its key
@@ -80,7 +81,10 @@ final class DoomCheck {
     AncestorGraph graph = createGraph();
     List<List<Node>> parentsByChild =
         children.stream().map(child -> graph.addAncestors(edge.getChild(), child)).toList();
-    int excusedBelow = behavior == DeleteBehavior.NO_ACTION ? NOT_DELETED : statementNumber;
+    int excusedBelow =
+        Edges.mayDeferRemoval(edge, behavior)
+            ? NOT_DELETED
+            : statementNumber + (behavior == DeleteBehavior.NO_ACTION ? 1 : 0);
     return graph
         .load()
         .then(

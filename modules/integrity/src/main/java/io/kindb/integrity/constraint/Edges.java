@@ -36,6 +36,12 @@ public final class Edges {
         codec, edge.getReverseIndex().getKeyCodec().extractValues(child.values()));
   }
 
+  /** Returns the key that the children of {@code parent} have as their parent key, or null. */
+  static byte @Nullable [] computeReferencedKey(Edge edge, Row parent) {
+    IndexSchema index = findParentIndex(edge);
+    return index == null ? parent.key() : computeUniqueKey(index.getKeyCodec(), parent.values());
+  }
+
   /** Returns the key of a row in a unique key, or null if it has a NULL and so cannot conflict. */
   public static byte @Nullable [] computeUniqueKey(KeyCodec codec, @Nullable Object[] rowValues) {
     return encodeWithoutNulls(codec, codec.extractValues(rowValues));
@@ -63,6 +69,15 @@ public final class Edges {
       }
     }
     return false;
+  }
+
+  static boolean isDeferrable(Edge edge) {
+    return edge.getForeignKey().timing() != ForeignKey.Timing.NOT_DEFERRABLE;
+  }
+
+  /** Returns whether references may outlast the statement that removes their parent key. */
+  static boolean mayDeferRemoval(Edge edge, DeleteBehavior behavior) {
+    return behavior == DeleteBehavior.NO_ACTION && isDeferrable(edge);
   }
 
   static boolean isCascadeStep(DeleteBehavior behavior) {

@@ -1,5 +1,6 @@
 package io.kindb.integrity.constraint;
 
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
@@ -7,7 +8,11 @@ import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.buffer.WriteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -17,6 +22,7 @@ import java.util.Set;
 public final class PendingCascades {
   private final WriteBuffer buffer;
   private final Set<Integer> affectedTableIds = new HashSet<>();
+  private final Map<Integer, Boolean> overlapsByTableId = new HashMap<>();
 
   public PendingCascades(Schema schema, WriteBuffer buffer) {
     this.buffer = buffer;
@@ -29,16 +35,44 @@ public final class PendingCascades {
     return affectedTableIds.contains(table.getId());
   }
 
-  public boolean affectsWrite(RowWrite write) {
+  public boolean affectsWrites(List<RowWrite> writes) {
     if (affectedTableIds.isEmpty()) {
       return false;
     }
+    boolean expandsDeletes = WriteApplier.expandsAllDeletes(writes);
+    return writes.stream().anyMatch(write -> affectsWrite(write, expandsDeletes));
+  }
+
+  private boolean affectsWrite(RowWrite write, boolean expandsDeletes) {
     TableSchema table = write.table();
     return affectsRead(table)
+        || (write instanceof RowWrite.Delete delete
+            && overlapsCascade(table)
+            && (expandsDeletes || cascadesInBuffer(delete)))
         || (write instanceof RowWrite.Put put
             && (table.getParentEdges().stream().anyMatch(edge -> affectsRead(edge.getParent()))
                 || changesReferencedKey(put)
                 || mayTakeDeletedKey(put)));
+  }
+
+  private boolean overlapsCascade(TableSchema table) {
+    return overlapsByTableId.computeIfAbsent(
+        table.getId(),
+        _ -> !Collections.disjoint(affectedTableIds, Edges.findAffectedTableIds(table)));
+  }
+
+  /** Such a cascade could change rows that an earlier statement has already deleted. */
+  private boolean cascadesInBuffer(RowWrite.Delete delete) {
+    for (Edge edge : delete.table().getChildEdges()) {
+      byte[] prefix =
+          Edges.isCascadeStep(edge.getDeleteBehavior())
+              ? edge.computeChildrenPrefix(delete.row().values())
+              : null;
+      if (prefix != null && !buffer.findChildren(edge, prefix).isEmpty()) {
+        return true;
+      }
+    }
+    return !WriteApplier.hasCommittedKeys(buffer, delete.row());
   }
 
   private static boolean changesReferencedKey(RowWrite.Put put) {

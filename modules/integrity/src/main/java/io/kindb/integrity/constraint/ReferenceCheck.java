@@ -33,6 +33,7 @@ final class ReferenceCheck {
   private final CheckRequest request;
   private final CommitPlan plan;
   private final List<Reference> references = new ArrayList<>(0);
+  private final List<Node> transientParents = new ArrayList<>(0);
   private @Nullable AncestorGraph graph;
 
   ReferenceCheck(WriteScope scope, CheckRequest request, CommitPlan plan) {
@@ -41,13 +42,15 @@ final class ReferenceCheck {
     this.plan = plan;
   }
 
-  Promise<Unit> checkDeltas(List<RowDelta> deltas) {
+  Promise<Unit> checkDeltas(List<RowDelta> deltas, BlockHistory history) {
     for (RowDelta delta : deltas) {
       Kind kind = delta.change().kind();
       if ((kind == Kind.PUT || kind == Kind.REMOVE) && delta.changesKeyColumns()) {
         addDelta(delta);
       }
     }
+    history.forEachTransientReference(
+        (edge, parentKey) -> addTransientReference(edge, parentKey, history));
     AncestorGraph neededGraph = graph;
     return neededGraph == null
         ? Promise.done()
@@ -56,6 +59,7 @@ final class ReferenceCheck {
             .map(
                 unit -> {
                   references.forEach(this::verifyParent);
+                  transientParents.forEach(ReferenceCheck::verifyTransientParent);
                   return request.isCommit()
                       ? AncestorCheck.lockNodes(neededGraph, scope.buffer(), plan)
                       : unit;
@@ -98,6 +102,7 @@ final class ReferenceCheck {
     boolean checksSubtree =
         delta.oldRow() != null
             || delta.change().rekeyed()
+            || (request.isCommit() && isSetByUpdate(delta.change(), edge))
             || request.chains().isStrict(delta.table());
     boolean walk =
         request.isCommit()
@@ -109,6 +114,30 @@ final class ReferenceCheck {
       plan.requireLive(parentKey, Condition.ANY);
     } else {
       references.add(new Reference(delta.change(), edge, getGraph().addKey(edge, parentKey, walk)));
+    }
+  }
+
+  /** Returns whether a row that the transaction inserted got its reference only later. */
+  private static boolean isSetByUpdate(RowChange change, Edge edge) {
+    RowChange insert = change;
+    while (insert.previous() != null && insert.previous().row() != null) {
+      insert = insert.previous();
+    }
+    return insert.position() < change.position()
+        && BlockHistory.findReferenceStart(edge, change) > insert.statementNumber();
+  }
+
+  /** A released reference is in no written row, but its statement relied on a live parent. */
+  private void addTransientReference(Edge edge, byte[] parentKey, BlockHistory history) {
+    Node parent = getGraph().addKey(edge, parentKey, true);
+    if (!history.hasHolder(edge, parentKey)) {
+      transientParents.add(parent);
+    }
+  }
+
+  private static void verifyTransientParent(Node parent) {
+    if (!parent.assumedLive && parent.getRow() == null) {
+      throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
     }
   }
 

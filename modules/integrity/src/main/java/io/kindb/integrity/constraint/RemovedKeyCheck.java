@@ -21,9 +21,7 @@ import io.kindb.txn.read.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +39,16 @@ final class RemovedKeyCheck {
   private final CheckRequest request;
   private final CommitPlan plan;
   private final List<RowDelta> deltas;
+  private final BlockHistory history;
   private final List<RemovedKey> removedKeys = new ArrayList<>(0);
 
-  RemovedKeyCheck(WriteScope scope, CheckRequest request, CommitPlan plan, List<RowDelta> deltas) {
+  RemovedKeyCheck(
+      WriteScope scope,
+      CheckRequest request,
+      CommitPlan plan,
+      List<RowDelta> deltas,
+      BlockHistory history) {
+    this.history = history;
     this.scope = scope;
     this.request = request;
     this.plan = plan;
@@ -64,65 +69,11 @@ final class RemovedKeyCheck {
   }
 
   Promise<Unit> checkKeys() {
-    if (!removedKeys.isEmpty() && request.isCommit() && hasEscapedChild()) {
-      return Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT));
-    }
     if (removedKeys.isEmpty() || !request.isOptimistic()) {
       return Parallel.forEach(removedKeys, this::checkKey);
     }
     NavigableSet<byte[]> replacedEntries = collectReplacedEntries();
     return Parallel.forEach(removedKeys, key -> assumeNoChildren(key, replacedEntries));
-  }
-
-  /**
-   * Returns whether another transaction added a child after a delete was expanded, and a later
-   * statement of this one updated that child. Its entry is then accounted for, but the delete
-   * should have removed the row.
-   */
-  private boolean hasEscapedChild() {
-    var deletesByPrefix = new TreeMap<byte[], RowChange>(Bytes.ORDER);
-    for (RemovedKey key : removedKeys) {
-      if (key.behavior == DeleteBehavior.CASCADE && isDeleteOfCommittedKey(key)) {
-        deletesByPrefix.put(key.prefix, findOriginalDelete(key.delta.change()));
-      }
-    }
-    return !deletesByPrefix.isEmpty()
-        && deltas.stream().anyMatch(delta -> isUpdatedAfterDelete(delta, deletesByPrefix));
-  }
-
-  /** An expansion replaces the delete of an earlier statement. */
-  private static RowChange findOriginalDelete(RowChange removal) {
-    RowChange previous = removal.previous();
-    return previous != null && previous.kind() == Kind.DELETE ? previous : removal;
-  }
-
-  private boolean isDeleteOfCommittedKey(RemovedKey key) {
-    RowChange change = key.delta.change();
-    RowChange earlier = scope.buffer().findChange(change.key(), change.position());
-    Row deletedRow = earlier == null ? null : earlier.row();
-    return change.kind() == Kind.REMOVE
-        && !change.rekeyed()
-        && (deletedRow == null || deletedRow.keyStamp() == key.row.keyStamp());
-  }
-
-  private boolean isUpdatedAfterDelete(
-      RowDelta child, NavigableMap<byte[], RowChange> deletesByPrefix) {
-    Row oldRow = child.oldRow();
-    Row newRow = child.getNewRow();
-    if (oldRow == null || newRow == null || newRow.creationStamp() != oldRow.creationStamp()) {
-      return false;
-    }
-    for (Edge edge : child.table().getParentEdges()) {
-      byte[] entryKey = edge.getReverseIndex().computeEntryKey(oldRow);
-      var delete = entryKey == null ? null : deletesByPrefix.floorEntry(entryKey);
-      if (delete != null
-          && Bytes.startsWith(requireNonNull(entryKey), delete.getKey())
-          && child.change().statementNumber() > delete.getValue().statementNumber()
-          && scope.buffer().findChange(oldRow.key(), delete.getValue().position()) == null) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** The row was not read, but its key is the prefix of its children's entries. */
@@ -173,10 +124,7 @@ final class RemovedKeyCheck {
   /** Unless the transaction's own rows reference the key, a condition replaces the read. */
   private Promise<Unit> assumeNoChildren(RemovedKey key, NavigableSet<byte[]> replacedEntries) {
     KeyRange range = KeyRange.forPrefix(key.prefix, key.edge.getChild().getId());
-    if (!scope
-        .buffer()
-        .findRows(key.edge.getChild(), key.edge.getReverseIndex(), range)
-        .isEmpty()) {
+    if (!scope.buffer().findChildren(key.edge, key.prefix).isEmpty()) {
       return checkKey(key);
     }
     plan.requireNoEntries(
@@ -211,9 +159,14 @@ final class RemovedKeyCheck {
       return Promise.done();
     }
     Row successor = findSuccessor(key, children.getFirst());
+    int removal = history.findRemoval(key.edge, key.row);
     List<Row> blockers =
         children.stream()
-            .filter(child -> successor == null || !mayChangeParent(key, child, successor))
+            .filter(
+                child ->
+                    successor == null
+                        || wasOrphaned(key, child, removal)
+                        || !mayChangeParent(key, child, successor))
             .toList();
     if (!blockers.isEmpty() && Edges.isCascadeStep(key.behavior)) {
       // Another transaction has added these children since the action was applied.
@@ -225,12 +178,21 @@ final class RemovedKeyCheck {
             key.behavior,
             new RowPath(key.row, null),
             blockers,
-            key.delta.change().statementNumber())
+            Math.min(removal, key.delta.change().statementNumber()))
         .then(
             unit ->
                 successor != null && request.isCommit()
                     ? lockAncestors(key, successor)
                     : Promise.of(unit));
+  }
+
+  /** Returns whether {@code child} referenced the key when statement {@code removal} freed it. */
+  private boolean wasOrphaned(RemovedKey key, Row child, int removal) {
+    if (removal == KeySpan.UNRELEASED || Edges.mayDeferRemoval(key.edge, key.behavior)) {
+      return false;
+    }
+    int start = BlockHistory.findReferenceStart(key.edge, scope.buffer().findChange(child.key()));
+    return start < removal;
   }
 
   /** An update of the primary key alone moves a row, but does not change its UNIQUE keys. */

@@ -19,11 +19,9 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Parallel;
-import io.kindb.txn.read.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,27 +52,34 @@ public final class WriteApplier {
   private final CascadedBlockerCheck blockerCheck;
   private List<RowWrite> wave;
 
-  private WriteApplier(
-      WriteScope scope, List<RowWrite> writes, boolean expandsDeletes, int startPosition) {
+  private WriteApplier(WriteScope scope, List<RowWrite> writes, boolean expandsDeletes) {
     this.scope = scope;
     this.buffer = scope.buffer();
-    this.blockerCheck = new CascadedBlockerCheck(scope, startPosition);
+    this.blockerCheck = new CascadedBlockerCheck(scope);
     this.wave = writes;
     this.expandsDeletes = expandsDeletes;
   }
 
   /** Applies a statement's writes. After a failure, the caller must truncate the buffer. */
   public static Promise<Unit> applyWrites(WriteScope scope, List<RowWrite> writes) {
-    boolean deletes = false;
-    boolean puts = false;
-    for (RowWrite write : writes) {
-      deletes |= write instanceof RowWrite.Delete;
-      puts |= write instanceof RowWrite.Put;
-    }
-    // A statement that does both might take a key that its own tombstone would hold.
-    var applier = new WriteApplier(scope, writes, deletes && puts, 0);
+    var applier = new WriteApplier(scope, writes, expandsAllDeletes(writes));
     Promise<Unit> applied = applier.applyWaves();
-    return deletes ? applied.then(_ -> applier.blockerCheck.checkReferences()) : applied;
+    return containsWrite(writes, RowWrite.Delete.class)
+        ? applied.then(_ -> applier.blockerCheck.checkReferences())
+        : applied;
+  }
+
+  /** A statement that deletes and puts might take a key that its own tombstone would hold. */
+  static boolean expandsAllDeletes(List<RowWrite> writes) {
+    return containsWrite(writes, RowWrite.Delete.class)
+        && containsWrite(writes, RowWrite.Put.class);
+  }
+
+  /** Returns whether a tombstone could stand for the delete of {@code row}. */
+  static boolean hasCommittedKeys(WriteBuffer buffer, Row row) {
+    RowChange change = buffer.findChange(row.key());
+    Row base = change == null ? row : change.base();
+    return base != null && base.keyStamp() == row.keyStamp();
   }
 
   /**
@@ -91,18 +96,28 @@ public final class WriteApplier {
             .add(new RowWrite.Delete(delta.table(), requireNonNull(delta.oldRow())));
       }
     }
-    Iterator<List<RowWrite>> statements = deletesByStatement.values().iterator();
     return Promise.repeatWhile(
         () -> {
-          if (!statements.hasNext()) {
+          Map.Entry<Integer, List<RowWrite>> deletes = deletesByStatement.pollFirstEntry();
+          if (deletes == null) {
             return Promise.of(false);
           }
-          var applier = new WriteApplier(scope, statements.next(), true, scope.buffer().getSize());
+          scope.buffer().resumeStatement(deletes.getKey());
+          var applier = new WriteApplier(scope, deletes.getValue(), true);
           return applier
               .applyWaves()
               .then(_ -> applier.blockerCheck.checkReferences())
               .map(_ -> true);
         });
+  }
+
+  private static boolean containsWrite(List<RowWrite> writes, Class<? extends RowWrite> type) {
+    for (RowWrite write : writes) {
+      if (type.isInstance(write)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Promise<Unit> applyWaves() {
@@ -140,9 +155,7 @@ public final class WriteApplier {
   }
 
   private void deleteRow(TableSchema table, Row row, List<Action> actions) {
-    RowChange previous = buffer.findChange(row.key());
-    Row base = previous == null ? row : previous.base();
-    boolean expanded = expandsDeletes || base == null || base.keyStamp() != row.keyStamp();
+    boolean expanded = expandsDeletes || !hasCommittedKeys(buffer, row);
     buffer.append(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row.key(), row, null, false);
     if (expanded || buffer.hasLiveRows()) {
       for (Edge edge : table.getChildEdges()) {
@@ -200,10 +213,7 @@ public final class WriteApplier {
     IndexSchema index = action.edge.getReverseIndex();
     return action.expanded
         ? scope.createRowReader().matchPrefix(table, index, action.prefix).map(KeyMatches::getRows)
-        : Promise.of(
-            buffer
-                .findRows(table, index, KeyRange.forPrefix(action.prefix, table.getId()))
-                .values());
+        : Promise.of(buffer.findChildren(action.edge, action.prefix));
   }
 
   private Unit addOutcomes(Action action, Collection<Row> children, Map<byte[], Outcome> outcomes) {

@@ -200,8 +200,7 @@ final class TransactionState {
   }
 
   Promise<Unit> prepareWrites(Schema schema, List<RowWrite> writes, Cancellation cancellation) {
-    return expandCascadesIf(
-        schema, cancellation, cascades -> writes.stream().anyMatch(cascades::affectsWrite));
+    return expandCascadesIf(schema, cancellation, cascades -> cascades.affectsWrites(writes));
   }
 
   /** Queues for those committed rows of {@code writes} on which conflicts are likely. */

@@ -26,6 +26,15 @@ import org.jspecify.annotations.Nullable;
 public final class CodecDerivation {
   private static final int TAG_COUNT = 256;
 
+  /** The JVM compiles each derived handle anew, and a simulation starts thousands of nodes. */
+  private static final ClassValue<Codec<?>> CODECS =
+      new ClassValue<>() {
+        @Override
+        protected Codec<?> computeValue(Class<?> type) {
+          return deriveCodec(type);
+        }
+      };
+
   /** The declared types of this derivation, including those whose components are being visited. */
   private final Map<Class<?>, Codec<Object>> codecsByType = new HashMap<>();
 
@@ -35,6 +44,10 @@ public final class CodecDerivation {
   private CodecDerivation() {}
 
   public static Codec<?> getCodec(Class<?> type) {
+    return CODECS.get(type);
+  }
+
+  private static Codec<?> deriveCodec(Class<?> type) {
     try {
       return new CodecDerivation().deriveDeclared(type);
     } catch (ReflectiveOperationException exception) {

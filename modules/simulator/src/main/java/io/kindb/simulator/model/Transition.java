@@ -1,7 +1,6 @@
 package io.kindb.simulator.model;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,8 +16,6 @@ final class Transition {
   private final List<RowState> rows;
   private final int callId;
   private final Set<Integer> changingColumns;
-  private final Set<Integer> pendingInsertRows = new HashSet<>();
-  private boolean inTransaction;
 
   private Transition(
       ModelSchema schema, ModelState before, int callId, Set<Integer> changingColumns) {
@@ -62,18 +59,9 @@ final class Transition {
     };
   }
 
-  /**
-   * A transaction locks nothing before its commit, where only its final references need parents. So
-   * a blocking reference does not refuse its delete if the referencing row is gone by then.
-   */
+  /** A transaction's statements take effect together, each by the rules of a single statement. */
   private boolean applyTransaction(List<Operation.Write> writes, Outcome outcome) {
-    inTransaction = true;
-    for (Operation.Write write : writes) {
-      if (write instanceof Operation.Insert insert) {
-        pendingInsertRows.add(insert.row());
-      }
-    }
-    return writes.stream().allMatch(write -> applyOperation(write, outcome)) && hasNoOrphans();
+    return writes.stream().allMatch(write -> applyOperation(write, outcome));
   }
 
   private boolean hasNoOrphans() {
@@ -94,7 +82,6 @@ final class Transition {
     if (rows.get(row).isLive()) {
       return false;
     }
-    pendingInsertRows.remove(row);
     rows.set(row, RowState.createLive(insert.tag()));
     return slots.allMatch(slot -> setReference(row, slot, insert.parents().get(slot), true));
   }
@@ -137,12 +124,10 @@ final class Transition {
         parent != NO_ROW
             && parent != row
             && rows.get(parent).isDoomed()
-            && !pendingInsertRows.contains(parent)
             && (joinsCascade || action == Action.SET_NULL);
     if (!acceptsDoomedParent) {
       rows.set(row, child.isLive() ? child.withReference(slot, parent, NO_ROW) : child);
-      return inTransaction
-          || parent == NO_ROW
+      return parent == NO_ROW
           || parent == row
           || action == Action.NONE
           || rows.get(parent).isLive();
@@ -204,7 +189,6 @@ final class Transition {
   private boolean isBlocked(Set<Integer> closure, int exemptChild) {
     return listReferences().stream()
         .filter(reference -> closure.contains(reference.parent) && reference.child != exemptChild)
-        .filter(reference -> !inTransaction || closure.contains(reference.child))
         .anyMatch(
             reference ->
                 reference.action == Action.RESTRICT

@@ -76,6 +76,13 @@ final class Client {
         .map(_ -> Unit.VALUE);
   }
 
+  /** Executes {@code sql} after a random pause of up to {@code maxPauseMillis}. */
+  Promise<SqlResult> executeAfterPause(String sql, int maxPauseMillis) {
+    return maxPauseMillis == 0
+        ? execute(sql)
+        : sleep(random.nextInt(maxPauseMillis)).then(_ -> execute(sql));
+  }
+
   private Promise<Unit> sleep(long delayMillis) {
     var elapsed = new Promise<Unit>();
     simulation.schedule(delayMillis, () -> elapsed.complete(Unit.VALUE));

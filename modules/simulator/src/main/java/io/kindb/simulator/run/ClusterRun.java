@@ -32,12 +32,15 @@ public final class ClusterRun {
   public record Result(long traceHash, RunStatistics statistics) {}
 
   private static final int MIN_OPERATION_COUNT = 1_000;
+  private static final int MIN_RACE_OPERATION_COUNT = 3_000;
   private static final int ROW_CLIENT_COUNT = 6;
   private static final int TRANSFER_CLIENT_COUNT = 2;
   private static final long MAX_FAULT_PHASE_MILLIS = 120_000;
   private static final long CASCADE_DEADLINE_MILLIS = 60_000;
   private static final long POLL_MILLIS = 100;
 
+  private final Scenario scenario;
+  private final WorkloadProfile profile;
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final RandomGenerator random;
@@ -50,23 +53,28 @@ public final class ClusterRun {
   private final FaultInjector faults;
   private boolean clientsStopped;
 
-  private ClusterRun(long seed) {
+  private ClusterRun(long seed, Scenario scenario) {
+    this.scenario = scenario;
     var sizes = new SplittableRandom(seed);
     int partitionCount = sizes.nextInt(4, 17);
     cluster = SimulatedCluster.start(seed, sizes.nextInt(3, 5), partitionCount);
     new RarePathCounter(cluster, partitionCount, statistics).start();
     simulation = cluster.getSimulation();
     random = simulation.getRandom();
-    schema = GeneratedSchema.generateSchema(random);
-    spaces = new RowSpaces(simulation, schema);
-    rows = new RowWorkload(random, schema.model(), spaces, statistics);
+    profile =
+        scenario == Scenario.RACES || random.nextBoolean()
+            ? WorkloadProfile.drawContendedProfile(random)
+            : WorkloadProfile.drawBroadProfile(random);
+    schema = GeneratedSchema.generateSchema(random, profile);
+    spaces = new RowSpaces(simulation, schema, profile.spaceCount());
+    rows = new RowWorkload(random, profile, schema.model(), spaces, statistics);
     counters = new CounterWorkload(cluster, statistics);
     faults = new FaultInjector(cluster, statistics, counters::startReads);
   }
 
   /** Throws if the run violates a promise or an internal invariant. */
-  public static Result runSeed(long seed) {
-    var run = new ClusterRun(seed);
+  public static Result runSeed(long seed, Scenario scenario) {
+    var run = new ClusterRun(seed, scenario);
     run.createTables();
     run.runClients();
     run.checkRecovery();
@@ -78,23 +86,30 @@ public final class ClusterRun {
   private void createTables() {
     SimulatedConnection connection = cluster.connect(0);
     schema.listCreateStatements().forEach(connection::query);
-    TransferWorkload.listCreateStatements().forEach(connection::query);
-    CounterWorkload.listCreateStatements().forEach(connection::query);
-    TenantWorkload.listCreateStatements().forEach(connection::query);
+    if (scenario == Scenario.FAULTS) {
+      TransferWorkload.listCreateStatements().forEach(connection::query);
+      CounterWorkload.listCreateStatements().forEach(connection::query);
+      TenantWorkload.listCreateStatements().forEach(connection::query);
+    }
   }
 
   private void runClients() {
-    var transfers = new TransferWorkload(random, statistics);
-    var changes = new SchemaChangeWorkload(random, schema, spaces, statistics);
-
-    var tenants = new TenantWorkload(cluster, faults, tenantLedger, statistics);
+    var changes = new SchemaChangeWorkload(random, profile, schema, spaces, statistics);
     var clients = new ArrayList<Promise<Unit>>();
-    startClients(ROW_CLIENT_COUNT, 200, rows::runOperation, clients);
-    startClients(TRANSFER_CLIENT_COUNT, 400, transfers::runOperation, clients);
+    // A run under faults lasts several seconds, however soon its clients have done enough.
+    int maxPauseMillis = scenario == Scenario.FAULTS ? 200 : profile.maxPauseMillis();
+    startClients(ROW_CLIENT_COUNT, maxPauseMillis, rows::runOperation, clients);
     startClients(1, 4_000, changes::runChange, clients);
-    startClients(1, 1_500, tenants::runOperation, clients);
-    startClients(1, 400, counters::runIncrement, clients);
-    faults.start();
+    if (scenario == Scenario.FAULTS) {
+      var transfers = new TransferWorkload(random, statistics);
+      var tenants = new TenantWorkload(cluster, faults, tenantLedger, statistics);
+      startClients(TRANSFER_CLIENT_COUNT, 400, transfers::runOperation, clients);
+      startClients(1, 1_500, tenants::runOperation, clients);
+      startClients(1, 400, counters::runIncrement, clients);
+      faults.start();
+    } else {
+      faults.startBaseConditions();
+    }
     pollUntil(this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
     faults.stop();
     waitUntil("the clients make progress", this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
@@ -115,6 +130,9 @@ public final class ClusterRun {
   }
 
   private boolean hasDoneEnough() {
+    if (scenario == Scenario.RACES) {
+      return statistics.getCount(RunStatistics.OPERATION) >= MIN_RACE_OPERATION_COUNT;
+    }
     return statistics.getCount(RunStatistics.OPERATION) >= MIN_OPERATION_COUNT
         && statistics.getCount(RunStatistics.SCHEMA_CHANGE) > 0
         && statistics.getCount(RunStatistics.POWER_LOSS) > 0
@@ -145,7 +163,9 @@ public final class ClusterRun {
                 .min()
                 .orElseThrow());
     rows.readFinalState(connection);
-    tenantLedger.checkFinalState(connection);
+    if (scenario == Scenario.FAULTS) {
+      tenantLedger.checkFinalState(connection);
+    }
     waitUntil(
         "the audit compares every replica", () -> runAudit(connection), CASCADE_DEADLINE_MILLIS);
   }

@@ -64,10 +64,15 @@ final class FaultInjector {
       IntStream.range(0, initialNodeCount)
           .forEach(index -> cluster.getMachine(index).jumpClock(random.nextLong(1_000)));
     }
-    simulation.getNetwork().setConditions(baseConditions);
+    startBaseConditions();
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), this::addNode);
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), () -> crashNode(drawNode()));
     scheduleFault(random.nextInt(500, 5_000));
+  }
+
+  /** Applies only the delays, losses and duplicates that the network has between faults. */
+  void startBaseConditions() {
+    simulation.getNetwork().setConditions(baseConditions);
   }
 
   /** Injects a fault during the statement that is about to be sent, or during its cascade. */

@@ -17,20 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 record GeneratedSchema(
     ModelSchema model, List<Boolean> hasSurrogateKey, List<Action> initialActions) {
-  private static final List<Action> WEIGHTED_ACTIONS =
-      List.of(
-          Action.CASCADE,
-          Action.CASCADE,
-          Action.CASCADE,
-          Action.CASCADE,
-          Action.SET_NULL,
-          Action.SET_NULL,
-          Action.RESTRICT,
-          Action.NO_ACTION,
-          Action.NONE);
-
-  static GeneratedSchema generateSchema(RandomGenerator random) {
-    int tableCount = random.nextInt(2, 6);
+  static GeneratedSchema generateSchema(RandomGenerator random, WorkloadProfile profile) {
+    int tableCount = profile.tableCount();
     int columnCount = tableCount * ModelSchema.COLUMNS_PER_TABLE;
     // Most edges point to the preceding table, which makes deep trees; the others add cycles and
     // diamonds.
@@ -43,13 +31,9 @@ record GeneratedSchema(
                         : Math.max(0, column / ModelSchema.COLUMNS_PER_TABLE - 1))
             .toList();
     return new GeneratedSchema(
-        new ModelSchema(tableCount, random.nextInt(3, 6), parentTables),
+        new ModelSchema(tableCount, profile.rowsPerTable(), parentTables),
         Stream.generate(() -> random.nextInt(4) == 0).limit(tableCount).toList(),
-        Stream.generate(() -> drawAction(random)).limit(columnCount).toList());
-  }
-
-  static Action drawAction(RandomGenerator random) {
-    return WEIGHTED_ACTIONS.get(random.nextInt(WEIGHTED_ACTIONS.size()));
+        Stream.generate(() -> profile.drawAction(random)).limit(columnCount).toList());
   }
 
   List<String> listCreateStatements() {

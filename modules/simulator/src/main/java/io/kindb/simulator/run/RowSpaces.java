@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The row spaces of a run. A space whose history is costly to check gets no further operations. */
 final class RowSpaces {
-  private static final int ACTIVE_SPACE_COUNT = 2;
   private static final int MAX_UNKNOWN_COUNT = 2;
 
   private final Simulation simulation;
@@ -26,11 +25,11 @@ final class RowSpaces {
   private final List<Consumer<Outcome>> openChangeCalls = new ArrayList<>();
   private Operation.@Nullable SetAction openChange;
 
-  RowSpaces(Simulation simulation, GeneratedSchema schema) {
+  RowSpaces(Simulation simulation, GeneratedSchema schema, int activeCount) {
     this.simulation = simulation;
     this.schema = schema;
     actions = new ArrayList<>(schema.initialActions());
-    while (activeSpaces.size() < ACTIVE_SPACE_COUNT) {
+    while (activeSpaces.size() < activeCount) {
       activeSpaces.add(createSpace());
     }
   }
@@ -42,7 +41,7 @@ final class RowSpaces {
   RowSpace drawSpace() {
     activeSpaces.replaceAll(
         space -> space.history().getUnknownCount() < MAX_UNKNOWN_COUNT ? space : createSpace());
-    return activeSpaces.get(simulation.getRandom().nextInt(ACTIVE_SPACE_COUNT));
+    return activeSpaces.get(simulation.getRandom().nextInt(activeSpaces.size()));
   }
 
   /** Returns whether the column has a foreign key, or is being given one. */

@@ -11,21 +11,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * Random reads, writes and transactions on the generated schema, recorded for the history checker.
  */
 final class RowWorkload {
   private final RandomGenerator random;
+  private final WorkloadProfile profile;
   private final ModelSchema model;
   private final RowSpaces spaces;
   private final RunStatistics statistics;
   private long nextTag = 1;
 
   RowWorkload(
-      RandomGenerator random, ModelSchema model, RowSpaces spaces, RunStatistics statistics) {
+      RandomGenerator random,
+      WorkloadProfile profile,
+      ModelSchema model,
+      RowSpaces spaces,
+      RunStatistics statistics) {
     this.random = random;
+    this.profile = profile;
     this.model = model;
     this.spaces = spaces;
     this.statistics = statistics;
@@ -33,16 +38,16 @@ final class RowWorkload {
 
   Promise<Unit> runOperation(Client client) {
     RowSpace space = spaces.drawSpace();
-    int choice = random.nextInt(100);
-    if (choice < 8) {
+    if (random.nextInt(100) < profile.transactionPercent()) {
       return runTransaction(client, space, drawTransaction());
     }
     int row = random.nextInt(model.getRowCount());
     int column = random.nextInt(model.parentTables().size());
+    int choice = random.nextInt(100);
     Operation operation =
-        choice < 18
+        choice < 11
             ? new Operation.ReadRow(row)
-            : choice < 26 ? new Operation.ListChildren(column, drawParent(column)) : drawWrite();
+            : choice < 20 ? new Operation.ListChildren(column, drawParent(column)) : drawWrite(row);
     Consumer<Outcome> call = beginCall(space, operation);
     return client
         .execute(space.formatStatement(operation))
@@ -82,7 +87,8 @@ final class RowWorkload {
                   previous.error() != null
                       ? Promise.of(previous)
                       : client
-                          .execute(space.formatStatement(write))
+                          .executeAfterPause(
+                              space.formatStatement(write), profile.maxStatementPauseMillis())
                           .map(
                               result -> {
                                 if (space.parseOutcome(write, result) instanceof Outcome.Applied) {
@@ -120,28 +126,37 @@ final class RowWorkload {
         .andThen(outcome -> statistics.countOutcome(operation, outcome));
   }
 
+  /** A quarter of the writes are on the row of an earlier one, as in a delete and re-insert. */
   private List<Operation.Write> drawTransaction() {
-    return Stream.generate(this::drawWrite).limit(random.nextInt(2, 5)).toList();
+    var rows = new ArrayList<Integer>();
+    for (int count = random.nextInt(2, 6); count > 0; count--) {
+      rows.add(
+          !rows.isEmpty() && random.nextInt(4) == 0
+              ? rows.get(random.nextInt(rows.size()))
+              : random.nextInt(model.getRowCount()));
+    }
+    return rows.stream().map(this::drawWrite).toList();
   }
 
-  private Operation.Write drawWrite() {
-    int row = random.nextInt(model.getRowCount());
-    int slot = random.nextInt(ModelSchema.COLUMNS_PER_TABLE);
-    int choice = random.nextInt(100);
+  private Operation.Write drawWrite(int row) {
+    if (random.nextInt(100) < profile.deletePercent()) {
+      return new Operation.Delete(row);
+    }
+    int choice = random.nextInt(80);
     if (choice < 50) {
       return new Operation.Insert(
           row, nextTag++, List.of(drawReference(row, 0), drawReference(row, 1)));
     }
-    if (choice < 75) {
-      return new Operation.SetReference(row, nextTag++, slot, drawReference(row, slot));
-    }
-    return choice < 80 ? new Operation.SetTag(row, nextTag++) : new Operation.Delete(row);
+    int slot = random.nextInt(ModelSchema.COLUMNS_PER_TABLE);
+    return choice < 75
+        ? new Operation.SetReference(row, nextTag++, slot, drawReference(row, slot))
+        : new Operation.SetTag(row, nextTag++);
   }
 
   /** A column without a constraint is nearly always NULL, so that adding one can succeed. */
   private int drawReference(int row, int slot) {
     int column = model.getColumn(row, slot);
-    return random.nextInt(200) < (spaces.isConstrained(column) ? 120 : 1)
+    return random.nextInt(200) < (spaces.isConstrained(column) ? 2 * profile.referencePercent() : 1)
         ? drawParent(column)
         : ModelSchema.NO_ROW;
   }

@@ -11,13 +11,19 @@ import java.util.random.RandomGenerator;
 /** Adds, drops and changes foreign keys, and makes changes that must not affect any answer. */
 final class SchemaChangeWorkload {
   private final RandomGenerator random;
+  private final WorkloadProfile profile;
   private final GeneratedSchema schema;
   private final RowSpaces spaces;
   private final RunStatistics statistics;
 
   SchemaChangeWorkload(
-      RandomGenerator random, GeneratedSchema schema, RowSpaces spaces, RunStatistics statistics) {
+      RandomGenerator random,
+      WorkloadProfile profile,
+      GeneratedSchema schema,
+      RowSpaces spaces,
+      RunStatistics statistics) {
     this.random = random;
+    this.profile = profile;
     this.schema = schema;
     this.spaces = spaces;
     this.statistics = statistics;
@@ -31,7 +37,7 @@ final class SchemaChangeWorkload {
     }
     var change =
         new Operation.SetAction(
-            random.nextInt(schema.initialActions().size()), GeneratedSchema.drawAction(random));
+            random.nextInt(schema.initialActions().size()), profile.drawAction(random));
     spaces.beginChange(change);
     return client
         .executeUntilAnswered(schema.formatStatement(change, 0))

@@ -6,6 +6,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterRunTest {
   static LongStream listSeeds() {
@@ -15,12 +16,24 @@ class ClusterRunTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsEveryPromiseUnderFaults(long seed) {
-    assertThat(ClusterRun.runSeed(seed).statistics().getCount(RunStatistics.OPERATION))
+    assertThat(
+            ClusterRun.runSeed(seed, Scenario.FAULTS)
+                .statistics()
+                .getCount(RunStatistics.OPERATION))
         .isGreaterThanOrEqualTo(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void isLinearizableUnderContention(long seed) {
+    assertThat(
+            ClusterRun.runSeed(seed, Scenario.RACES).statistics().getCount(RunStatistics.OPERATION))
+        .isGreaterThanOrEqualTo(3_000);
   }
 
   @Test
   void replaysSeedExactly() {
-    assertThat(ClusterRun.runSeed(100).traceHash()).isEqualTo(ClusterRun.runSeed(100).traceHash());
+    assertThat(ClusterRun.runSeed(100, Scenario.FAULTS).traceHash())
+        .isEqualTo(ClusterRun.runSeed(100, Scenario.FAULTS).traceHash());
   }
 }

@@ -1,0 +1,65 @@
+package io.kindb.integrity.constraint;
+
+import io.kindb.catalog.Row;
+import io.kindb.integrity.buffer.RowChange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A range of statements at whose ends one written row had, or referenced, {@code key}.
+ *
+ * @param start the first such statement, or {@link #STORED}
+ * @param release the change that ended the range, or null if the final row is in it
+ */
+record KeySpan(byte[] key, int start, @Nullable RowChange release) {
+  /** The start of a span that the committed row is in. Statements are numbered from 1. */
+  static final int STORED = 0;
+
+  /** The end of a span that the final row is in. */
+  static final int UNRELEASED = Integer.MAX_VALUE;
+
+  interface KeyFunction {
+    byte @Nullable [] computeKey(Row row);
+  }
+
+  /** Returns the spans of the row key whose last change is {@code lastChange}, in order. */
+  static List<KeySpan> listSpans(RowChange lastChange, KeyFunction function) {
+    var changes = new ArrayDeque<RowChange>(2);
+    for (RowChange change = lastChange; change != null; change = change.previous()) {
+      changes.push(change);
+    }
+    var spans = new ArrayList<KeySpan>(1);
+    byte[] key = computeKey(function, lastChange.base());
+    int start = STORED;
+    for (RowChange change : changes) {
+      byte[] newKey = computeKey(function, change.row());
+      if (!Arrays.equals(key, newKey)) {
+        if (key != null && start < change.statementNumber()) {
+          spans.add(new KeySpan(key, start, change));
+        }
+        key = newKey;
+        start = change.statementNumber();
+      }
+    }
+    if (key != null) {
+      spans.add(new KeySpan(key, start, null));
+    }
+    return spans;
+  }
+
+  /** Returns the first statement after the span. */
+  int getEnd() {
+    return release == null ? UNRELEASED : release.statementNumber();
+  }
+
+  boolean contains(int statementNumber) {
+    return start <= statementNumber && statementNumber < getEnd();
+  }
+
+  private static byte @Nullable [] computeKey(KeyFunction function, @Nullable Row row) {
+    return row == null ? null : function.computeKey(row);
+  }
+}

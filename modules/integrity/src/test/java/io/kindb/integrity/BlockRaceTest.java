@@ -1,0 +1,211 @@
+package io.kindb.integrity;
+
+import static io.kindb.catalog.ReferentialAction.CASCADE;
+import static io.kindb.catalog.ReferentialAction.NO_ACTION;
+import static io.kindb.catalog.ReferentialAction.RESTRICT;
+import static io.kindb.catalog.SqlState.FOREIGN_KEY_VIOLATION;
+import static io.kindb.catalog.SqlState.SERIALIZATION_FAILURE;
+import static io.kindb.integrity.Statements.deleteRow;
+import static io.kindb.integrity.Statements.insertRow;
+import static io.kindb.integrity.Statements.setColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.Index;
+import io.kindb.catalog.ReferentialAction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another client writes between two statements of a block, and the later one hides the race. */
+class BlockRaceTest extends IntegrityTestBase {
+  @ParameterizedTest
+  @EnumSource(names = {"RESTRICT", "NO_ACTION", "CASCADE", "SET_NULL"})
+  void childAddedAfterDeleteOfParentIsNotDeleted(ReferentialAction action) {
+    addChildAfterDeleteOfParent(action);
+    client.execute(deleteRow("children", 5));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    assertThat(selectAll("children")).containsExactly("[5, 1, 0]");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESTRICT", "NO_ACTION", "CASCADE", "SET_NULL"})
+  void childAddedAfterDeleteOfParentIsNotMoved(ReferentialAction action) {
+    addChildAfterDeleteOfParent(action);
+    client.execute(setColumn("children", 5, "parent_code", 2));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESTRICT", "NO_ACTION", "CASCADE", "SET_NULL"})
+  void childAddedAfterDeleteOfParentIsNotAdoptedByNewParent(ReferentialAction action) {
+    addChildAfterDeleteOfParent(action);
+    client.execute(insertRow("parents", 12, 1));
+    client.execute(setColumn("children", 5, "counter", 1));
+    client.awaitError(
+        action == RESTRICT || action == NO_ACTION ? FOREIGN_KEY_VIOLATION : SERIALIZATION_FAILURE,
+        client.startCommit());
+  }
+
+  @Test
+  void childAddedAfterUpdateOfParentKeyIsNotDeleted() {
+    startWithParents(CASCADE);
+    client.begin();
+    client.execute(setColumn("parents", 10, "code", 3));
+    otherClient.execute(insertRow("children", 5, 1, 0));
+    client.execute(deleteRow("children", 5));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockerAddedDeepBelowDeleteIsNotDeleted(boolean expandsDelete) {
+    startTracker();
+    client.begin();
+    client.execute(deleteRow("workspaces", 1));
+    otherClient.execute(insertRow("holds", 1, 111));
+    client.execute(deleteRow("holds", 1));
+    if (expandsDelete) {
+      assertThat(selectAll("tasks")).isEmpty();
+    }
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @Test
+  void blockerMovedBelowDeleteIsNotDeleted() {
+    startTracker();
+    client.execute(insertRow("holds", 1, 111));
+    client.begin();
+    client.execute(deleteRow("workspaces", 2));
+    otherClient.execute(setColumn("projects", 11, "workspace_id", 2));
+    client.execute(deleteRow("holds", 1));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESTRICT", "NO_ACTION"})
+  void cascadeOfLaterStatementDoesNotExcuseBlocker(ReferentialAction action) {
+    startWithGrants(action);
+    client.begin();
+    client.execute(deleteRow("users", 7));
+    otherClient.execute(insertRow("grants", 1, 21, 7));
+    client.execute(deleteRow("workspaces", 2));
+    client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
+  }
+
+  @Test
+  void expansionExcusesBlockerInCascadeOfEarlierStatement() {
+    startWithGrants(RESTRICT);
+    client.execute(insertRow("grants", 1, 21, 7));
+    client.begin();
+    client.execute(deleteRow("workspaces", 2));
+    client.execute(deleteRow("users", 7));
+    assertThat(selectAll("grants")).isEmpty();
+    client.commit();
+    assertThat(selectAll("users")).isEmpty();
+  }
+
+  @Test
+  void expansionIsRefusedByRestrictReferenceAddedAfterProbe() {
+    startTracker(
+        CatalogBuilder.createTracker()
+            .addTable("pins", "project_id", "task_id")
+            .addForeignKey("pins", "project_id", "projects", CASCADE)
+            .addForeignKey("pins", "task_id", "tasks", RESTRICT));
+    client.begin();
+    client.execute(deleteRow("workspaces", 1));
+    otherClient.execute(insertRow("pins", 1, 11, 111));
+    client.expectError(FOREIGN_KEY_VIOLATION, Statements.selectAll("tasks"));
+    client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
+  }
+
+  @Test
+  void ownRowThatTwoDeletesReachBelongsToTheFirst() {
+    startTracker(
+        CatalogBuilder.createTracker()
+            .addTable("labels")
+            .addTable("folders")
+            .addTable("files", "project_id", "label_id", "folder_id")
+            .addForeignKey("files", "project_id", "projects", CASCADE)
+            .addForeignKey("files", "label_id", "labels", RESTRICT)
+            .addForeignKey("files", "folder_id", "folders", CASCADE));
+    client.execute(insertRow("labels", 1));
+    client.execute(insertRow("folders", 1));
+    client.begin();
+    client.execute(insertRow("files", 1, 21, 1, 1));
+    client.execute(deleteRow("workspaces", 2));
+    client.execute(deleteRow("labels", 1));
+    client.execute(deleteRow("folders", 1));
+    client.commit();
+    assertThat(selectAll("files")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESTRICT", "NO_ACTION", "CASCADE", "SET_NULL"})
+  void parentDeletedAfterInsertOfChildIsNotReplaced(ReferentialAction action) {
+    deleteParentAfterInsertOfChild(action);
+    client.execute(insertRow("parents", 12, 1));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @Test
+  void releasedReferenceNeedsItsParentAtCommit() {
+    deleteParentAfterInsertOfChild(CASCADE);
+    client.execute(setColumn("children", 5, "parent_code", 2));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @Test
+  void insertedRowIsNotMovedIntoDoomedSubtree() {
+    startTracker();
+    client.begin();
+    client.execute(insertRow("tasks", 112, 11));
+    client.execute(insertRow("tasks", 113));
+    client.execute(setColumn("tasks", 113, "project_id", 21));
+    deleteWithoutCascade("workspaces", 2);
+    var commit = client.startCommit();
+    releaseCascadeFor(commit);
+    client.awaitError(FOREIGN_KEY_VIOLATION, commit);
+  }
+
+  private void addChildAfterDeleteOfParent(ReferentialAction action) {
+    startWithParents(action);
+    client.begin();
+    client.execute(deleteRow("parents", 10));
+    assertThat(selectAll("children")).isEmpty();
+    otherClient.execute(insertRow("children", 5, 1, 0));
+  }
+
+  private void deleteParentAfterInsertOfChild(ReferentialAction action) {
+    startWithParents(action);
+    client.begin();
+    client.execute(insertRow("children", 5, 1, 0));
+    otherClient.execute(deleteRow("parents", 10));
+    cluster.waitUntilIdle();
+  }
+
+  /** Parents 10 and 11 have the codes 1 and 2. */
+  private void startWithParents(ReferentialAction action) {
+    startCluster(
+        new CatalogBuilder()
+            .addTable("parents", "code")
+            .addIndex("parents", "code", Index.Kind.UNIQUE)
+            .addTable("children", "parent_code", "counter")
+            .addForeignKey(
+                "children",
+                "parent_code",
+                "parents",
+                action,
+                options -> options.parentColumn = "code"));
+    client.execute(insertRow("parents", 10, 1));
+    client.execute(insertRow("parents", 11, 2));
+  }
+
+  private void startWithGrants(ReferentialAction userAction) {
+    startTracker(
+        CatalogBuilder.createTracker()
+            .addTable("grants", "project_id", "user_id")
+            .addForeignKey("grants", "project_id", "projects", CASCADE)
+            .addForeignKey("grants", "user_id", "users", userAction));
+  }
+}
