@@ -20,9 +20,16 @@ public record Filter(Operator input, BoundExpression predicate) implements Opera
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    return input
-        .openExpecting(frame, rowLimit)
-        .mapBatches(batch -> filterBatch(frame, batch, predicate));
+    RowSource source = input.openExpecting(frame, rowLimit);
+    if (rowLimit == NO_LIMIT || !frame.hasSideEffects(predicate)) {
+      return source.mapBatches(batch -> filterBatch(frame, batch, predicate));
+    }
+    // A row beyond the limit must take no advisory lock and draw from no sequence.
+    var window = new RowWindow(1, false);
+    return source.flatMapBatches(
+        batch ->
+            window.processRows(
+                batch, rows -> RowSource.ofBatch(filterBatch(frame, rows, predicate))));
   }
 
   @Override

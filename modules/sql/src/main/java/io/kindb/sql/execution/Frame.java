@@ -10,6 +10,7 @@ import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundParameter;
+import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.CandidateCache;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -121,6 +122,14 @@ public final class Frame extends SessionEvaluation {
       }
     }
     return values;
+  }
+
+  /** Returns whether {@code expression} calls a sequence or advisory lock function. */
+  boolean hasSideEffects(BoundExpression expression) {
+    List<Slot> slots = execution.getSlots();
+    return !slots.isEmpty()
+        && expression.containsMatch(
+            node -> node instanceof BoundSlot slot && slots.get(slot.index()).hasSideEffects());
   }
 
   /** Splits {@code items} into chunks whose reads may be in progress together. */

@@ -11,6 +11,11 @@ public sealed interface Slot {
   /** Returns the expressions over the current row that the value depends on. */
   List<BoundExpression> operands();
 
+  /** Returns whether computing the value reads or changes a sequence or an advisory lock. */
+  default boolean hasSideEffects() {
+    return this instanceof SequenceCall || this instanceof AdvisoryLockCall;
+  }
+
   /** A value of an enclosing query, which the frame received as an argument. */
   record Argument(int index) implements Slot {
     @Override

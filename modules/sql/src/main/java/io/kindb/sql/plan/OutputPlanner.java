@@ -4,7 +4,6 @@ import io.kindb.sql.execution.Distinct;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.RowOrder;
-import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Sort;
 import io.kindb.sql.execution.Subquery;
 import io.kindb.sql.expression.BoundColumn;
@@ -122,10 +121,7 @@ record OutputPlanner(
         || value.containsMatch(
             node ->
                 node instanceof BoundSlot slot
-                    && switch (context.getSlot(slot)) {
-                      case Slot.Argument _ -> false;
-                      case Subquery _ -> limited;
-                      case Slot.Deferred _ -> true;
-                    });
+                    && (context.getSlot(slot).hasSideEffects()
+                        || (limited && context.getSlot(slot) instanceof Subquery)));
   }
 }
