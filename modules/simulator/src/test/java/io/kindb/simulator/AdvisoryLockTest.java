@@ -116,6 +116,24 @@ class AdvisoryLockTest {
         .isEqualTo(1);
   }
 
+  @Test
+  void lockOfDeadNodeEndsAndItsSessionIsRefusedWhenTheNodeReturns() {
+    cluster.getSimulation().await(cluster.callAdmin(new AdminRequest.Configure(null, null, 20)));
+    holder.query("SELECT pg_advisory_lock(7)");
+    cluster.getMachine(3).pause();
+    cluster.getSimulation().runFor(10_000);
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(7)")).isFalse();
+
+    cluster.getSimulation().runFor(20_000);
+    assertThat(queryFlag(contender, "pg_try_advisory_lock(7)")).isTrue();
+
+    cluster.getMachine(3).resume();
+    cluster.getSimulation().runFor(5_000);
+    assertThat(holder.awaitResult("SELECT 1").getSqlState()).isEqualTo(SqlState.CONNECTION_FAILURE);
+    holder.close();
+    assertThat(queryFlag(cluster.connect(3), "pg_try_advisory_lock(7)")).isFalse();
+  }
+
   private static boolean queryFlag(SimulatedConnection connection, String call) {
     return Boolean.TRUE.equals(connection.query("SELECT " + call).getFirst().getFirst());
   }

@@ -19,8 +19,8 @@ public interface ClusterView {
    */
   void requestRefresh();
 
-  /** Returns whether {@code nodeId} is known to have left the cluster, which is final. */
-  default boolean isNodeRemoved(int nodeId) {
+  /** Returns whether {@code nodeId} has exceeded the dead-node timeout or has left the cluster. */
+  default boolean isNodeDeadOrRemoved(int nodeId) {
     return false;
   }
 }

@@ -51,9 +51,10 @@ public final class ImageFetcher implements ClusterView {
   }
 
   @Override
-  public boolean isNodeRemoved(int nodeId) {
+  public boolean isNodeDeadOrRemoved(int nodeId) {
     Topology topology = store.getTopology();
-    return nodeId < topology.nextNodeId() && !topology.members().containsKey(nodeId);
+    Member member = topology.members().get(nodeId);
+    return member == null ? nodeId < topology.nextNodeId() : member.state() == Member.State.DEAD;
   }
 
   @Override

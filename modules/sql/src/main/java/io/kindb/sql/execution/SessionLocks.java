@@ -4,6 +4,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.integrity.Database;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.txn.advisory.AdvisoryKey;
 import io.kindb.txn.advisory.AdvisoryLocks;
 import java.util.Iterator;
@@ -37,6 +38,25 @@ public final class SessionLocks {
 
   public SessionLocks(Database database) {
     this.database = database;
+  }
+
+  public boolean isEmpty() {
+    return locksByKey.isEmpty();
+  }
+
+  /** Fails with 08006 if another session has taken a lock while this node was declared dead. */
+  public Promise<Unit> confirmLocks() {
+    return Promise.all(locksByKey.values().stream().map(held -> held.lock.confirm()).toList())
+        .map(
+            confirmations -> {
+              if (confirmations.contains(false)) {
+                throw new SqlException(
+                        SqlState.CONNECTION_FAILURE,
+                        "this session lost an advisory lock while its node was unreachable")
+                    .withField(SqlException.Field.HINT, "Open a new connection.");
+              }
+              return Unit.VALUE;
+            });
   }
 
   public void endTransaction() {

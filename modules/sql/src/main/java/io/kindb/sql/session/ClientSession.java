@@ -11,6 +11,7 @@ import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.execution.Batches;
 import io.kindb.sql.execution.SessionEvaluation;
+import io.kindb.sql.execution.SessionLocks;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,14 @@ final class ClientSession implements Session {
   private Promise<ResultSender> startStatement(
       Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
     checkAllowed(statement);
+    SessionLocks locks = state.getAdvisoryLocks();
+    return locks.isEmpty() || statement instanceof SessionStatement.Rollback
+        ? dispatchStatement(statement, resolver, interruption)
+        : locks.confirmLocks().then(_ -> dispatchStatement(statement, resolver, interruption));
+  }
+
+  private Promise<ResultSender> dispatchStatement(
+      Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
     interruption.getCancellation().throwIfCancelled();
     Promise<StatementResult> result =
         switch (statement) {

@@ -22,8 +22,8 @@ import java.util.stream.Stream;
  *
  * <p>A replicated row names each key's holder, and only the holder's own loop knows whether it
  * still holds the key. Invariant: a stored holder is replaced only after its loop has denied
- * holding the key, or its node has been removed from the cluster. No timeout ends a lock, so the
- * locks of an unreachable node last until it restarts or is removed.
+ * holding the key, or does not answer and its node is dead or removed. Such a node may still be
+ * running, so a session calls {@link Lock#confirm} before each statement.
  */
 public final class AdvisoryLocks {
   private record HolderStatus(boolean active) {}
@@ -36,6 +36,9 @@ public final class AdvisoryLocks {
   public interface Lock {
     /** Takes effect at once: any later attempt at the key finds it free. */
     void release();
+
+    /** Yields whether the stored holder is still this one. Fails with SQLSTATE 40001. */
+    Promise<Boolean> confirm();
   }
 
   private final Gateway gateway;
@@ -69,13 +72,32 @@ public final class AdvisoryLocks {
               if (!acquired) {
                 activeHolders.remove(holder);
               }
-              return Promise.of(
-                  acquired ? Optional.<Lock>of(() -> releaseLock(holder)) : Optional.empty());
+              return Promise.of(acquired ? Optional.of(createLock(holder)) : Optional.empty());
             },
             failure -> {
               releaseLock(holder);
               return Promise.failed(failure);
             });
+  }
+
+  private Lock createLock(Holder holder) {
+    return new Lock() {
+      @Override
+      public void release() {
+        releaseLock(holder);
+      }
+
+      @Override
+      public Promise<Boolean> confirm() {
+        return InternalRows.executeWithRetries(
+            gateway,
+            rows ->
+                rows.readRow(LockBucket.createRowKey(holder.key(), rows.getPartitionCount()))
+                    .map(
+                        stored ->
+                            LockBucket.decode(stored.orElse(null)).holders().contains(holder)));
+      }
+    };
   }
 
   private Promise<Boolean> attemptAcquisition(InternalRows rows, Holder holder) {
@@ -132,15 +154,12 @@ public final class AdvisoryLocks {
   }
 
   private Promise<Boolean> mayBeActive(Holder holder) {
-    if (gateway.cluster().isNodeRemoved(holder.nodeId())) {
-      return Promise.of(false);
-    }
     return gateway
         .loop()
         .getMessenger()
         .call(HOLDER_SERVICE, holder.nodeId(), holder.loopIndex(), holder, QUERY_TIMEOUT_MILLIS)
         .map(HolderStatus::active)
-        .recover(_ -> Promise.of(true));
+        .recover(_ -> Promise.of(!gateway.cluster().isNodeDeadOrRemoved(holder.nodeId())));
   }
 
   /**
