@@ -37,3 +37,11 @@ buffer. The cause is in the driver: it appends `RETURNING *`, and when a returne
 `flushIfDeadlockRisk` sends Sync after every row. Each row is then its own transaction, and waits for a disk sync.
 Three-copy PostgreSQL took 3.9 and 4.1 s for that batch on the same busy machine, against 0.07 s without generated keys.
 Naming the key column, as in `prepareStatement(sql, new String[] {"id"})`, keeps the batch together.
+
+## Inserts without before-images
+
+A `count(*)` failed with 40001 after 30 s while COPY loaded another table. Each inserted row took a null before-image of about
+190 bytes, so a load evicted the history, and with it every timestamp older than a fraction of a second. But a row carries its
+version: one that is newer than the read, after all recorded changes are undone, was inserted later. What is still needed is
+the vote timestamp, which decides uncertainty, and that is 16 bytes per transaction and partition. Treating every newer row as
+uncertain would need no record at all, but a stream of inserts could then restart a list of children for ever.

@@ -102,7 +102,7 @@ abstract class PartitionTestBase {
             .values()[1];
   }
 
-  private Write putRow(Row row) {
+  Write putRow(Row row) {
     return new Write.PutRow(
         row.key(),
         partition.getTable(Keys.getRelationId(row.key())).getRowCodec().encodePayload(row));

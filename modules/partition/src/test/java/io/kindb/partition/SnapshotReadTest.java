@@ -3,12 +3,15 @@ package io.kindb.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.Row;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Promise;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -87,6 +90,55 @@ class SnapshotReadTest extends PartitionTestBase {
                 new PartitionRequest.ScanRows(TAG, snapshot, getParentKey(0), end, true, 10));
     assertThat(descending.keys()).containsExactly(getParentKey(5), getParentKey(1));
     assertThat(descending.hasMore()).isFalse();
+  }
+
+  @Test
+  void manyInsertsLeaveEarlierTimestampsReadable() {
+    long inserted = commit(insertParent(ALONE, 1, 10));
+    // Their before-images would exceed the history's budget of 1 MiB.
+    List<Row> rows =
+        IntStream.range(2, 10_000).mapToObj(id -> createRow(TestPartition.PARENTS, id, 0)).toList();
+    commit(
+        createPrepare(
+            ALONE,
+            rows.stream()
+                .<Condition>map(row -> new Condition.RowAbsent(row.key(), LockMode.EXCLUSIVE))
+                .toList(),
+            rows.stream().map(this::putRow).toList()));
+    assertThat(partition.call(new PartitionRequest.Pin(7, inserted)))
+        .isEqualTo(new PartitionResponse.Pinned(1));
+    for (ReadTime time : List.of(createSnapshot(inserted), new ReadTime.Pinned(7))) {
+      var page =
+          (PartitionResponse.Page)
+              partition.call(
+                  new PartitionRequest.ScanRows(
+                      TAG, time, getParentKey(0), getParentKey(10_000), true, 100));
+      assertThat(page.keys()).containsExactly(getParentKey(1));
+    }
+  }
+
+  @Test
+  void insertWhoseVoteIsForgottenIsSkippedOnlyByCertainRead() {
+    long inserted = commit(insertParent(ALONE, 1, 10));
+    partition.runFor(7);
+    assertThat(readValue(getParentKey(1), createSnapshot(inserted - 1))).isNull();
+    assertThat(
+            partition.call(
+                new PartitionRequest.GetRows(
+                    TAG, new ReadTime.Snapshot(inserted - 1, 0), List.of(getParentKey(1)))))
+        .isEqualTo(new PartitionResponse.SnapshotUnavailable());
+  }
+
+  @Test
+  void readBetweenDeleteAndSecondInsertFindsNoRow() {
+    long inserted = commit(insertParent(ALONE, 1, 10));
+    long deleted = commit(deleteRow(getParentKey(1)));
+    long insertedAgain = commit(insertParent(ALONE, 1, 11));
+    commit(updateParent(ALONE, 1, 12));
+    assertThat(
+            Stream.of(inserted - 1, inserted, deleted, insertedAgain)
+                .map(timestamp -> readValue(getParentKey(1), createSnapshot(timestamp))))
+        .containsExactly(null, 10L, null, 11L);
   }
 
   @Test

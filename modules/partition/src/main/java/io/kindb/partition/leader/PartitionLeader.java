@@ -63,6 +63,7 @@ public final class PartitionLeader {
 
   public void handleTick() {
     openResponses.removeIf(Promise::isDone);
+    leadership.history.handleTick();
     intents.dropExpiredIntents();
     participant.handleTimeouts(Network.NO_NODE);
     sweeper.sweepIfDue();

@@ -61,13 +61,22 @@ final class PendingMutation {
 
   /** Records the applied mutation, starts its cascades and releases its locks. */
   void commit(long commitTimestamp, TombstoneTracker tombstones) {
+    boolean insertsRows = false;
     for (Write write : mutation.writes()) {
       if (write instanceof Write.RemoveEntry) {
         leadership.recordEntryRemoval(write.key(), commitTimestamp);
       } else if (!(write instanceof Write.PutEntry)) {
-        leadership.history.recordRowChange(
-            write.key(), rowsByKey.get(write.key()), commitTimestamp, voteTimestamp);
+        byte[] previousValue = rowsByKey.get(write.key());
+        if (previousValue != null) {
+          leadership.history.recordRowChange(
+              write.key(), previousValue, commitTimestamp, voteTimestamp);
+        } else {
+          insertsRows = true;
+        }
       }
+    }
+    if (insertsRows) {
+      leadership.history.recordInserts(commitTimestamp, voteTimestamp);
     }
     mutation.tombstones().forEach(tombstones::startTombstone);
     release();

@@ -8,7 +8,7 @@ final class Change {
   static final long NEVER_UNCERTAIN = Long.MAX_VALUE;
 
   final byte[] key;
-  final byte @Nullable [] previousValue;
+  final byte[] previousValue;
   final long commitTimestamp;
   final long voteTimestamp;
 
@@ -17,7 +17,7 @@ final class Change {
 
   @Nullable Change newer;
 
-  Change(byte[] key, byte @Nullable [] previousValue, long commitTimestamp, long voteTimestamp) {
+  Change(byte[] key, byte[] previousValue, long commitTimestamp, long voteTimestamp) {
     this.key = key;
     this.previousValue = previousValue;
     this.commitTimestamp = commitTimestamp;

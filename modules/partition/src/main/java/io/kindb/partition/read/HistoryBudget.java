@@ -28,6 +28,11 @@ public final class HistoryBudget {
     }
   }
 
+  /** Returns the number of retention periods that have passed. */
+  long getPeriod() {
+    return tick / retentionTicks;
+  }
+
   void retain(VersionHistory history, Change change) {
     queue.add(new Retained(history, change, tick));
     usedBytes += computeSizeBytes(change);
@@ -43,8 +48,6 @@ public final class HistoryBudget {
   }
 
   private static int computeSizeBytes(Change change) {
-    return OVERHEAD_BYTES
-        + change.key.length
-        + (change.previousValue == null ? 0 : change.previousValue.length);
+    return OVERHEAD_BYTES + change.key.length + change.previousValue.length;
   }
 }

@@ -3,6 +3,7 @@ package io.kindb.partition.read;
 import io.kindb.partition.lock.PendingWrites;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
 import io.kindb.storage.StorageSnapshot;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -12,6 +13,8 @@ import java.util.Set;
  */
 public final class PinnedState {
   private static final PendingWrites NO_PENDING_WRITES = new PendingWrites();
+
+  private static final InsertVotes NO_INSERT_VOTES = new InsertVotes();
 
   private final StorageSnapshot storage;
   private final NavigableMap<byte[], Change> changes;
@@ -31,7 +34,13 @@ public final class PinnedState {
   PartitionResponse answerRead(PartitionRequest.Read request) {
     var view =
         new SnapshotView(
-            storage, changes, unreadableRelationIds, NO_PENDING_WRITES, timestamp, timestamp);
+            storage,
+            changes,
+            NO_INSERT_VOTES,
+            unreadableRelationIds,
+            NO_PENDING_WRITES,
+            timestamp,
+            ReadTime.Snapshot.CERTAIN);
     PartitionResponse response = view.answerRead(request, _ -> false);
     return view.isIncomplete() ? new PartitionResponse.SnapshotUnavailable() : response;
   }

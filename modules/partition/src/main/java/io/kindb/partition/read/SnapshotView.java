@@ -1,10 +1,14 @@
 package io.kindb.partition.read;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowCodec;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.PendingWrites;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.StorageReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -46,6 +50,7 @@ public final class SnapshotView {
 
   private final StorageReader storage;
   private final NavigableMap<byte[], Change> changes;
+  private final InsertVotes insertVotes;
   private final Set<Integer> unreadableRelationIds;
   private final PendingWrites pendingWrites;
   private final long timestamp;
@@ -57,12 +62,14 @@ public final class SnapshotView {
   SnapshotView(
       StorageReader storage,
       NavigableMap<byte[], Change> changes,
+      InsertVotes insertVotes,
       Set<Integer> unreadableRelationIds,
       PendingWrites pendingWrites,
       long timestamp,
       long observedClock) {
     this.storage = storage;
     this.changes = changes;
+    this.insertVotes = insertVotes;
     this.unreadableRelationIds = unreadableRelationIds;
     this.pendingWrites = pendingWrites;
     this.timestamp = timestamp;
@@ -78,6 +85,7 @@ public final class SnapshotView {
     return new SnapshotView(
         storage,
         history.getChangesAfter(timestamp),
+        history.getInsertVotes(),
         history.findUnreadableRelationIds(timestamp),
         pendingWrites,
         timestamp,
@@ -178,9 +186,11 @@ public final class SnapshotView {
       collectBlockers(key, Bytes.computeSuccessor(key));
     }
     Change newest = changes.get(key);
-    return newest != null && newest.commitTimestamp > timestamp
-        ? undoChanges(newest)
-        : storage.get(key);
+    byte[] value =
+        newest != null && newest.commitTimestamp > timestamp
+            ? undoChanges(newest)
+            : storage.get(key);
+    return value == null || isInsertedLater(value) ? null : value;
   }
 
   /** Returns a batch that is empty only if the whole range is. */
@@ -197,7 +207,7 @@ public final class SnapshotView {
       collectBlockers(coveredStart, coveredEnd);
       Batch visible =
           changes.isEmpty()
-              ? stored
+              ? removeLaterInserts(stored)
               : undoChanges(stored, coveredStart, coveredEnd, descending, limit);
       if (!visible.keys.isEmpty() || !stored.hasMore) {
         return visible;
@@ -218,7 +228,7 @@ public final class SnapshotView {
       }
     }
     if (merged.isEmpty()) {
-      return stored;
+      return removeLaterInserts(stored);
     }
     for (int index = 0; index < stored.keys.size(); index++) {
       if (!merged.containsKey(stored.keys.get(index))) {
@@ -228,12 +238,42 @@ public final class SnapshotView {
     var visible = new Batch();
     for (var entry : merged.entrySet()) {
       byte[] value = entry.getValue();
-      if (value != null && !visible.add(entry.getKey(), value, limit)) {
+      if (value != null && !isInsertedLater(value) && !visible.add(entry.getKey(), value, limit)) {
         break;
       }
     }
     visible.hasMore |= stored.hasMore;
     return visible;
+  }
+
+  private Batch removeLaterInserts(Batch batch) {
+    int keptCount = 0;
+    for (int index = 0; index < batch.keys.size(); index++) {
+      byte[] value = requireNonNull(batch.values.get(index));
+      if (!isInsertedLater(value)) {
+        batch.keys.set(keptCount, batch.keys.get(index));
+        batch.values.set(keptCount++, value);
+      }
+    }
+    batch.keys.subList(keptCount, batch.keys.size()).clear();
+    batch.values.subList(keptCount, batch.values.size()).clear();
+    return batch;
+  }
+
+  /**
+   * A row whose version follows the timestamp although its changes are undone did not exist yet.
+   */
+  private boolean isInsertedLater(byte[] value) {
+    long version = value.length == 0 ? 0 : RowCodec.getVersion(value);
+    if (version > timestamp && observedClock != ReadTime.Snapshot.CERTAIN) {
+      long voteTimestamp = insertVotes.findVote(version);
+      if (voteTimestamp == InsertVotes.UNKNOWN) {
+        incomplete = true;
+      } else if (voteTimestamp <= observedClock) {
+        restartTimestamp = Math.max(restartTimestamp, version);
+      }
+    }
+    return version > timestamp;
   }
 
   /** Returns the value of a key before all its changes that follow the timestamp. */

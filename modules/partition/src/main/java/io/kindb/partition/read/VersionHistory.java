@@ -7,13 +7,13 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The recent changes of one partition, as seen by its leader. Together with storage they give the
  * state at every timestamp from {@link #getOldestReadableTimestamp} on.
  *
  * <p>Added entries are not recorded. A reader that sees one too early rejects it at its row.
+ * Inserted rows have no before-image either, since their version tells a reader to skip them.
  */
 public final class VersionHistory {
 
@@ -22,22 +22,42 @@ public final class VersionHistory {
   private final HistoryBudget budget;
   private final TreeMap<byte[], Change> newestChanges = new TreeMap<>(Bytes.ORDER);
 
+  private final InsertVotes insertVotes = new InsertVotes();
   private final Map<Integer, Long> bulkRemovalTimestampsByRelationId = new HashMap<>();
   private long oldestReadableTimestamp;
   private long newestTimestamp;
+  private long insertPeriod;
 
   /** {@code startTimestamp} must follow every change that is already in storage. */
   public VersionHistory(HistoryBudget budget, long startTimestamp) {
     this.budget = budget;
     oldestReadableTimestamp = startTimestamp;
+    insertPeriod = budget.getPeriod();
   }
 
   public long getOldestReadableTimestamp() {
     return oldestReadableTimestamp;
   }
 
+  /** Records that a transaction inserted rows. */
+  public void recordInserts(long commitTimestamp, long voteTimestamp) {
+    insertVotes.addVote(commitTimestamp, voteTimestamp);
+  }
+
+  /** Forgets inserts after one to two retention periods. */
+  public void handleTick() {
+    if (insertPeriod != budget.getPeriod()) {
+      insertPeriod = budget.getPeriod();
+      insertVotes.forgetOldVotes();
+    }
+  }
+
+  InsertVotes getInsertVotes() {
+    return insertVotes;
+  }
+
   public void recordRowChange(
-      byte[] key, byte @Nullable [] previousValue, long commitTimestamp, long voteTimestamp) {
+      byte[] key, byte[] previousValue, long commitTimestamp, long voteTimestamp) {
     var change = new Change(key, previousValue, commitTimestamp, voteTimestamp);
     Change older = newestChanges.put(key, change);
     if (older != null) {
