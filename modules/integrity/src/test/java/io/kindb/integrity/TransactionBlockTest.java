@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.WriteQuota;
 import java.util.List;
@@ -66,6 +67,16 @@ class TransactionBlockTest extends IntegrityTestBase {
   }
 
   @Test
+  void commitFailsIfItDeletesALaterHolderOfAUniqueKeyThatItKeeps() {
+    startWithUniqueCodes();
+    client.begin();
+    client.execute(insertRow("users", 1, 5));
+    otherClient.execute(insertRow("users", 2, 5));
+    client.execute(deleteRow("users", 2));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @Test
   void uniqueKeyCanPassBetweenRowsOfOneTransaction() {
     startWithUniqueCodes();
     client.execute(insertRow("users", 1, 5));
@@ -77,6 +88,26 @@ class TransactionBlockTest extends IntegrityTestBase {
     client.execute(insertRow("users", 3, 6));
     client.commit();
     assertThat(selectAll("users")).containsExactly("[1, 5]", "[2, 7]", "[3, 6]");
+  }
+
+  @Test
+  void cascadedRestrictReferenceRefusesDeleteOfOwnUniqueKey() {
+    startCluster(
+        new CatalogBuilder()
+            .addTable("users", "code")
+            .addIndex("users", "code", Index.Kind.UNIQUE)
+            .addTable("notes", "author_id", "reviewer_code")
+            .addForeignKey("notes", "author_id", "users", ReferentialAction.CASCADE)
+            .addForeignKey(
+                "notes",
+                "reviewer_code",
+                "users",
+                ReferentialAction.RESTRICT,
+                options -> options.parentColumn = "code"));
+    client.begin();
+    client.execute(insertRow("users", 1, 5));
+    client.execute(insertRow("notes", 2, 1, 5));
+    client.expectError(FOREIGN_KEY_VIOLATION, deleteRow("users", 1));
   }
 
   @Test

@@ -30,6 +30,9 @@ public final class SimulatorCommand implements Callable<Integer> {
       description = "One of ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
   private Scenario scenario = Scenario.FAULTS;
 
+  @Option(names = "--details", description = "Prints each failure in full, as for a single seed.")
+  private boolean printsDetails;
+
   private final RunStatistics statistics = new RunStatistics();
   private long passCount;
   private long failureCount;
@@ -81,7 +84,7 @@ public final class SimulatorCommand implements Callable<Integer> {
     failureCount++;
     System.out.printf(
         "seed %d failed: %s%n", seed, failure.toString().lines().findFirst().orElseThrow());
-    if (seedCount == 1) {
+    if (seedCount == 1 || printsDetails) {
       failure.printStackTrace(System.out);
     }
   }

@@ -8,15 +8,13 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowDelta;
-import io.kindb.runtime.Bytes;
 import io.kindb.txn.RetryException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +40,10 @@ final class BlockHistory {
     for (RowDelta delta : deltas) {
       deltasByTableId.computeIfAbsent(delta.table().getId(), _ -> new ArrayList<>()).add(delta);
     }
+  }
+
+  Collection<List<RowDelta>> listDeltasByTable() {
+    return deltasByTableId.values();
   }
 
   /** Throws if a written row referenced a key while the block's own rows show it to be absent. */
@@ -168,7 +170,7 @@ final class BlockHistory {
     }
   }
 
-  /** Returns the spans of the written parents by key, each list in the order of their starts. */
+  /** Returns the spans of the written parents by key. */
   private Map<byte[], List<KeySpan>> getHolders(Edge edge) {
     return getSpans(
         holdersByForeignKeyId,
@@ -184,7 +186,7 @@ final class BlockHistory {
         edge,
         edge.getChild(),
         change ->
-            change.base() == null && change.previous() == null
+            !KeySpan.mayRelease(change)
                 ? List.of()
                 : listReferences(edge, change).stream()
                     .filter(span -> span.release() != null)
@@ -199,18 +201,6 @@ final class BlockHistory {
     List<RowDelta> deltas = deltasByTableId.get(table.getId());
     return deltas == null
         ? Map.of()
-        : cache.computeIfAbsent(edge.getForeignKey().id(), _ -> groupSpans(deltas, lister));
-  }
-
-  private static Map<byte[], List<KeySpan>> groupSpans(
-      List<RowDelta> deltas, Function<RowChange, List<KeySpan>> lister) {
-    var spansByKey = new TreeMap<byte[], List<KeySpan>>(Bytes.ORDER);
-    for (RowDelta delta : deltas) {
-      for (KeySpan span : lister.apply(delta.change())) {
-        spansByKey.computeIfAbsent(span.key(), _ -> new ArrayList<>(1)).add(span);
-      }
-    }
-    spansByKey.values().forEach(spans -> spans.sort(Comparator.comparingInt(KeySpan::start)));
-    return spansByKey;
+        : cache.computeIfAbsent(edge.getForeignKey().id(), _ -> KeySpan.groupSpans(deltas, lister));
   }
 }

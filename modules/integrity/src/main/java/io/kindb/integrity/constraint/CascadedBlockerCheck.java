@@ -7,13 +7,16 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange;
+import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.constraint.AncestorGraph.Node;
+import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeSet;
 
 /**
  * Checks the RESTRICT references of rows that a statement's cascade removes in the buffer. No probe
@@ -25,6 +28,7 @@ final class CascadedBlockerCheck {
 
   private final WriteScope scope;
   private final List<Reference> references = new ArrayList<>(0);
+  private final List<RowWrite.Delete> uncommittedDeletes = new ArrayList<>(0);
 
   CascadedBlockerCheck(WriteScope scope) {
     this.scope = scope;
@@ -42,11 +46,17 @@ final class CascadedBlockerCheck {
     }
   }
 
+  /** Adds a deleted row whose keys are not the committed ones, so that no lookup finds it. */
+  void addUncommittedRow(TableSchema table, Row row) {
+    uncommittedDeletes.add(new RowWrite.Delete(table, row));
+  }
+
   /** Runs after all of the statement's writes are in the buffer. */
   Promise<Unit> checkReferences() {
     if (references.isEmpty()) {
       return Promise.done();
     }
+    checkUncommittedParents();
     var graph =
         new AncestorGraph(scope, edge -> edge.getDeleteBehavior() == DeleteBehavior.CASCADE);
     List<Node> parents =
@@ -62,6 +72,23 @@ final class CascadedBlockerCheck {
               }
               return unit;
             });
+  }
+
+  private void checkUncommittedParents() {
+    var deletedKeys = new TreeSet<byte[]>(Bytes.ORDER);
+    for (RowWrite.Delete delete : uncommittedDeletes) {
+      for (Edge edge : delete.table().getChildEdges()) {
+        byte[] key = Edges.computeReferencedKey(edge, delete.row());
+        if (key != null) {
+          deletedKeys.add(key);
+        }
+      }
+    }
+    for (Reference reference : references) {
+      if (deletedKeys.contains(reference.parentKey)) {
+        throw scope.errors().createStillReferencedBy(reference.edge, reference.child);
+      }
+    }
   }
 
   private void checkReference(Reference reference, Node parent) {

@@ -65,11 +65,7 @@ public final class ConstraintChecker {
                 Promise.start(this::checkRemovals),
                 Promise.start(
                     () -> new ReferenceCheck(scope, request, plan).checkDeltas(deltas, history))))
-        .then(
-            _ ->
-                request.isCommit()
-                    ? new TransientKeyCheck(scope, plan).checkDeltas(deltas)
-                    : Promise.done());
+        .then(_ -> new TransientKeyCheck(scope, plan).checkHistory(history));
   }
 
   /** Returns the transaction's commit, after {@link #checkConstraints} has succeeded. */

@@ -4,91 +4,71 @@ import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
-import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowDelta;
-import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Parallel;
 import io.kindb.txn.RetryException;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Checks at commit the UNIQUE keys that one statement of a transaction took and a later one
- * released. They are in no written row, but the earlier statement relied on them being free, so no
- * other transaction may have taken them since. A primary key has the condition on its row instead.
+ * Checks at commit that each UNIQUE key was unique after every statement of a block. The net effect
+ * hides two races with another transaction that took a key after the block did: the block may have
+ * released the key again, or removed the other holder. A primary key has the condition on its row
+ * instead.
  */
 final class TransientKeyCheck {
-  /** A key that the transaction held at the end of statement {@code statementNumber}. */
-  private record TransientKey(
-      TableSchema table, IndexSchema index, byte[] prefix, int statementNumber) {}
+  /** A key that one statement took and a later one released. */
+  private record TransientKey(TableSchema table, IndexSchema index, byte[] prefix) {}
 
   private final WriteScope scope;
   private final CommitPlan plan;
-  private final Map<byte[], TransientKey> keysByPrefix = new TreeMap<>(Bytes.ORDER);
+  private final List<TransientKey> transientKeys = new ArrayList<>(0);
 
   TransientKeyCheck(WriteScope scope, CommitPlan plan) {
     this.scope = scope;
     this.plan = plan;
   }
 
-  Promise<Unit> checkDeltas(List<RowDelta> deltas) {
-    for (RowDelta delta : deltas) {
-      if (delta.change().previous() != null) {
-        listUniqueIndexes(delta).forEach(index -> addTransientKeys(delta, index));
+  Promise<Unit> checkHistory(BlockHistory history) {
+    for (List<RowDelta> deltas : history.listDeltasByTable()) {
+      for (IndexSchema index : deltas.getFirst().table().getIndexes()) {
+        if (index.getIndex().kind() == Index.Kind.UNIQUE
+            && index.getIndex().state().isWritable()
+            && deltas.stream().anyMatch(delta -> KeySpan.mayRelease(delta.change()))) {
+          checkOwnHolders(deltas, index);
+        }
       }
     }
-    if (keysByPrefix.isEmpty()) {
-      return Promise.done();
-    }
-    return deltas.stream().anyMatch(this::replacesLaterHolder)
-        ? Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT))
-        : Parallel.forEach(List.copyOf(keysByPrefix.values()), this::checkKey);
+    return Parallel.forEach(transientKeys, this::checkStoredHolders);
   }
 
-  private void addTransientKeys(RowDelta delta, IndexSchema index) {
-    byte[] committedPrefix = computePrefix(index, delta.oldRow());
-    byte[] finalPrefix = computePrefix(index, delta.getNewRow());
-    RowChange next = delta.change();
-    for (RowChange change = next.previous(); change != null; change = change.previous()) {
-      byte[] prefix = computePrefix(index, change.row());
-      if (prefix != null
-          && change.statementNumber() < next.statementNumber()
-          && !Arrays.equals(prefix, committedPrefix)
-          && !Arrays.equals(prefix, finalPrefix)) {
-        keysByPrefix.merge(
-            prefix,
-            new TransientKey(delta.table(), index, prefix, change.statementNumber()),
-            (first, second) -> first.statementNumber <= second.statementNumber ? first : second);
+  private void checkOwnHolders(List<RowDelta> deltas, IndexSchema index) {
+    KeySpan.KeyFunction function = row -> Edges.computeUniqueKey(index.getKeyCodec(), row.values());
+    KeySpan.groupSpans(deltas, change -> KeySpan.listSpans(change, function))
+        .forEach(
+            (prefix, spans) -> {
+              int end = findEndOfDisjointSpans(spans);
+              if (spans.getFirst().start() != KeySpan.STORED && end != KeySpan.UNRELEASED) {
+                transientKeys.add(new TransientKey(deltas.getFirst().table(), index, prefix));
+              }
+            });
+  }
+
+  /** Throws if two spans overlap. Stored rows may share a key until its index is validated. */
+  private static int findEndOfDisjointSpans(List<KeySpan> spans) {
+    int end = KeySpan.STORED;
+    for (KeySpan span : spans) {
+      if (span.start() != KeySpan.STORED && span.start() < end) {
+        throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
       }
-      next = change;
+      end = Math.max(end, span.getEnd());
     }
+    return end;
   }
 
-  /**
-   * Returns whether {@code delta} changes a row that another transaction gave a transient key after
-   * this one had taken it.
-   */
-  private boolean replacesLaterHolder(RowDelta delta) {
-    RowChange firstChange = delta.change();
-    for (RowChange change = firstChange; change != null; change = change.previous()) {
-      firstChange = change;
-    }
-    for (IndexSchema index : listUniqueIndexes(delta)) {
-      byte[] prefix = computePrefix(index, delta.oldRow());
-      TransientKey key = prefix == null ? null : keysByPrefix.get(prefix);
-      if (key != null && firstChange.statementNumber() > key.statementNumber) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private Promise<Unit> checkKey(TransientKey key) {
+  private Promise<Unit> checkStoredHolders(TransientKey key) {
     return scope
         .createRowReader()
         .matchPrefix(key.table, key.index, key.prefix)
@@ -102,16 +82,5 @@ final class TransientKeyCheck {
               plan.requireNoOtherEntries(key.prefix, matches);
               return Unit.VALUE;
             });
-  }
-
-  private static List<IndexSchema> listUniqueIndexes(RowDelta delta) {
-    return delta.table().getIndexes().stream()
-        .filter(index -> index.getIndex().kind() == Index.Kind.UNIQUE)
-        .filter(index -> index.getIndex().state().isWritable())
-        .toList();
-  }
-
-  private static byte @Nullable [] computePrefix(IndexSchema index, @Nullable Row row) {
-    return row == null ? null : Edges.computeUniqueKey(index.getKeyCodec(), row.values());
   }
 }

@@ -155,7 +155,11 @@ public final class WriteApplier {
   }
 
   private void deleteRow(TableSchema table, Row row, List<Action> actions) {
-    boolean expanded = expandsDeletes || !hasCommittedKeys(buffer, row);
+    boolean hasCommittedKeys = hasCommittedKeys(buffer, row);
+    if (!hasCommittedKeys) {
+      blockerCheck.addUncommittedRow(table, row);
+    }
+    boolean expanded = expandsDeletes || !hasCommittedKeys;
     buffer.append(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row.key(), row, null, false);
     if (expanded || buffer.hasLiveRows()) {
       for (Edge edge : table.getChildEdges()) {

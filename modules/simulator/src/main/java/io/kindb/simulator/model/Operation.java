@@ -5,7 +5,9 @@ import java.util.List;
 /** What a client asked for. A {@code tag} is a unique value that identifies one write. */
 public sealed interface Operation {
   /** An operation on one row that reports whether it changed the row. */
-  sealed interface Write extends Operation {}
+  sealed interface Write extends Operation {
+    int row();
+  }
 
   record Insert(int row, long tag, List<Integer> parents) implements Write {}
 

@@ -76,11 +76,8 @@ final class Client {
         .map(_ -> Unit.VALUE);
   }
 
-  /** Executes {@code sql} after a random pause of up to {@code maxPauseMillis}. */
-  Promise<SqlResult> executeAfterPause(String sql, int maxPauseMillis) {
-    return maxPauseMillis == 0
-        ? execute(sql)
-        : sleep(random.nextInt(maxPauseMillis)).then(_ -> execute(sql));
+  Promise<Unit> pause(int maxPauseMillis) {
+    return maxPauseMillis == 0 ? Promise.done() : sleep(random.nextInt(maxPauseMillis));
   }
 
   private Promise<Unit> sleep(long delayMillis) {

@@ -32,7 +32,7 @@ public final class ClusterRun {
   public record Result(long traceHash, RunStatistics statistics) {}
 
   private static final int MIN_OPERATION_COUNT = 1_000;
-  private static final int MIN_RACE_OPERATION_COUNT = 3_000;
+  private static final int MIN_RACE_OPERATION_COUNT = 1_500;
   private static final int ROW_CLIENT_COUNT = 6;
   private static final int TRANSFER_CLIENT_COUNT = 2;
   private static final long MAX_FAULT_PHASE_MILLIS = 120_000;

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A range of keys whose rows reference only each other, so that its history is checked alone. */
-record RowSpace(GeneratedSchema schema, long firstKey, History history) {
+record RowSpace(GeneratedSchema schema, long firstKey, History history, RowHints hints) {
   String formatStatement(Operation operation) {
     return schema.formatStatement(operation, firstKey);
   }

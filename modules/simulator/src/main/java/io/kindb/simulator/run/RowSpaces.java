@@ -77,7 +77,7 @@ final class RowSpaces {
     if (openChange != null) {
       openChangeCalls.add(history.beginCall(openChange));
     }
-    allSpaces.add(new RowSpace(schema, 100L * allSpaces.size(), history));
+    allSpaces.add(new RowSpace(schema, 100L * allSpaces.size(), history, new RowHints()));
     return allSpaces.getLast();
   }
 }

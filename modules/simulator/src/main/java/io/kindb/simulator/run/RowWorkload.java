@@ -39,7 +39,7 @@ final class RowWorkload {
   Promise<Unit> runOperation(Client client) {
     RowSpace space = spaces.drawSpace();
     if (random.nextInt(100) < profile.transactionPercent()) {
-      return runTransaction(client, space, drawTransaction());
+      return runTransaction(client, space);
     }
     int row = random.nextInt(model.getRowCount());
     int column = random.nextInt(model.parentTables().size());
@@ -47,13 +47,15 @@ final class RowWorkload {
     Operation operation =
         choice < 11
             ? new Operation.ReadRow(row)
-            : choice < 20 ? new Operation.ListChildren(column, drawParent(column)) : drawWrite(row);
+            : choice < 20
+                ? new Operation.ListChildren(column, drawParent(column))
+                : drawLikelyWrite(space, List.of());
     Consumer<Outcome> call = beginCall(space, operation);
     return client
         .execute(space.formatStatement(operation))
         .map(
             result -> {
-              call.accept(space.parseOutcome(operation, result));
+              call.accept(recordOutcome(space, operation, result));
               return Unit.VALUE;
             });
   }
@@ -76,32 +78,46 @@ final class RowWorkload {
   }
 
   /** The writes that changed a row must take effect together, between COMMIT and its response. */
-  private Promise<Unit> runTransaction(
-      Client client, RowSpace space, List<Operation.Write> writes) {
+  private Promise<Unit> runTransaction(Client client, RowSpace space) {
     var appliedWrites = new ArrayList<Operation.Write>();
     Promise<SqlResult> lastResult = client.execute("BEGIN");
-    for (Operation.Write write : writes) {
+    for (int count = random.nextInt(2, 6); count > 0; count--) {
       lastResult =
           lastResult.then(
               previous ->
                   previous.error() != null
                       ? Promise.of(previous)
                       : client
-                          .executeAfterPause(
-                              space.formatStatement(write), profile.maxStatementPauseMillis())
-                          .map(
-                              result -> {
-                                if (space.parseOutcome(write, result) instanceof Outcome.Applied) {
-                                  appliedWrites.add(write);
-                                }
-                                return result;
-                              }));
+                          .pause(profile.maxStatementPauseMillis())
+                          .then(_ -> runBlockWrite(client, space, appliedWrites)));
     }
     return lastResult.then(
         result ->
             result.error() == null
                 ? commit(client, space, new Operation.Transaction(appliedWrites))
                 : client.execute("ROLLBACK").map(_ -> Unit.VALUE));
+  }
+
+  private Promise<SqlResult> runBlockWrite(
+      Client client, RowSpace space, List<Operation.Write> appliedWrites) {
+    Operation.Write write = drawLikelyWrite(space, appliedWrites);
+    return client
+        .execute(space.formatStatement(write))
+        .map(
+            result -> {
+              if (recordOutcome(space, write, result) instanceof Outcome.Applied) {
+                appliedWrites.add(write);
+              }
+              return result;
+            });
+  }
+
+  private static Outcome recordOutcome(RowSpace space, Operation operation, SqlResult result) {
+    Outcome outcome = space.parseOutcome(operation, result);
+    if (operation instanceof Operation.Write write) {
+      space.hints().recordOutcome(write, outcome);
+    }
+    return outcome;
   }
 
   private Promise<Unit> commit(Client client, RowSpace space, Operation.Transaction transaction) {
@@ -126,16 +142,23 @@ final class RowWorkload {
         .andThen(outcome -> statistics.countOutcome(operation, outcome));
   }
 
-  /** A quarter of the writes are on the row of an earlier one, as in a delete and re-insert. */
-  private List<Operation.Write> drawTransaction() {
-    var rows = new ArrayList<Integer>();
-    for (int count = random.nextInt(2, 6); count > 0; count--) {
-      rows.add(
-          !rows.isEmpty() && random.nextInt(4) == 0
-              ? rows.get(random.nextInt(rows.size()))
-              : random.nextInt(model.getRowCount()));
+  private Operation.Write drawLikelyWrite(RowSpace space, List<Operation.Write> earlierWrites) {
+    Operation.Write write = drawWrite(drawRow(earlierWrites));
+    for (int count = 1;
+        count < profile.maxDrawCount() && !space.hints().isLikelyToApply(write);
+        count++) {
+      write = drawWrite(drawRow(earlierWrites));
     }
-    return rows.stream().map(this::drawWrite).toList();
+    return write;
+  }
+
+  /**
+   * A quarter of a block's writes are on the row of an earlier one, as in a delete and re-insert.
+   */
+  private int drawRow(List<Operation.Write> earlierWrites) {
+    return !earlierWrites.isEmpty() && random.nextInt(4) == 0
+        ? earlierWrites.get(random.nextInt(earlierWrites.size())).row()
+        : random.nextInt(model.getRowCount());
   }
 
   private Operation.Write drawWrite(int row) {

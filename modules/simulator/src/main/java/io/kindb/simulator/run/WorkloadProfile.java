@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
  * @param spaceCount the number of independent row spaces in use at a time
  * @param maxStatementPauseMillis the longest pause between the statements of a transaction block
  * @param referencePercent the share of non-NULL values in constrained columns
+ * @param maxDrawCount how often a write is drawn, until {@link RowHints} expects it to apply
  */
 record WorkloadProfile(
     int tableCount,
@@ -22,7 +23,8 @@ record WorkloadProfile(
     int transactionPercent,
     int maxStatementPauseMillis,
     int deletePercent,
-    int referencePercent) {
+    int referencePercent,
+    int maxDrawCount) {
   private static final List<Action> BROAD_ACTIONS =
       List.of(
           Action.CASCADE,
@@ -47,21 +49,22 @@ record WorkloadProfile(
   /** Many rows and mostly single statements, which builds deep subtrees. */
   static WorkloadProfile drawBroadProfile(RandomGenerator random) {
     return new WorkloadProfile(
-        random.nextInt(2, 6), random.nextInt(3, 6), BROAD_ACTIONS, 2, 200, 8, 0, 20, 60);
+        random.nextInt(2, 6), random.nextInt(3, 6), BROAD_ACTIONS, 2, 200, 8, 0, 20, 60, 1);
   }
 
   /** Few rows, and many transaction blocks that stay open while other clients write. */
   static WorkloadProfile drawContendedProfile(RandomGenerator random) {
     return new WorkloadProfile(
         random.nextInt(2, 5),
-        random.nextInt(1, 4),
+        random.nextInt(1, 5),
         drawElement(random, CONTENDED_ACTIONS),
         1,
-        drawElement(random, List.of(20, 60, 200)),
+        drawElement(random, List.of(10, 30, 100)),
         drawElement(random, List.of(10, 30, 50)),
         drawElement(random, List.of(0, 10, 40)),
-        drawElement(random, List.of(20, 30, 40)),
-        drawElement(random, List.of(60, 75, 90)));
+        drawElement(random, List.of(10, 20, 30)),
+        drawElement(random, List.of(60, 75, 90)),
+        drawElement(random, List.of(3, 8, 20)));
   }
 
   Action drawAction(RandomGenerator random) {

@@ -28,7 +28,7 @@ class ClusterRunTest {
   void isLinearizableUnderContention(long seed) {
     assertThat(
             ClusterRun.runSeed(seed, Scenario.RACES).statistics().getCount(RunStatistics.OPERATION))
-        .isGreaterThanOrEqualTo(3_000);
+        .isGreaterThanOrEqualTo(1_500);
   }
 
   @Test

@@ -33,6 +33,9 @@ final class RandomScript {
 
   private static final int VALUE_COUNT = 7;
 
+  /** The ungrouped rows of a larger join can exceed the memory limit of a simulated node. */
+  private static final int MAX_WINDOW_ITEM_COUNT = 3;
+
   private final RandomGenerator random;
   private int aliasCount;
 
@@ -102,7 +105,9 @@ final class RandomScript {
           "SELECT %s%s %s SELECT x FROM c"
               .formatted(first, source, pick("UNION", "EXCEPT ALL", "INTERSECT ALL"));
       case 3 ->
-          "SELECT %1$s, sum(count(*)) OVER (ORDER BY %1$s), max(%2$s) OVER (PARTITION BY %1$s)%3$s GROUP BY %1$s, %2$s"
+          (aliases.size() <= MAX_WINDOW_ITEM_COUNT && random.nextBoolean()
+                  ? "SELECT %1$s, sum(%2$s) OVER (ORDER BY %1$s)%3$s"
+                  : "SELECT %1$s, sum(count(*)) OVER (ORDER BY %1$s), max(%2$s) OVER (PARTITION BY %1$s)%3$s GROUP BY %1$s, %2$s")
               .formatted(first, second, source);
       case 4 -> "SELECT min(%s), max(%s)%s".formatted(first, second, source);
       default ->
