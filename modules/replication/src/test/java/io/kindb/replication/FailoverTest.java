@@ -1,5 +1,6 @@
 package io.kindb.replication;
 
+import io.kindb.simulator.runtime.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.EventLoop;
@@ -47,6 +48,18 @@ final class FailoverTest {
   @Test
   void failsOverFromAPausedLeader() {
     assertFailover(SimulatedNode::pause, 900);
+  }
+
+  @Test
+  void failsOverFromALeaderWithAStalledLoopAndReadmitsIt() {
+    SimulatedProcess process = first.machine.getProcess();
+    int lastLoopIndex = process.getEventLoops().size() - 1;
+    assertThat(lastLoopIndex).isPositive();
+    assertFailover(_ -> process.setLoopStalled(lastLoopIndex, true), 1_700);
+    process.setLoopStalled(lastLoopIndex, false);
+    simulation.runFor(1_000);
+    cluster.writeToAllGroups();
+    cluster.awaitConvergence();
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A link goes down when the peer is silent, when its connection closes, when it has restarted,
  * or when it says that it does not hear this node. The last makes a one-way partition symmetric.
+ * A node with a stalled event loop stops hearing all its peers, so they replace its leaders.
  */
 public final class PeerMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
@@ -37,11 +38,13 @@ public final class PeerMonitor {
   private final StoreIdentity identity;
   private final PeerMarkFile markFile;
   private final Consumer<InvalidStoreException> invalidStoreListener;
+  private final LoopWatchdog watchdog;
   private final List<PeerLinks> loopLinks = new ArrayList<>();
   private final SortedMap<Integer, PeerState> peers = new TreeMap<>();
   private long heartbeatSequence;
   private long tickCount;
   private boolean isRunning;
+  private boolean hasStalledLoop;
 
   /** Blocks to read the stored marks of the peers. */
   public PeerMonitor(
@@ -53,6 +56,7 @@ public final class PeerMonitor {
     loopCount = runtime.getEventLoops().size();
     intervalMillis = options.heartbeatIntervalMillis();
     timeoutTicks = (int) Math.ceilDiv(options.failureTimeoutMillis(), intervalMillis);
+    watchdog = new LoopWatchdog(runtime.getEventLoops(), 2 * timeoutTicks);
     wal = store.wal();
     identity = store.identity();
     this.invalidStoreListener = invalidStoreListener;
@@ -99,7 +103,7 @@ public final class PeerMonitor {
   }
 
   private void handleHeartbeat(int nodeId, int sourceShard, Heartbeat heartbeat) {
-    if (!isRunning || !verifyHeartbeat(nodeId, heartbeat)) {
+    if (!isRunning || hasStalledLoop || !verifyHeartbeat(nodeId, heartbeat)) {
       return;
     }
     PeerState peer = heartbeat.isNeeded() ? findOrCreatePeer(nodeId) : peers.get(nodeId);
@@ -144,6 +148,7 @@ public final class PeerMonitor {
     if (!isRunning) {
       return;
     }
+    checkLoops();
     for (int nodeId : List.copyOf(peers.keySet())) {
       tickPeer(nodeId, requireNonNull(peers.get(nodeId)));
     }
@@ -153,6 +158,15 @@ public final class PeerMonitor {
       markFile.saveMarks(loop, marks);
     }
     loop.schedule(intervalMillis, this::tick);
+  }
+
+  private void checkLoops() {
+    int loopIndex = watchdog.findStalledLoopIndex();
+    if (loopIndex != LoopWatchdog.NO_LOOP && !hasStalledLoop) {
+      LOGGER.error("loopIndex={} is stalled; all links are down until it runs again", loopIndex);
+      peers.keySet().forEach(this::handleDisconnect);
+    }
+    hasStalledLoop = loopIndex != LoopWatchdog.NO_LOOP;
   }
 
   private void tickPeer(int nodeId, PeerState peer) {

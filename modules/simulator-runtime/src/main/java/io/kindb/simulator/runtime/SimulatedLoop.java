@@ -22,6 +22,7 @@ final class SimulatedLoop extends AbstractEventLoop {
   private final Messenger messenger;
   private long busyUntilNanos;
   private boolean turnPending;
+  private boolean stalled;
 
   SimulatedLoop(
       Simulation simulation, SimulatedProcess process, int index, RandomGenerator random) {
@@ -88,7 +89,18 @@ final class SimulatedLoop extends AbstractEventLoop {
     }
   }
 
+  void setStalled(boolean newStalled) {
+    stalled = newStalled;
+    if (!stalled) {
+      turnPending = false;
+      requestTurn();
+    }
+  }
+
   private void runTurn() {
+    if (stalled) {
+      return;
+    }
     while (!inputs.isEmpty()) {
       inputs.remove().run();
     }

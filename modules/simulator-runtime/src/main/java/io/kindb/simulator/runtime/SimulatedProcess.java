@@ -92,6 +92,11 @@ public final class SimulatedProcess implements NodeContext {
     return paused;
   }
 
+  /** Stops or resumes the tasks of one loop, as an endless loop or a blocked system call does. */
+  public void setLoopStalled(int loopIndex, boolean stalled) {
+    ((SimulatedLoop) loops.get(loopIndex)).setStalled(stalled);
+  }
+
   /** Runs {@code task} now, or when a pause ends, or never if the process has stopped. */
   void runWhenActive(Runnable task) {
     if (paused) {
