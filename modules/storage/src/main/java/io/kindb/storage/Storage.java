@@ -12,6 +12,11 @@ public interface Storage extends AutoCloseable {
   /** Group id (2 bytes), relation id (4 bytes) and the first 8 bytes of the first column. */
   int FILTER_PREFIX_LENGTH = 14;
 
+  /** Returns the id of the group that owns {@code key}. A missing byte counts as zero. */
+  static int getGroupId(byte[] key) {
+    return (key.length > 0 ? (key[0] & 0xFF) << 8 : 0) | (key.length > 1 ? key[1] & 0xFF : 0);
+  }
+
   /** Returns the session of {@code loop}, the same one on every call. */
   StorageSession getSession(EventLoop loop);
 

@@ -5,9 +5,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's access to the store. Not thread-safe. Writes are collected in a batch that is
- * submitted at the end of the turn at the latest; reads always see the session's earlier writes. A
- * session may cache what it gets, so it must not get a key again that another session has written.
+ * One event loop's access to the store. Not thread-safe. Each group's writes are collected in a
+ * batch that may be submitted at any time; reads always see the session's earlier writes. A session
+ * may cache what it gets, so it must not get a key again that another session has written.
  */
 public interface StorageSession extends StorageReader {
   /** Gets many keys that are unlikely to be read again. It is fastest if they are adjacent. */
@@ -24,8 +24,11 @@ public interface StorageSession extends StorageReader {
   /** Deletes {@code [startKey, endKey)}. Slows later reads, so it is for large ranges only. */
   void deleteRange(byte[] startKey, byte[] endKey);
 
-  /** Hands the pending batch to the store. The writes are not durable until a flush. */
+  /** Hands the pending batches to the store. The writes are not durable until a flush. */
   void submit();
+
+  /** Submits one group's batch. No later write of this session survives a crash without it. */
+  void submitGroup(int groupId);
 
   /** Returns an immutable view that includes all of this session's writes so far. */
   StorageSnapshot createSnapshot();

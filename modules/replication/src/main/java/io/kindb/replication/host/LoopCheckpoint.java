@@ -15,7 +15,7 @@ final class LoopCheckpoint {
   /** {@code oldestNeededPosition} is that of the oldest entry that some follower may still need. */
   record Result(long oldestNeededPosition, List<SnapshotFile> obsoleteFiles) {}
 
-  private static final int IMAGES_PER_TURN = 16;
+  private static final int IMAGES_PER_TURN = 2;
 
   // An image includes the uncommitted entries. Copying very large ones would stall the loop, so the
   // checkpoint waits for them to commit, unless that takes so long that the WAL must be released.

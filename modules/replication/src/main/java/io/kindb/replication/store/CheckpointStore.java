@@ -13,7 +13,7 @@ import java.util.function.BiConsumer;
  * from which recovery replays.
  *
  * <p>An image is written by the session that wrote the group's keys. A crash loses only a suffix of
- * a session's writes, so an image that survives has all the keys that it describes.
+ * a session's submitted writes, so an image that survives has all the keys that it describes.
  */
 public final class CheckpointStore {
   /** The group id under which replication keeps its own keys. Above the id of every real group. */
@@ -32,6 +32,7 @@ public final class CheckpointStore {
   public static void putImage(StorageSession session, int groupId, ReplicaImage image) {
     byte[] key = Arrays.copyOf(IMAGE_PREFIX, IMAGE_PREFIX.length + Integer.BYTES);
     Bytes.setInt(key, IMAGE_PREFIX.length, groupId);
+    session.submitGroup(groupId);
     session.put(key, ReplicaImage.FORMAT.encode(image));
   }
 

@@ -35,20 +35,15 @@ public final class SimulatedStorage implements Storage {
 
   @Override
   public StorageSession getSession(EventLoop loop) {
-    return sessionsByLoopIndex.computeIfAbsent(loop.getIndex(), _ -> new Session(loop));
+    return sessionsByLoopIndex.computeIfAbsent(loop.getIndex(), _ -> new Session());
   }
 
   @Override
   public void flush() {
     Collection<Session> sessions = sessionsByLoopIndex.values();
-    boolean allSubmitted =
-        sessions.stream()
-            .allMatch(session -> session.submittedCount == session.unflushedWrites.size());
-    durableContent = allSubmitted ? content : applyPrefixes(session -> session.submittedCount);
-    for (Session session : sessions) {
-      session.unflushedWrites.subList(0, session.submittedCount).clear();
-      session.submittedCount = 0;
-    }
+    boolean allSubmitted = sessions.stream().allMatch(session -> session.batchesByGroupId.isEmpty());
+    durableContent = allSubmitted ? content : applyPrefixes(session -> session.submittedWrites.size());
+    sessions.forEach(session -> session.submittedWrites.clear());
   }
 
   @Override
@@ -60,13 +55,13 @@ public final class SimulatedStorage implements Storage {
 
   ImmutableTree computeContentAfterCrash(RandomGenerator random) {
     return applyPrefixes(
-        session -> random.nextInt(4) == 0 ? 0 : random.nextInt(session.submittedCount + 1));
+        session -> random.nextInt(4) == 0 ? 0 : random.nextInt(session.submittedWrites.size() + 1));
   }
 
   private ImmutableTree applyPrefixes(Function<Session, Integer> prefixLength) {
     var writes = new ArrayList<Write>();
     for (Session session : sessionsByLoopIndex.values()) {
-      writes.addAll(session.unflushedWrites.subList(0, prefixLength.apply(session)));
+      writes.addAll(session.submittedWrites.subList(0, prefixLength.apply(session)));
     }
     writes.sort(Comparator.comparingLong(Write::sequence));
     ImmutableTree result = durableContent;
@@ -77,13 +72,8 @@ public final class SimulatedStorage implements Storage {
   }
 
   private final class Session implements StorageSession {
-    private final EventLoop loop;
-    private final List<Write> unflushedWrites = new ArrayList<>();
-    private int submittedCount;
-
-    Session(EventLoop loop) {
-      this.loop = loop;
-    }
+    private final List<Write> submittedWrites = new ArrayList<>();
+    private final SortedMap<Integer, List<Write>> batchesByGroupId = new TreeMap<>();
 
     @Override
     public byte @Nullable [] get(byte[] key) {
@@ -99,24 +89,38 @@ public final class SimulatedStorage implements Storage {
     public void put(byte[] key, byte[] value) {
       byte[] keyCopy = key.clone();
       byte[] valueCopy = value.clone();
-      addWrite(tree -> tree.put(keyCopy, valueCopy));
+      addWrite(key, tree -> tree.put(keyCopy, valueCopy));
     }
 
     @Override
     public void delete(byte[] key) {
-      deleteRange(key, Bytes.computeSuccessor(key));
+      byte[] keyCopy = key.clone();
+      addWrite(key, tree -> tree.deleteRange(keyCopy, Bytes.computeSuccessor(keyCopy)));
     }
 
     @Override
     public void deleteRange(byte[] startKey, byte[] endKey) {
       byte[] startKeyCopy = startKey.clone();
       byte[] endKeyCopy = endKey.clone();
-      addWrite(tree -> tree.deleteRange(startKeyCopy, endKeyCopy));
+      for (int groupId = Storage.getGroupId(startKey); groupId <= Storage.getGroupId(endKey); groupId++) {
+        submitGroup(groupId);
+      }
+      addWrite(startKey, tree -> tree.deleteRange(startKeyCopy, endKeyCopy));
+      submitGroup(Storage.getGroupId(startKey));
     }
 
     @Override
     public void submit() {
-      submittedCount = unflushedWrites.size();
+      batchesByGroupId.values().forEach(submittedWrites::addAll);
+      batchesByGroupId.clear();
+    }
+
+    @Override
+    public void submitGroup(int groupId) {
+      List<Write> batch = batchesByGroupId.remove(groupId);
+      if (batch != null) {
+        submittedWrites.addAll(batch);
+      }
     }
 
     @Override
@@ -124,12 +128,14 @@ public final class SimulatedStorage implements Storage {
       return content;
     }
 
-    private void addWrite(UnaryOperator<ImmutableTree> change) {
-      if (submittedCount == unflushedWrites.size()) {
-        loop.executeAtEndOfTurn(this::submit);
-      }
-      unflushedWrites.add(new Write(writeCount++, change));
+    /** A third of the writes submit their batch, so some batches are early and some are late. */
+    private void addWrite(byte[] key, UnaryOperator<ImmutableTree> change) {
+      int groupId = Storage.getGroupId(key);
+      batchesByGroupId.computeIfAbsent(groupId, _ -> new ArrayList<>()).add(new Write(writeCount++, change));
       content = change.apply(content);
+      if (writeCount % 3 == 0) {
+        submitGroup(groupId);
+      }
     }
   }
 }

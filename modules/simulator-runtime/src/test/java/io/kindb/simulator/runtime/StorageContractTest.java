@@ -49,9 +49,9 @@ abstract class StorageContractTest {
   }
 
   @Test
-  void endOfTurnSubmitsTheBatchAndFlushMakesItDurable() {
+  void flushMakesASubmittedGroupDurable() {
     session.put(parseHex("000101"), parseHex("aa"));
-    simulation.runFor(1);
+    session.submitGroup(1);
     storage.flush();
     session.put(parseHex("000102"), parseHex("bb"));
     stopNode();

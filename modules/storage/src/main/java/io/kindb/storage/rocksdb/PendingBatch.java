@@ -3,75 +3,60 @@ package io.kindb.storage.rocksdb;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.Storage;
-import java.util.Arrays;
 
 /**
- * A session's unsubmitted writes, in RocksDB's serialized batch format, so that a whole batch
+ * One group's unsubmitted writes, in RocksDB's serialized batch format, so that a whole batch
  * crosses JNI in one call. A small filter tells which reads may depend on them.
  */
 final class PendingBatch {
+  /** The memory of an empty batch. */
+  static final int OVERHEAD_BYTES = 1 << 10;
+
   /** A sequence number (8 bytes) and the record count (4 bytes, little-endian). */
   private static final int HEADER_SIZE_BYTES = 12;
 
+  private static final int INITIAL_CAPACITY_BYTES = 448;
   private static final int DELETE_RECORD = 0x0;
   private static final int PUT_RECORD = 0x1;
-  private static final int DELETE_RANGE_RECORD = 0xF;
-  private static final int FILTER_INDEX_BITS = 13;
-  private static final int MAX_RETAINED_BYTES = 1 << 20;
+  private static final int FILTER_WORD_INDEX_BITS = 6;
 
-  private final long[] prefixFilter = new long[(1 << FILTER_INDEX_BITS) / Long.SIZE];
-  private ByteWriter records = createBuffer();
+  private final long[] prefixFilter = new long[1 << FILTER_WORD_INDEX_BITS];
+  private final ByteWriter records = new ByteWriter(INITIAL_CAPACITY_BYTES);
   private int recordCount;
-  private boolean rangeDeletion;
 
-  void addPut(byte[] key, byte[] value) {
+  PendingBatch() {
+    records.truncate(HEADER_SIZE_BYTES);
+  }
+
+  /** Returns the growth of {@link #getSizeBytes}. */
+  int addPut(byte[] key, byte[] value) {
+    int previousSize = records.getSize();
     addRecord(PUT_RECORD, key);
     records.writeBytes(value);
+    return records.getSize() - previousSize;
   }
 
-  void addDelete(byte[] key) {
+  /** Returns the growth of {@link #getSizeBytes}. */
+  int addDelete(byte[] key) {
+    int previousSize = records.getSize();
     addRecord(DELETE_RECORD, key);
-  }
-
-  void addDeleteRange(byte[] startKey, byte[] endKey) {
-    addRecord(DELETE_RANGE_RECORD, startKey);
-    records.writeBytes(endKey);
-    rangeDeletion = true;
-    Arrays.fill(prefixFilter, -1L);
-  }
-
-  boolean hasRangeDeletion() {
-    return rangeDeletion;
-  }
-
-  boolean isEmpty() {
-    return recordCount == 0;
+    return records.getSize() - previousSize;
   }
 
   int getSizeBytes() {
-    return records.getSize();
+    return records.getSize() - HEADER_SIZE_BYTES;
   }
 
   /** Returns false if no pending write affects a key with the same filter prefix as {@code key}. */
   boolean mayAffectPrefix(byte[] key) {
-    if (recordCount == 0) {
-      return false;
-    }
-    int bit = hashPrefix(key);
-    return (prefixFilter[bit / Long.SIZE] & (1L << bit)) != 0;
+    long hash = hashPrefix(key);
+    long mask = computeMask(hash);
+    return (prefixFilter[computeWordIndex(hash)] & mask) == mask;
   }
 
-  /** Returns the serialized batch and becomes empty. */
-  byte[] drain() {
+  byte[] serialize() {
     byte[] serialized = records.toByteArray();
     Bytes.setInt(serialized, Long.BYTES, Integer.reverseBytes(recordCount));
-    recordCount = 0;
-    rangeDeletion = false;
-    Arrays.fill(prefixFilter, 0);
-    if (serialized.length > MAX_RETAINED_BYTES) {
-      records = createBuffer();
-    }
-    records.truncate(HEADER_SIZE_BYTES);
     return serialized;
   }
 
@@ -79,24 +64,27 @@ final class PendingBatch {
     records.writeByte(type);
     records.writeBytes(key);
     recordCount++;
-    int bit = hashPrefix(key);
-    prefixFilter[bit / Long.SIZE] |= 1L << bit;
+    long hash = hashPrefix(key);
+    prefixFilter[computeWordIndex(hash)] |= computeMask(hash);
   }
 
-  private static ByteWriter createBuffer() {
-    var buffer = new ByteWriter();
-    buffer.writeRaw(new byte[HEADER_SIZE_BYTES]);
-    return buffer;
+  private static int computeWordIndex(long hash) {
+    return (int) (hash >>> (Long.SIZE - FILTER_WORD_INDEX_BITS));
   }
 
-  /** Keys that are shorter than a prefix are hashed by their group id alone. */
-  private static int hashPrefix(byte[] key) {
+  /** Selects three bits of one word. A shift uses only the low six bits of its distance. */
+  private static long computeMask(long hash) {
+    return (1L << (hash >>> 52)) | (1L << (hash >>> 46)) | (1L << (hash >>> 40));
+  }
+
+  /** All keys that are shorter than a prefix have the same hash. */
+  private static long hashPrefix(byte[] key) {
+    if (key.length < Storage.FILTER_PREFIX_LENGTH) {
+      return 0;
+    }
     long hash =
-        key.length < Storage.FILTER_PREFIX_LENGTH
-            ? (key[0] << 8) + key[1]
-            : Bytes.getLong(key, 0) * 0xC2B2AE3D27D4EB4FL
-                + Bytes.getLong(key, Storage.FILTER_PREFIX_LENGTH - Long.BYTES);
-    return (int)
-        (((hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - FILTER_INDEX_BITS));
+        Bytes.getLong(key, 0) * 0xC2B2AE3D27D4EB4FL
+            + Bytes.getLong(key, Storage.FILTER_PREFIX_LENGTH - Long.BYTES);
+    return (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L;
   }
 }

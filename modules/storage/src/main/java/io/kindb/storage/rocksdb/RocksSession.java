@@ -13,35 +13,19 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** One loop's session. A read that may depend on the pending batch submits the batch first. */
+/** One loop's session. A read that may depend on a pending batch submits that batch first. */
 final class RocksSession implements StorageSession {
-  private static final int MAX_BATCH_BYTES = 128 << 10;
-  private static final int MIN_HINTED_BATCH_BYTES = 4 << 10;
-
   private static final int MIN_MULTI_GET_KEY_COUNT = 4;
 
-  private final EventLoop loop;
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
   private final PrefixScanner prefixScanner;
   private final ValueCache cache;
-  private final PendingBatch batch = new PendingBatch();
+  private final GroupBatches batches;
 
-  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
-
-  /**
-   * The hint halves the cost of a large batch whose keys are in order. RocksDB crashes if a hinted
-   * batch contains a range deletion.
-   */
-  private final WriteOptions hintedWriteOptions =
-      new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
-
-  private final Runnable endOfTurnTask = this::submitAtEndOfTurn;
-  private boolean submitScheduled;
-
-  RocksSession(EventLoop loop, RocksDB database, PrefixLimit prefixLimit, long cacheBytes) {
+  RocksSession(EventLoop loop, RocksDB database, PrefixLimit prefixLimit, long cacheBytes, long batchBytes) {
     this.cache = new ValueCache(cacheBytes);
-    this.loop = loop;
+    this.batches = new GroupBatches(database, batchBytes);
     this.database = database;
     this.prefixLimit = prefixLimit;
     this.prefixScanner = new PrefixScanner(loop, database);
@@ -64,7 +48,7 @@ final class RocksSession implements StorageSession {
     if (keys.size() < MIN_MULTI_GET_KEY_COUNT) {
       return StorageSession.super.getAll(keys);
     }
-    submit();
+    keys.forEach(batches::submitPrefix);
     try {
       var values = new ArrayList<byte @Nullable []>(database.multiGetAsList(keys));
       // A multi-get reports a failed read as an absent key, so a get has to tell the two apart.
@@ -80,9 +64,7 @@ final class RocksSession implements StorageSession {
   }
 
   private byte @Nullable [] readStoredValue(byte[] key) {
-    if (batch.mayAffectPrefix(key)) {
-      submit();
-    }
+    batches.submitPrefix(key);
     try {
       return database.get(key);
     } catch (RocksDBException exception) {
@@ -97,7 +79,7 @@ final class RocksSession implements StorageSession {
     }
     byte[] limit = prefixLimit.findEndWithinPrefix(startKey, endKey);
     if (limit == null || Math.max(startKey.length, limit.length) > PrefixScanner.MAX_BOUND_LENGTH) {
-      submit();
+      batches.submitRange(startKey, endKey);
       Scans.scanOnce(
           database,
           new ReadOptions().setTotalOrderSeek(true),
@@ -107,9 +89,7 @@ final class RocksSession implements StorageSession {
           visitor);
       return;
     }
-    if (batch.mayAffectPrefix(startKey)) {
-      submit();
-    }
+    batches.submitPrefix(startKey);
     prefixScanner.scan(startKey, limit, descending, visitor);
   }
 
@@ -117,37 +97,31 @@ final class RocksSession implements StorageSession {
   public void put(byte[] key, byte[] value) {
     prefixLimit.observeKey(key);
     cache.replaceValue(key, value);
-    batch.addPut(key, value);
-    scheduleSubmit();
+    batches.addPut(key, value);
   }
 
   @Override
   public void delete(byte[] key) {
     cache.replaceValue(key, null);
-    batch.addDelete(key);
-    scheduleSubmit();
+    batches.addDelete(key);
   }
 
   @Override
   public void deleteRange(byte[] startKey, byte[] endKey) {
     if (Arrays.compareUnsigned(startKey, endKey) < 0) {
       cache.removeRange(startKey, endKey);
-      batch.addDeleteRange(PrefixLimit.excludeMarker(startKey), endKey);
-      scheduleSubmit();
+      batches.deleteRange(PrefixLimit.excludeMarker(startKey), endKey);
     }
   }
 
   @Override
   public void submit() {
-    if (batch.isEmpty()) {
-      return;
-    }
-    boolean hinted = batch.getSizeBytes() >= MIN_HINTED_BATCH_BYTES && !batch.hasRangeDeletion();
-    try (var nativeBatch = new WriteBatch(batch.drain())) {
-      database.write(hinted ? hintedWriteOptions : writeOptions, nativeBatch);
-    } catch (RocksDBException exception) {
-      throw RocksStorage.createError(exception);
-    }
+    batches.submitAll();
+  }
+
+  @Override
+  public void submitGroup(int groupId) {
+    batches.submitGroup(groupId);
   }
 
   @Override
@@ -159,21 +133,6 @@ final class RocksSession implements StorageSession {
   void close() {
     cache.close();
     prefixScanner.close();
-    writeOptions.close();
-    hintedWriteOptions.close();
-  }
-
-  private void scheduleSubmit() {
-    if (batch.getSizeBytes() >= MAX_BATCH_BYTES) {
-      submit();
-    } else if (!submitScheduled) {
-      submitScheduled = true;
-      loop.executeAtEndOfTurn(endOfTurnTask);
-    }
-  }
-
-  private void submitAtEndOfTurn() {
-    submitScheduled = false;
-    submit();
+    batches.close();
   }
 }

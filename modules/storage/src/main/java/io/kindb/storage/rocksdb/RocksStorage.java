@@ -22,6 +22,9 @@ import org.rocksdb.Status;
  * promise absorbs, so the node stops instead of continuing with an incomplete state.
  */
 public final class RocksStorage implements Storage {
+  /** Bounds the time for which an event loop submits its batches before a snapshot. */
+  private static final long MAX_SESSION_BATCH_BYTES = 4 << 20;
+
   private final RocksConfiguration configuration;
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
@@ -64,7 +67,7 @@ public final class RocksStorage implements Storage {
   @Override
   public StorageSession getSession(EventLoop loop) {
     return sessionsByLoopIndex.computeIfAbsent(
-        loop.getIndex(), _ -> new RocksSession(loop, database, prefixLimit, sessionCacheBytes));
+        loop.getIndex(), _ -> new RocksSession(loop, database, prefixLimit, sessionCacheBytes, Math.min(MAX_SESSION_BATCH_BYTES, sessionCacheBytes / 32)));
   }
 
   @Override
