@@ -1,6 +1,5 @@
 package io.kindb.replication;
 
-import io.kindb.simulator.runtime.SimulatedProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.EventLoop;
@@ -8,6 +7,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.runtime.SimulatedNetwork;
 import io.kindb.simulator.runtime.SimulatedNode;
+import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
 import java.util.List;

@@ -35,7 +35,7 @@ final class LoopServices {
     localNodeId = node.runtime().getNetwork().getLocalNodeId();
     session = node.storage().getSession(loop);
     walWriter = new WalWriter(node.wal(), loop);
-    scheduler = new ReplicaScheduler(loop, links, node.options());
+    scheduler = new ReplicaScheduler(loop, node.options());
     entrySender = new EntrySender(node, loop, links);
     snapshotSender = new SnapshotSender(loop, session, node.options());
     snapshotLoader = new SnapshotLoader(loop, node.runtime().getDisk(), session);

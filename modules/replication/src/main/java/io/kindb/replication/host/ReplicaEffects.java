@@ -27,12 +27,6 @@ final class ReplicaEffects implements RaftContext {
   }
 
   @Override
-  public void sendLazily(int nodeId, RaftMessage message) {
-    services.links.sendLazily(nodeId, groupId, message);
-    services.scheduler.tickQueue.requestRun();
-  }
-
-  @Override
   public void sendWhenDurable(int nodeId, RaftMessage message) {
     services.walWriter.runWhenDurable(
         () -> {

@@ -1,7 +1,6 @@
 package io.kindb.replication.host;
 
 import io.kindb.replication.ReplicationOptions;
-import io.kindb.replication.peer.PeerLinks;
 import io.kindb.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -22,20 +21,10 @@ final class ReplicaScheduler {
   /** Calls back when a leadership confirmation could be overdue. */
   final WorkQueue confirmationQueue;
 
-  ReplicaScheduler(EventLoop loop, PeerLinks links, ReplicationOptions options) {
+  ReplicaScheduler(EventLoop loop, ReplicationOptions options) {
     long tickMillis = options.heartbeatIntervalMillis() / 2;
     flushQueue = new WorkQueue(1, loop::executeAtEndOfTurn, GroupReplica::flush);
-    tickQueue =
-        new WorkQueue(
-            2,
-            task ->
-                loop.schedule(
-                    tickMillis,
-                    () -> {
-                      task.run();
-                      links.flushLazyMessages();
-                    }),
-            GroupReplica::tick);
+    tickQueue = new WorkQueue(2, task -> loop.schedule(tickMillis, task), GroupReplica::tick);
     confirmationQueue =
         new WorkQueue(
             4,
@@ -66,7 +55,7 @@ final class ReplicaScheduler {
       }
     }
 
-    void requestRun() {
+    private void requestRun() {
       if (!isTriggered) {
         isTriggered = true;
         trigger.accept(runTask);

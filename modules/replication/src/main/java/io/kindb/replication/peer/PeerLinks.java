@@ -80,18 +80,6 @@ public final class PeerLinks {
     }
   }
 
-  /** Holds a message until the next other one to that peer, or until {@link #flushLazyMessages}. */
-  public void sendLazily(int nodeId, int groupId, RaftMessage message) {
-    PeerLink link = liveLinks.get(nodeId);
-    if (link != null) {
-      link.addMessage(groupId, message);
-    }
-  }
-
-  public void flushLazyMessages() {
-    liveLinks.values().forEach(this::requestFlush);
-  }
-
   /** Returns the peer's loop for {@code groupId}. The link must be up. */
   public int getPeerShard(int nodeId, int groupId) {
     return groupId % liveLinks.get(nodeId).boot.loopCount;

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * The node's failure detector and its check for lost writes (I4). It runs on event loop 0.
  *
  * <p>A link goes down when the peer is silent, when its connection closes, when it has restarted,
- * or when it says that it does not hear this node. The last makes a one-way partition symmetric.
- * A node with a stalled event loop stops hearing all its peers, so they replace its leaders.
+ * or when it says that it does not hear this node. The last makes a one-way partition symmetric. A
+ * node with a stalled event loop stops hearing all its peers, so they replace its leaders.
  */
 public final class PeerMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);

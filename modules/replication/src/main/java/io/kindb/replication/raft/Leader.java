@@ -212,22 +212,13 @@ public final class Leader {
     }
   }
 
-  /** Notices wait for all reachable peers, so that one notice usually carries both indexes. */
+  /** Followers learn both indexes from the next append, or from a notice after a tick. */
   private void advanceReplicatedIndex() {
     long replicatedIndex = log.getCommitIndex();
-    boolean isAwaitingPeer = false;
     for (MemberProgress peer : members.getPeers()) {
-      if (peer.matchIndex < log.getCommitIndex()) {
-        replicatedIndex = Math.min(replicatedIndex, peer.matchIndex);
-        isAwaitingPeer |= peer.isReachable();
-      }
+      replicatedIndex = Math.min(replicatedIndex, peer.matchIndex);
     }
     log.advanceReplicatedIndex(replicatedIndex);
-    if (!isAwaitingPeer) {
-      for (MemberProgress peer : members.getPeers()) {
-        peer.sendCommitNotice();
-      }
-    }
   }
 
   private void continueTransfer() {

@@ -43,6 +43,10 @@ final class MemberProgress {
   private long nextIndex;
   private long sentCommitIndex;
   private long sentReplicatedIndex;
+
+  /** Whether an append has carried the commit index since the last tick, as the next one will. */
+  private boolean hasSentAppend;
+
   private int stalledTicks;
   private int unansweredProbeCount;
   private int absentCount;
@@ -112,11 +116,11 @@ final class MemberProgress {
     state.context.send(nodeId, createAppend(List.of()));
   }
 
-  void sendCommitNotice() {
+  private void sendCommitNotice() {
     if (mode == Mode.PIPELINING && isNoticeDue()) {
       sentCommitIndex = log.getCommitIndex();
       sentReplicatedIndex = log.getReplicatedIndex();
-      state.context.sendLazily(
+      state.context.send(
           nodeId, new CommitNotice(state.getTerm(), sentCommitIndex, sentReplicatedIndex));
     }
   }
@@ -178,7 +182,10 @@ final class MemberProgress {
   }
 
   void tick() {
-    sendCommitNotice();
+    if (!hasSentAppend) {
+      sendCommitNotice();
+    }
+    hasSentAppend = false;
     if (needsTick() && ++stalledTicks >= PROBE_INTERVAL_TICKS) {
       sendProbe();
     }
@@ -240,6 +247,7 @@ final class MemberProgress {
     }
     sentCommitIndex = log.getCommitIndex();
     sentReplicatedIndex = log.getReplicatedIndex();
+    hasSentAppend = true;
     long previousIndex = nextIndex - 1;
     return new Append(
         state.getTerm(),

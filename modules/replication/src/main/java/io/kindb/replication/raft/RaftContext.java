@@ -7,9 +7,6 @@ public interface RaftContext {
   /** Sends at the end of the turn. The message is dropped if the peer is unreachable. */
   void send(int nodeId, RaftMessage message);
 
-  /** Sends with the next other message to {@code nodeId}, or after one tick. */
-  void sendLazily(int nodeId, RaftMessage message);
-
   /** Sends once everything persisted so far is durable. {@code nodeId} may be the local node. */
   void sendWhenDurable(int nodeId, RaftMessage message);
 

@@ -90,11 +90,6 @@ final class ScriptedReplica implements RaftContext {
   }
 
   @Override
-  public void sendLazily(int nodeId, RaftMessage message) {
-    send(nodeId, message);
-  }
-
-  @Override
   public void sendWhenDurable(int nodeId, RaftMessage message) {
     unsyncedMessages.add(new Sent(nodeId, message));
   }

@@ -41,8 +41,10 @@ public final class SimulatedStorage implements Storage {
   @Override
   public void flush() {
     Collection<Session> sessions = sessionsByLoopIndex.values();
-    boolean allSubmitted = sessions.stream().allMatch(session -> session.batchesByGroupId.isEmpty());
-    durableContent = allSubmitted ? content : applyPrefixes(session -> session.submittedWrites.size());
+    boolean allSubmitted =
+        sessions.stream().allMatch(session -> session.batchesByGroupId.isEmpty());
+    durableContent =
+        allSubmitted ? content : applyPrefixes(session -> session.submittedWrites.size());
     sessions.forEach(session -> session.submittedWrites.clear());
   }
 
@@ -102,7 +104,9 @@ public final class SimulatedStorage implements Storage {
     public void deleteRange(byte[] startKey, byte[] endKey) {
       byte[] startKeyCopy = startKey.clone();
       byte[] endKeyCopy = endKey.clone();
-      for (int groupId = Storage.getGroupId(startKey); groupId <= Storage.getGroupId(endKey); groupId++) {
+      for (int groupId = Storage.getGroupId(startKey);
+          groupId <= Storage.getGroupId(endKey);
+          groupId++) {
         submitGroup(groupId);
       }
       addWrite(startKey, tree -> tree.deleteRange(startKeyCopy, endKeyCopy));
@@ -131,7 +135,9 @@ public final class SimulatedStorage implements Storage {
     /** A third of the writes submit their batch, so some batches are early and some are late. */
     private void addWrite(byte[] key, UnaryOperator<ImmutableTree> change) {
       int groupId = Storage.getGroupId(key);
-      batchesByGroupId.computeIfAbsent(groupId, _ -> new ArrayList<>()).add(new Write(writeCount++, change));
+      batchesByGroupId
+          .computeIfAbsent(groupId, _ -> new ArrayList<>())
+          .add(new Write(writeCount++, change));
       content = change.apply(content);
       if (writeCount % 3 == 0) {
         submitGroup(groupId);

@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /** One loop's session. A read that may depend on a pending batch submits that batch first. */
 final class RocksSession implements StorageSession {
@@ -23,7 +21,8 @@ final class RocksSession implements StorageSession {
   private final ValueCache cache;
   private final GroupBatches batches;
 
-  RocksSession(EventLoop loop, RocksDB database, PrefixLimit prefixLimit, long cacheBytes, long batchBytes) {
+  RocksSession(
+      EventLoop loop, RocksDB database, PrefixLimit prefixLimit, long cacheBytes, long batchBytes) {
     this.cache = new ValueCache(cacheBytes);
     this.batches = new GroupBatches(database, batchBytes);
     this.database = database;

@@ -67,7 +67,14 @@ public final class RocksStorage implements Storage {
   @Override
   public StorageSession getSession(EventLoop loop) {
     return sessionsByLoopIndex.computeIfAbsent(
-        loop.getIndex(), _ -> new RocksSession(loop, database, prefixLimit, sessionCacheBytes, Math.min(MAX_SESSION_BATCH_BYTES, sessionCacheBytes / 32)));
+        loop.getIndex(),
+        _ ->
+            new RocksSession(
+                loop,
+                database,
+                prefixLimit,
+                sessionCacheBytes,
+                Math.min(MAX_SESSION_BATCH_BYTES, sessionCacheBytes / 32)));
   }
 
   @Override
