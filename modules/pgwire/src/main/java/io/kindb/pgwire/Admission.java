@@ -5,4 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What all connections of a server share in order to admit a client. Thread-safe. */
 record Admission(
-    @Nullable ScramVerifier verifier, @Nullable SslContext sslContext, SessionRegistry sessions) {}
+    @Nullable ScramVerifier verifier,
+    @Nullable SslContext sslContext,
+    SessionRegistry sessions,
+    MessageMemory messageMemory) {}

@@ -17,10 +17,34 @@ final class FrontendDecoder extends ByteToMessageDecoder {
   private static final int MAX_HANDSHAKE_MESSAGE_BYTES = 10_000;
   private static final String MESSAGE_TYPES = "QPBDECSHdcfXpF";
 
+  private final MessageMemory memory;
   private boolean hasStarted;
   private int maxMessageBytes = MAX_HANDSHAKE_MESSAGE_BYTES;
   private long bytesToSkip;
   private long decodedByteCount;
+
+  /** That of the largest message since the connection was last idle. */
+  private long reservedBytes;
+
+  private boolean receivingLargeMessage;
+
+  FrontendDecoder(MessageMemory memory) {
+    this.memory = memory;
+  }
+
+  /** Called when all emitted messages have been processed. */
+  void releaseMemory() {
+    if (reservedBytes > 0 && !receivingLargeMessage) {
+      memory.release(reservedBytes);
+      reservedBytes = 0;
+    }
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    receivingLargeMessage = false;
+    releaseMemory();
+  }
 
   /** Raises the size limit, which is low until the client has authenticated. */
   void allowLargeMessages() {
@@ -87,19 +111,17 @@ final class FrontendDecoder extends ByteToMessageDecoder {
           SqlState.PROTOCOL_VIOLATION,
           "invalid frontend message of type " + (int) type + " and length " + length);
     }
-    if (length > maxMessageBytes) {
+    SqlException refusal = admitMessage(type, length);
+    if (refusal != null) {
       input.skipBytes(1);
       bytesToSkip = length;
       decodedByteCount += length;
-      return new FrontendMessage.Rejected(
-          type,
-          new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "message of " + length + " bytes exceeds the maximum of " + maxMessageBytes));
+      return new FrontendMessage.Rejected(type, refusal);
     }
     if (input.readableBytes() <= length) {
       return null;
     }
+    receivingLargeMessage = false;
     decodedByteCount += length;
     try {
       return new MessageParser(input.skipBytes(1 + Integer.BYTES).readSlice(length - Integer.BYTES))
@@ -107,5 +129,25 @@ final class FrontendDecoder extends ByteToMessageDecoder {
     } catch (SqlException error) {
       return new FrontendMessage.Rejected(type, error);
     }
+  }
+
+  /** Reserves the message's memory, or returns the reason for refusing it. */
+  private @Nullable SqlException admitMessage(char type, int length) {
+    if (length > maxMessageBytes) {
+      return new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "message of " + length + " bytes exceeds the maximum of " + maxMessageBytes);
+    }
+    long byteCount = memory.computeReservationBytes(type, length);
+    if (byteCount > reservedBytes) {
+      if (!memory.tryReserve(byteCount - reservedBytes)) {
+        return new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "other large messages hold the memory that a message of " + length + " bytes needs");
+      }
+      reservedBytes = byteCount;
+    }
+    receivingLargeMessage = byteCount > 0;
+    return null;
   }
 }

@@ -38,6 +38,9 @@ final class InputQueue {
       return messages.poll();
     }
     consumedByteCount = decoder.getDecodedByteCount();
+    if (messages.isEmpty()) {
+      decoder.releaseMemory();
+    }
     if (!channel.config().isAutoRead()) {
       channel.config().setAutoRead(true);
     }

@@ -49,7 +49,8 @@ public final class PgServer implements AutoCloseable {
         new Admission(
             passwords == null ? null : new ScramVerifier(passwords),
             options.tlsContext(),
-            new SessionRegistry(options.maxConnections()));
+            new SessionRegistry(options.maxConnections()),
+            new MessageMemory(options.messageMemoryBytes()));
     var initializer =
         new ChannelInitializer<>() {
           @Override

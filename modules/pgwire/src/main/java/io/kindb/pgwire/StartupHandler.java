@@ -30,7 +30,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   private static final long TIMEOUT_MILLIS = 60_000;
   private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
 
-  private final FrontendDecoder decoder = new FrontendDecoder();
+  private final FrontendDecoder decoder;
   private final Set<FrontendMessage> encryptionRequests = new HashSet<>();
   private final Channel channel;
   private final EventLoop loop;
@@ -48,6 +48,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
     this.loop = loop;
     this.admission = admission;
     this.sessionFactory = sessionFactory;
+    decoder = new FrontendDecoder(admission.messageMemory());
     writer = new BackendWriter(new OutputBuffer(channel));
     timeout = loop.schedule(TIMEOUT_MILLIS, () -> Channels.close(channel));
   }

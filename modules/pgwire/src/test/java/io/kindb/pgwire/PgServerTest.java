@@ -99,7 +99,8 @@ class PgServerTest {
             NioServerSocketChannel.class,
             ChannelLoops::createLoop,
             _ -> (_, client) -> new ScriptedSession(client),
-            new PgServerOptions(password == null ? null : () -> List.of(password), 10, null));
+            new PgServerOptions(
+                password == null ? null : () -> List.of(password), 10, 1 << 20, null));
     port = server.bind(InetAddress.ofLiteral("127.0.0.1"), 0).getPort();
   }
 

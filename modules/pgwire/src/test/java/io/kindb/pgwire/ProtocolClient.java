@@ -17,7 +17,7 @@ final class ProtocolClient {
   ScriptedSession session;
 
   ProtocolClient() {
-    this(new Admission(null, null, new SessionRegistry(1)));
+    this(new Admission(null, null, new SessionRegistry(1), new MessageMemory(1 << 20)));
   }
 
   ProtocolClient(Admission admission) {

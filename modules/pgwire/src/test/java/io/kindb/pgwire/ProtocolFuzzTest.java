@@ -71,7 +71,7 @@ class ProtocolFuzzTest {
   }
 
   private static List<Class<?>> decodeMessageTypes(byte[] input, int packetSize) {
-    var channel = new EmbeddedChannel(new FrontendDecoder());
+    var channel = new EmbeddedChannel(new FrontendDecoder(new MessageMemory(1 << 20)));
     for (int offset = 0; offset < input.length; offset += packetSize) {
       channel.writeInbound(
           Unpooled.copiedBuffer(input, offset, Math.min(packetSize, input.length - offset)));

@@ -5,7 +5,9 @@ import static io.kindb.pgwire.ProtocolClient.encodeMessage;
 import static io.kindb.pgwire.ProtocolClient.encodeUntyped;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StartupProtocolTest {
@@ -41,15 +43,35 @@ class StartupProtocolTest {
     var unauthenticated =
         new ProtocolClient(
             new Admission(
-                new ScramVerifier(() -> List.of("password")), null, new SessionRegistry(1)));
+                new ScramVerifier(() -> List.of("password")),
+                null,
+                new SessionRegistry(1),
+                new MessageMemory(1 << 20)));
     assertThat(unauthenticated.exchange(STARTUP, encodeMessage('Q', "select")))
         .isEqualTo("RE(08P01)");
     assertThat(unauthenticated.session).isNull();
   }
 
   @Test
+  void refusesLargeMessageWhileAnotherHoldsTheMemory() {
+    var admission = new Admission(null, null, new SessionRegistry(3), new MessageMemory(1 << 20));
+    List<ProtocolClient> clients =
+        Stream.generate(() -> new ProtocolClient(admission)).limit(3).toList();
+    clients.forEach(opened -> opened.exchange(STARTUP));
+    byte[] query = encodeMessage('Q', "select" + " ".repeat(100_000));
+
+    clients.get(0).send(Arrays.copyOf(query, 100));
+    assertThat(clients.get(1).exchange(query)).isEqualTo("E(40001)Z");
+    assertThat(clients.get(1).exchange(encodeMessage('Q', "select"))).endsWith("CZ");
+
+    clients.get(0).channel.finishAndReleaseAll();
+    assertThat(clients.get(1).exchange(query)).endsWith("CZ");
+    assertThat(clients.get(2).exchange(query)).endsWith("CZ");
+  }
+
+  @Test
   void limitsSessionsAndFreesSlotOnClose() {
-    var admission = new Admission(null, null, new SessionRegistry(1));
+    var admission = new Admission(null, null, new SessionRegistry(1), new MessageMemory(1 << 20));
     var first = new ProtocolClient(admission);
     first.send(STARTUP);
     assertThat(new ProtocolClient(admission).exchange(STARTUP)).isEqualTo("E(53300)");

@@ -123,7 +123,12 @@ final class Server implements AutoCloseable {
   }
 
   private PgServer listenForClients() {
-    var sqlOptions = new PgServerOptions(getPasswords(), MAX_CLIENT_COUNT, options.tlsContext());
+    var sqlOptions =
+        new PgServerOptions(
+            getPasswords(),
+            MAX_CLIENT_COUNT,
+            options.budget().getBufferHeapBytes() / 2,
+            options.tlsContext());
     sqlServer =
         new PgServer(
             runtime.getEventLoopGroup(),

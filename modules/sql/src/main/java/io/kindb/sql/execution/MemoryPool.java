@@ -22,6 +22,10 @@ public final class MemoryPool {
     capacityBytes = 2 * statementLimitBytes;
   }
 
+  public long getStatementLimitBytes() {
+    return capacityBytes / 2;
+  }
+
   /** Reserves {@code byteCount} for a statement that already holds {@code heldBytes}. */
   void reserve(long byteCount, long heldBytes) {
     checkStatementLimit(heldBytes + byteCount);
@@ -34,11 +38,11 @@ public final class MemoryPool {
   }
 
   void checkStatementLimit(long byteCount) {
-    if (byteCount > capacityBytes / 2) {
+    if (byteCount > getStatementLimitBytes()) {
       throw new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "statement exceeds the limit of %d kB for sorted, hashed and buffered rows"
-                  .formatted(capacityBytes / 2 / 1024))
+                  .formatted(getStatementLimitBytes() / 1024))
           .withField(
               SqlException.Field.HINT,
               "Add a LIMIT or a narrower WHERE clause, or select fewer columns.");

@@ -6,8 +6,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEFT_PA
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINUS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RIGHT_PAREN;
 
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Default;
 import java.util.ArrayList;
@@ -21,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConstantRows extends SqlToken {
   private static final long serialVersionUID = 1;
-  private static final int MAX_VALUE_COUNT = 2_000_000;
 
   private final transient List<List<Expression>> rows;
 
@@ -34,8 +31,12 @@ final class ConstantRows extends SqlToken {
     return rows;
   }
 
-  /** Scans the constant rows after the keyword VALUES, which is the last of {@code tokens}. */
-  static void foldLeadingRows(SourceCursor cursor, Tokenizer tokenizer, List<SqlToken> tokens) {
+  /**
+   * Scans the constant rows after the keyword VALUES, which is the last of {@code tokens}. Returns
+   * the number of values, and stops once that exceeds {@code maxValueCount}.
+   */
+  static int foldLeadingRows(
+      SourceCursor cursor, Tokenizer tokenizer, List<SqlToken> tokens, int maxValueCount) {
     SqlToken keyword = tokens.getLast();
     List<List<Expression>> rows = new ArrayList<>();
     int valueCount = 0;
@@ -44,11 +45,8 @@ final class ConstantRows extends SqlToken {
       rows.add(row);
       endOffset = cursor.getOffset();
       valueCount += row.size();
-      if (valueCount > MAX_VALUE_COUNT) {
-        throw keyword.addPosition(
-            new SqlException(
-                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                "VALUES list has more than %d values".formatted(MAX_VALUE_COUNT)));
+      if (valueCount > maxValueCount) {
+        break;
       }
     }
     cursor.setOffset(endOffset);
@@ -57,6 +55,7 @@ final class ConstantRows extends SqlToken {
       tokens.add(new ConstantRows(rows, keyword));
       tokens.add(new SqlToken(RIGHT_PAREN, ")", keyword));
     }
+    return valueCount;
   }
 
   private static @Nullable List<Expression> scanNextRow(Tokenizer tokenizer) {

@@ -12,6 +12,8 @@ import java.util.List;
  * that the tree cannot represent, 54001 for excessive nesting and 54000 for excessive length.
  */
 public final class SqlParser {
+  public static final int MAX_QUERY_TOKEN_COUNT = 2_000_000;
+
   private static final String WARM_UP_STATEMENTS =
       """
       SET application_name = 'warm-up'; BEGIN; COMMIT; ROLLBACK;
@@ -28,7 +30,12 @@ public final class SqlParser {
 
   /** Parses statements separated by semicolons, and omits the empty ones. */
   public static List<Statement> parseStatements(String sql) {
-    var scanner = new StatementScanner(sql);
+    return parseStatements(sql, MAX_QUERY_TOKEN_COUNT);
+  }
+
+  /** {@code maxTokenCount} limits all statements together, and counts a value in VALUES as one. */
+  public static List<Statement> parseStatements(String sql, int maxTokenCount) {
+    var scanner = new StatementScanner(sql, maxTokenCount);
     List<Statement> statements = new ArrayList<>(1);
     while (scanner.skipToStatement()) {
       List<SqlToken> tokens = scanner.scanStatement();
@@ -42,7 +49,7 @@ public final class SqlParser {
 
   /** Parses one expression, such as a stored default or CHECK condition. */
   public static Expression parseExpression(String sql) {
-    var scanner = new StatementScanner(sql);
+    var scanner = new StatementScanner(sql, MAX_QUERY_TOKEN_COUNT);
     List<SqlToken> tokens = scanner.scanStatement();
     if (scanner.skipToStatement()) {
       throw tokens.getLast().createSyntaxError();

@@ -27,8 +27,13 @@ final class StatementScanner {
 
   private final SourceCursor cursor;
   private final Tokenizer tokenizer;
+  private final int maxQueryTokenCount;
 
-  StatementScanner(String sql) {
+  /** Over all statements so far. A folded value counts as one token. */
+  private int queryTokenCount;
+
+  StatementScanner(String sql, int maxQueryTokenCount) {
+    this.maxQueryTokenCount = maxQueryTokenCount;
     cursor = new SourceCursor(sql);
     tokenizer = new Tokenizer(cursor);
   }
@@ -58,9 +63,12 @@ final class StatementScanner {
         token.setType(SQLParser.Identifier);
       }
       tokens.add(token);
+      queryTokenCount++;
       depth += getDepthChange(token.getType());
       if (token.getType() == VALUES) {
-        ConstantRows.foldLeadingRows(cursor, tokenizer, tokens);
+        queryTokenCount +=
+            ConstantRows.foldLeadingRows(
+                cursor, tokenizer, tokens, maxQueryTokenCount - queryTokenCount);
       }
       checkLimits(token, depth, tokens.size());
     }
@@ -75,7 +83,7 @@ final class StatementScanner {
     };
   }
 
-  private static void checkLimits(SqlToken token, int depth, int tokenCount) {
+  private void checkLimits(SqlToken token, int depth, int tokenCount) {
     if (depth > MAX_BRACKET_DEPTH) {
       throw token.addPosition(
           new SqlException(
@@ -88,6 +96,13 @@ final class StatementScanner {
           new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "statement has more than %d tokens".formatted(MAX_TOKEN_COUNT)));
+    }
+    if (queryTokenCount > maxQueryTokenCount) {
+      throw token.addPosition(
+          new SqlException(
+                  SqlState.PROGRAM_LIMIT_EXCEEDED,
+                  "query has more than %d tokens and values".formatted(maxQueryTokenCount))
+              .withField(SqlException.Field.HINT, "Send it in parts, or use COPY."));
     }
   }
 }

@@ -9,16 +9,17 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
-import io.kindb.sql.execution.Batches;
 import io.kindb.sql.execution.SessionEvaluation;
 import io.kindb.sql.execution.SessionLocks;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the protocol's operations to statements and transaction boundaries. */
 final class ClientSession implements Session {
   private static final @Nullable Object[] NO_PARAMETERS = {};
+  private static final int STATEMENTS_PER_TURN = 64;
 
   private final SqlEngine engine;
   private final SessionState state;
@@ -28,6 +29,8 @@ final class ClientSession implements Session {
 
   /** That of the operation in progress, or null between operations. */
   private @Nullable Interruption runningInterruption;
+
+  private EventLoop.@Nullable Timer timeoutTimer;
 
   ClientSession(SqlEngine engine, SessionState state) {
     this.engine = engine;
@@ -49,21 +52,43 @@ final class ClientSession implements Session {
       var resolver = new TemplateResolver(sql, template, shared, engine.getCache(), state);
       return executeSimple(shared.getStatement(), resolver, interruption, true);
     }
-    List<CachedStatement> statements = engine.getCache().getQuery(sql);
+    return engine
+        .getCache()
+        .loadStatements(sql, null)
+        .then(statements -> executeInTurn(statements, interruption));
+  }
+
+  private Promise<Unit> executeInTurn(List<CachedStatement> statements, Interruption interruption) {
     if (statements.isEmpty()) {
       state.getClient().completeEmptyQuery();
+      return Promise.done();
     }
-    return Batches.forEachInTurn(
-        statements,
-        cached -> {
+    ListIterator<CachedStatement> remaining = statements.listIterator();
+    return Promise.repeatWhile(
+        () -> {
           if (statements.size() > 1) {
             block.beginImplicit();
+            restartTimeout(interruption);
           }
+          CachedStatement cached = remaining.next();
           PlanRun.PlanResolver resolver =
               schema -> new PlanRun.ResolvedPlan(cached.getPlan(schema), NO_PARAMETERS);
-          return executeSimple(
-              cached.getStatement(), resolver, interruption, cached.equals(statements.getLast()));
+          return executeSimple(cached.getStatement(), resolver, interruption, !remaining.hasNext())
+              .then(
+                  _ ->
+                      remaining.nextIndex() % STATEMENTS_PER_TURN == 0
+                          ? yieldLoop()
+                          : Promise.done())
+              .map(_ -> remaining.hasNext());
         });
+  }
+
+  /** Lets other sessions run, and waits until the client has read enough of the results. */
+  private Promise<Unit> yieldLoop() {
+    var nextTurn = new Promise<Unit>();
+    engine.getServices().loop().executeNextTurn(() -> nextTurn.complete(Unit.VALUE));
+    return nextTurn.then(
+        _ -> state.isClosed() ? Promise.done() : state.getClient().awaitWritable());
   }
 
   /** The last statement of a query is reported as complete only after the commit. */
@@ -141,12 +166,18 @@ final class ClientSession implements Session {
         interruption,
         () -> {
           objects.removeStatement("");
-          List<CachedStatement> statements = engine.getCache().getPrepared(sql, parameterTypeOids);
-          checkAllowed(statements.isEmpty() ? null : statements.getFirst().getStatement());
           StatementSettings settings =
               state.createStatementSettings(interruption.getCancellation());
           return engine
-              .prepareStatement(!statementName.isEmpty(), statements, parameterTypeOids, settings)
+              .getCache()
+              .loadStatements(sql, parameterTypeOids)
+              .then(
+                  statements -> {
+                    checkAllowed(
+                        statements.isEmpty() ? null : statements.getFirst().getStatement());
+                    return engine.prepareStatement(
+                        !statementName.isEmpty(), statements, parameterTypeOids, settings);
+                  })
               .map(
                   prepared -> {
                     objects.addStatement(statementName, prepared);
@@ -224,26 +255,33 @@ final class ClientSession implements Session {
   private <T> Promise<T> runOperation(Interruption interruption, Supplier<Promise<T>> operation) {
     runningInterruption = interruption;
     state.startStatement(engine.getServices().wallClockMicros().getAsLong());
-    long timeoutMillis = state.getSettings().getCurrent().getStatementTimeoutMillis();
-    EventLoop.Timer timer =
-        timeoutMillis == 0
-            ? null
-            : engine
-                .getServices()
-                .loop()
-                .schedule(timeoutMillis, () -> interruption.cancel("statement timeout"));
+    restartTimeout(interruption);
     Promise<T> result = Promise.start(operation);
-    result.onComplete(
-        (_, failure) -> {
-          if (timer != null) {
-            timer.cancel();
-          }
-          finishOperation(interruption, failure);
-        });
+    result.onComplete((_, failure) -> finishOperation(interruption, failure));
     return result;
   }
 
+  private void restartTimeout(Interruption interruption) {
+    cancelTimeout();
+    long timeoutMillis = state.getSettings().getCurrent().getStatementTimeoutMillis();
+    if (timeoutMillis > 0) {
+      timeoutTimer =
+          engine
+              .getServices()
+              .loop()
+              .schedule(timeoutMillis, () -> interruption.cancel("statement timeout"));
+    }
+  }
+
+  private void cancelTimeout() {
+    if (timeoutTimer != null) {
+      timeoutTimer.cancel();
+      timeoutTimer = null;
+    }
+  }
+
   private void finishOperation(Interruption interruption, @Nullable RuntimeException failure) {
+    cancelTimeout();
     runningInterruption = null;
     if (failure != null) {
       interruption.cancel("an error");

@@ -30,7 +30,10 @@ public final class SqlEngine implements SessionFactory {
     this.services = services;
     this.schemas = schemas;
     this.ddlExecutor = ddlExecutor;
-    cache = new StatementCache(planner);
+    cache =
+        new StatementCache(
+            planner,
+            new LargeQueryParser(services.loop(), services.memoryPool().getStatementLimitBytes()));
   }
 
   public static List<String> listSettingNames() {

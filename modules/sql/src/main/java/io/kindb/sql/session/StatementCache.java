@@ -1,8 +1,11 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.ast.Statement;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.plan.Planner;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,11 +25,13 @@ final class StatementCache {
   private record Key(String sql, String signature) {}
 
   private final Planner planner;
+  private final LargeQueryParser largeQueryParser;
   private final SequencedMap<Key, List<CachedStatement>> entries =
       new LinkedHashMap<>(16, 0.75f, true);
   private int characterCount;
 
-  StatementCache(Planner planner) {
+  StatementCache(Planner planner, LargeQueryParser largeQueryParser) {
+    this.largeQueryParser = largeQueryParser;
     this.planner = planner;
   }
 
@@ -35,11 +40,22 @@ final class StatementCache {
     return getEntry(new Key(sql, ""), () -> parseStatements(sql, null));
   }
 
-  /** Returns the statements of a Parse message. */
-  List<CachedStatement> getPrepared(String sql, int[] parameterTypeOids) {
-    return getEntry(
-        new Key(sql, Arrays.toString(parameterTypeOids)),
-        () -> parseStatements(sql, parameterTypeOids));
+  /**
+   * Yields the statements of a Parse message or, without {@code parameterTypeOids}, of a simple
+   * query. Those of a large text are created on each access, so that their plans are not retained.
+   */
+  Promise<List<CachedStatement>> loadStatements(String sql, int @Nullable [] parameterTypeOids) {
+    if (sql.length() > MAX_SQL_LENGTH) {
+      return largeQueryParser
+          .parseStatements(sql)
+          .map(statements -> createView(statements, parameterTypeOids));
+    }
+    return Promise.of(
+        parameterTypeOids == null
+            ? getQuery(sql)
+            : getEntry(
+                new Key(sql, Arrays.toString(parameterTypeOids)),
+                () -> parseStatements(sql, parameterTypeOids)));
   }
 
   /** Returns the statement of {@code template}, or null if the template does not parse. */
@@ -58,9 +74,22 @@ final class StatementCache {
   }
 
   private List<CachedStatement> parseStatements(String sql, int @Nullable [] parameterTypeOids) {
-    return SqlParser.parseStatements(sql).stream()
-        .map(statement -> new CachedStatement(planner, statement, parameterTypeOids))
-        .toList();
+    return List.copyOf(createView(SqlParser.parseStatements(sql), parameterTypeOids));
+  }
+
+  private List<CachedStatement> createView(
+      List<Statement> statements, int @Nullable [] parameterTypeOids) {
+    return new AbstractList<>() {
+      @Override
+      public CachedStatement get(int index) {
+        return new CachedStatement(planner, statements.get(index), parameterTypeOids);
+      }
+
+      @Override
+      public int size() {
+        return statements.size();
+      }
+    };
   }
 
   private List<CachedStatement> getEntry(Key key, Supplier<List<CachedStatement>> loader) {

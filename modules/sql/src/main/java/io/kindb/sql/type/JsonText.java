@@ -26,11 +26,17 @@ public final class JsonText {
   /** Bounds the recursion of every function over a {@link JsonValue}. */
   private static final int MAX_NESTING_DEPTH = 500;
 
+  /** Bounds the memory of a value, which can be 30 times that of its text. */
+  private static final int MAX_TOKEN_COUNT = 1_000_000;
+
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
-              StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_NESTING_DEPTH)
+                  .maxTokenCount(MAX_TOKEN_COUNT)
+                  .build())
           .build();
 
   private JsonText() {}

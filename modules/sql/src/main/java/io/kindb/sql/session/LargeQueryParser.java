@@ -1,0 +1,40 @@
+package io.kindb.sql.session;
+
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.Statement;
+import io.kindb.sql.parser.SqlParser;
+import java.util.List;
+
+/**
+ * Parses the queries that are too long to cache on a worker thread, because that can take seconds.
+ * The queries of one event loop take turns, so that only one parse tree is in memory.
+ */
+final class LargeQueryParser {
+  /** Enough for one statement with the protocol's 65,535 parameters in VALUES. */
+  private static final int MIN_TOKEN_LIMIT = 100_000;
+
+  private static final int STATEMENT_MEMORY_BYTES_PER_TOKEN = 64;
+
+  private final EventLoop loop;
+  private final int maxTokenCount;
+  private Promise<Unit> lastTurn = Promise.done();
+
+  LargeQueryParser(EventLoop loop, long statementLimitBytes) {
+    this.loop = loop;
+    maxTokenCount =
+        Math.clamp(
+            statementLimitBytes / STATEMENT_MEMORY_BYTES_PER_TOKEN,
+            MIN_TOKEN_LIMIT,
+            SqlParser.MAX_QUERY_TOKEN_COUNT);
+  }
+
+  Promise<List<Statement>> parseStatements(String sql) {
+    Promise<List<Statement>> statements =
+        lastTurn.then(
+            _ -> loop.executeBlocking(() -> SqlParser.parseStatements(sql, maxTokenCount)));
+    lastTurn = statements.handle(_ -> Promise.done(), _ -> Promise.done());
+    return statements;
+  }
+}
