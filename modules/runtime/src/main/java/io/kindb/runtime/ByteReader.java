@@ -48,10 +48,12 @@ public final class ByteReader {
 
   public long readVarLong() {
     long value = 0;
+    int offset = position;
     for (int shift = 0; ; shift += 7) {
-      int next = readByte();
+      byte next = buffer[Objects.checkIndex(offset++, limit)];
       value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
+        position = offset;
         return value;
       }
     }

@@ -49,12 +49,15 @@ public final class ByteWriter {
   /** Writes {@code value} as unsigned, in one byte if it is below 128. */
   public void writeVarLong(long value) {
     reserve(10);
+    byte[] target = buffer;
+    int offset = size;
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
-      buffer[size++] = (byte) (remaining | 0x80);
+      target[offset++] = (byte) (remaining | 0x80);
       remaining >>>= 7;
     }
-    buffer[size++] = (byte) remaining;
+    target[offset] = (byte) remaining;
+    size = offset + 1;
   }
 
   public void writeVarInt(int value) {

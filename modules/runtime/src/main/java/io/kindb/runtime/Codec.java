@@ -7,7 +7,7 @@ public interface Codec<T> {
   T read(ByteReader reader);
 
   default byte[] encode(T value) {
-    var writer = new ByteWriter();
+    var writer = new ByteWriter(256);
     write(writer, value);
     return writer.toByteArray();
   }

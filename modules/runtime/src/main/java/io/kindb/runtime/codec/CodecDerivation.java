@@ -3,6 +3,7 @@ package io.kindb.runtime.codec;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.Tag;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Field;
@@ -10,7 +11,6 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,99 +19,91 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Walks a type declaration and builds its codec. */
 public final class CodecDerivation {
   private static final int TAG_COUNT = 256;
 
-  /** The JVM compiles each derived handle anew, and a simulation starts thousands of nodes. */
-  private static final ClassValue<Codec<?>> CODECS =
-      new ClassValue<>() {
-        @Override
-        protected Codec<?> computeValue(Class<?> type) {
-          return deriveCodec(type);
-        }
-      };
+  /** A type has one generated class, however many types contain it. */
+  private static final Map<Class<?>, Codec<?>> FINISHED_CODECS = new ConcurrentHashMap<>();
 
   /** The declared types of this derivation, including those whose components are being visited. */
-  private final Map<Class<?>, Codec<Object>> codecsByType = new HashMap<>();
-
-  /** The types that are completely derived. Their handles are inlined into those of their users. */
-  private final Map<Class<?>, Handles> handlesByType = new HashMap<>();
+  private final Map<Class<?>, Codec<?>> codecsByType = new HashMap<>();
 
   private CodecDerivation() {}
 
   public static Codec<?> getCodec(Class<?> type) {
-    return CODECS.get(type);
-  }
-
-  private static Codec<?> deriveCodec(Class<?> type) {
     try {
-      return new CodecDerivation().deriveDeclared(type);
+      var derivation = new CodecDerivation();
+      Codec<?> codec = derivation.deriveDeclared(type);
+      FINISHED_CODECS.putAll(derivation.codecsByType);
+      return codec;
     } catch (ReflectiveOperationException exception) {
       throw new IllegalArgumentException("cannot derive a codec for " + type, exception);
     }
   }
 
+  @SuppressWarnings("unchecked")
   private Codec<Object> deriveDeclared(Class<?> type) throws ReflectiveOperationException {
-    Codec<Object> existing = codecsByType.get(type);
+    Codec<?> existing = codecsByType.getOrDefault(type, FINISHED_CODECS.get(type));
     if (existing != null) {
-      return existing;
+      return (Codec<Object>) existing;
     }
-    var codec = new HandleCodec();
+    var forwarder = new ForwardingCodec();
+    codecsByType.put(type, forwarder);
+    var codec = (Codec<Object>) (type.isRecord() ? deriveRecord(type) : deriveNonRecord(type));
+    forwarder.setTarget(codec);
     codecsByType.put(type, codec);
-    Handles handles = type.isRecord() ? deriveRecord(type) : deriveNonRecord(type);
-    codec.setHandles(handles);
-    handlesByType.put(type, handles);
     return codec;
   }
 
-  private Handles deriveRecord(Class<?> type) throws ReflectiveOperationException {
-    var componentHandles = new ArrayList<Handles>();
+  private Codec<?> deriveRecord(Class<?> type) throws ReflectiveOperationException {
+    var layouts = new ArrayList<Layout>();
     for (RecordComponent component : type.getRecordComponents()) {
-      componentHandles.add(deriveUse(component.getAnnotatedType()));
+      layouts.add(deriveLayout(component.getAnnotatedType()));
     }
-    return Handles.composeRecord(type, componentHandles);
+    return CodecGenerator.generateRecordCodec(type, layouts);
   }
 
-  private Handles deriveNonRecord(Class<?> type) throws ReflectiveOperationException {
-    Handles scalar = Handles.findScalar(type);
+  private Codec<?> deriveNonRecord(Class<?> type) throws ReflectiveOperationException {
+    Layout scalar = Layout.findScalar(type);
     if (scalar != null) {
-      return scalar;
-    }
-    Codec<?> codec;
-    if (type == int[].class) {
-      codec = new ContainerCodecs.IntArrayCodec();
+      return CodecGenerator.generateValueCodec(scalar);
+    } else if (type == int[].class) {
+      return new ContainerCodecs.IntArrayCodec();
     } else if (type == long[].class) {
-      codec = new ContainerCodecs.LongArrayCodec();
+      return new ContainerCodecs.LongArrayCodec();
     } else if (type.isEnum()) {
-      codec = new ChoiceCodecs.EnumCodec(type.getEnumConstants());
+      return new EnumCodec(type.getEnumConstants());
     } else if (type.isSealed()) {
-      codec = deriveSealed(type);
-    } else {
-      Field field = type.getDeclaredField("CODEC");
-      field.setAccessible(true);
-      codec = (Codec<?>) requireNonNull(field.get(null), () -> field + " is not initialized");
+      return deriveSealed(type);
     }
-    return Handles.fromCodec(codec, type);
+    Field field = type.getDeclaredField("CODEC");
+    field.setAccessible(true);
+    return (Codec<?>) requireNonNull(field.get(null), () -> field + " is not initialized");
   }
 
   private Codec<Object> deriveSealed(Class<?> type) throws ReflectiveOperationException {
-    var alternatives = new ArrayList<Class<?>>();
-    collectAlternatives(type, alternatives);
-    var codecsByTag = new ArrayList<@Nullable Codec<Object>>(Collections.nCopies(TAG_COUNT, null));
-    for (Class<?> alternative : alternatives) {
-      int tag = ChoiceCodecs.getTag(alternative);
-      if (tag < 0
-          || tag >= TAG_COUNT
-          || codecsByTag.set(tag, deriveDeclared(alternative)) != null) {
+    var alternativeTypes = new ArrayList<Class<?>>();
+    collectAlternatives(type, alternativeTypes);
+    var alternatives = new TreeMap<Integer, CodecGenerator.Alternative>();
+    for (Class<?> alternative : alternativeTypes) {
+      Tag annotation = alternative.getAnnotation(Tag.class);
+      if (annotation == null) {
+        throw new IllegalArgumentException(alternative + " has no @Tag");
+      }
+      int tag = annotation.value();
+      if (tag < 0 || tag >= TAG_COUNT || alternatives.containsKey(tag)) {
         throw new IllegalArgumentException(
             "tag=%d of %s is out of range or not unique in %s".formatted(tag, alternative, type));
       }
+      Layout layout = new Layout.Delegate(deriveDeclared(alternative));
+      alternatives.put(tag, new CodecGenerator.Alternative(tag, alternative, layout));
     }
-    return new ChoiceCodecs.SealedCodec(type, codecsByTag);
+    return CodecGenerator.generateSealedCodec(type, List.copyOf(alternatives.values()));
   }
 
   private static void collectAlternatives(Class<?> type, List<Class<?>> alternatives) {
@@ -124,38 +116,38 @@ public final class CodecDerivation {
     }
   }
 
-  /** Derives the handles of a component or a type argument. */
-  private Handles deriveUse(AnnotatedType use) throws ReflectiveOperationException {
-    Class<?> type = getRawType(use);
-    Codec<Object> codec = deriveUseCodec(use);
-    Handles inlined = use.isAnnotationPresent(Nullable.class) ? null : handlesByType.get(type);
-    return inlined != null ? inlined : Handles.fromCodec(codec, type);
-  }
-
-  @SuppressWarnings("unchecked")
-  private Codec<Object> deriveUseCodec(AnnotatedType use) throws ReflectiveOperationException {
-    Codec<Object> codec =
+  /** Derives the layout of a component or a type argument. */
+  private Layout deriveLayout(AnnotatedType use) throws ReflectiveOperationException {
+    Layout layout =
         use instanceof AnnotatedParameterizedType parameterized
-            ? (Codec<Object>) deriveContainer(parameterized)
-            : deriveDeclared(getRawType(use));
-    return use.isAnnotationPresent(Nullable.class) ? new ChoiceCodecs.NullableCodec(codec) : codec;
+            ? deriveContainer(parameterized)
+            : Layout.findScalar(getRawType(use));
+    if (layout == null) {
+      layout = new Layout.Delegate(deriveDeclared(getRawType(use)));
+    }
+    return use.isAnnotationPresent(Nullable.class) ? new Layout.NullableOf(layout) : layout;
   }
 
-  private Codec<?> deriveContainer(AnnotatedParameterizedType use)
+  private Layout deriveContainer(AnnotatedParameterizedType use)
       throws ReflectiveOperationException {
     Class<?> type = getRawType(use);
     AnnotatedType[] arguments = use.getAnnotatedActualTypeArguments();
-    Codec<Object> elementCodec = deriveUseCodec(arguments[0]);
+    Layout element = deriveLayout(arguments[0]);
     Comparator<Object> order =
         getRawType(arguments[0]) == byte[].class
             ? (left, right) -> Arrays.compareUnsigned((byte[]) left, (byte[]) right)
             : null;
     if (type == List.class) {
-      return new ContainerCodecs.CollectionCodec(elementCodec, ArrayList::new);
+      return new Layout.ListOf(element);
     } else if (type == SortedSet.class || type == NavigableSet.class) {
-      return new ContainerCodecs.CollectionCodec(elementCodec, _ -> new TreeSet<>(order));
+      return new Layout.Delegate(
+          new ContainerCodecs.SetCodec(CodecGenerator.generateValueCodec(element), order));
     } else if (type == SortedMap.class || type == NavigableMap.class) {
-      return new ContainerCodecs.MapCodec(elementCodec, deriveUseCodec(arguments[1]), order);
+      return new Layout.Delegate(
+          new ContainerCodecs.MapCodec(
+              CodecGenerator.generateValueCodec(element),
+              CodecGenerator.generateValueCodec(deriveLayout(arguments[1])),
+              order));
     }
     throw new IllegalArgumentException("unsupported generic type " + use);
   }

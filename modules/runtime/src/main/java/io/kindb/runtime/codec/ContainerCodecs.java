@@ -3,22 +3,22 @@ package io.kindb.runtime.codec;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Codec;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Codecs that write an element count, then the elements. */
 final class ContainerCodecs {
   private ContainerCodecs() {}
 
-  record CollectionCodec(Codec<Object> elementCodec, IntFunction<Collection<Object>> factory)
-      implements Codec<Collection<Object>> {
+  record SetCodec(Codec<Object> elementCodec, @Nullable Comparator<Object> order)
+      implements Codec<SortedSet<Object>> {
     @Override
-    public void write(ByteWriter writer, Collection<Object> elements) {
+    public void write(ByteWriter writer, SortedSet<Object> elements) {
       writer.writeVarInt(elements.size());
       for (Object element : elements) {
         elementCodec.write(writer, element);
@@ -26,10 +26,9 @@ final class ContainerCodecs {
     }
 
     @Override
-    public Collection<Object> read(ByteReader reader) {
-      int count = reader.readCount();
-      Collection<Object> elements = factory.apply(count);
-      for (int i = 0; i < count; i++) {
+    public SortedSet<Object> read(ByteReader reader) {
+      var elements = new TreeSet<Object>(order);
+      for (int remaining = reader.readCount(); remaining > 0; remaining--) {
         elements.add(elementCodec.read(reader));
       }
       return elements;
