@@ -30,6 +30,11 @@ final class TestCluster {
   record Result(int exitStatus, String output) {}
 
   private static final int RESERVED_NODE_COUNT = 8;
+  private static final int PORTS_PER_FORK = 50;
+
+  /** Test classes run in parallel JVMs, and each JVM has its own range of ports. */
+  private static final int FIRST_PORT =
+      20_000 + Integer.getInteger("surefire.forkNumber", 0) * PORTS_PER_FORK;
 
   private final Path directory;
   private final int basePort = findFreePorts();
@@ -132,7 +137,7 @@ final class TestCluster {
   /** Stays below the ephemeral range, whose ports an outgoing connection may take at any time. */
   static int findFreePorts() {
     while (true) {
-      int port = ThreadLocalRandom.current().nextInt(20_500, 21_000 - RESERVED_NODE_COUNT);
+      int port = FIRST_PORT + ThreadLocalRandom.current().nextInt(PORTS_PER_FORK - RESERVED_NODE_COUNT);
       if (IntStream.range(port, port + RESERVED_NODE_COUNT)
           .allMatch(TestCluster::areNodePortsFree)) {
         return port;
