@@ -60,4 +60,41 @@ public record ForeignKey(
   public boolean referencesPrimaryKey() {
     return parentIndexId == parentTableId;
   }
+
+  public ForeignKey withName(String newName) {
+    return createCopy(newName, previousBehavior, validated, state);
+  }
+
+  public ForeignKey withPreviousBehavior(DeleteBehavior behavior) {
+    return createCopy(name, behavior, validated, state);
+  }
+
+  public ForeignKey withValidated(boolean isValidated) {
+    return createCopy(name, previousBehavior, isValidated, state);
+  }
+
+  public ForeignKey withState(State newState) {
+    return createCopy(name, previousBehavior, validated, newState);
+  }
+
+  private ForeignKey createCopy(
+      String name, @Nullable DeleteBehavior previousBehavior, boolean validated, State state) {
+    return new ForeignKey(
+        id,
+        name,
+        childTableId,
+        childColumnIds,
+        parentTableId,
+        parentColumnIds,
+        parentIndexId,
+        reverseIndexId,
+        onDelete,
+        onUpdate,
+        nulledColumnIds,
+        previousBehavior,
+        matchFull,
+        timing,
+        validated,
+        state);
+  }
 }

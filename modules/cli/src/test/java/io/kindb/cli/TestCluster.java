@@ -137,7 +137,8 @@ final class TestCluster {
   /** Stays below the ephemeral range, whose ports an outgoing connection may take at any time. */
   static int findFreePorts() {
     while (true) {
-      int port = FIRST_PORT + ThreadLocalRandom.current().nextInt(PORTS_PER_FORK - RESERVED_NODE_COUNT);
+      int port =
+          FIRST_PORT + ThreadLocalRandom.current().nextInt(PORTS_PER_FORK - RESERVED_NODE_COUNT);
       if (IntStream.range(port, port + RESERVED_NODE_COUNT)
           .allMatch(TestCluster::areNodePortsFree)) {
         return port;

@@ -178,26 +178,7 @@ public final class CatalogEditor {
 
   public CatalogEditor setValidated(String name, boolean validated) {
     foreignKeys.replaceAll(
-        (_, key) ->
-            !key.name().equals(name)
-                ? key
-                : new ForeignKey(
-                    key.id(),
-                    name,
-                    key.childTableId(),
-                    key.childColumnIds(),
-                    key.parentTableId(),
-                    key.parentColumnIds(),
-                    key.parentIndexId(),
-                    key.reverseIndexId(),
-                    key.onDelete(),
-                    key.onUpdate(),
-                    key.nulledColumnIds(),
-                    null,
-                    key.matchFull(),
-                    key.timing(),
-                    validated,
-                    key.state()));
+        (_, key) -> key.name().equals(name) ? key.withValidated(validated) : key);
     return this;
   }
 

@@ -38,7 +38,7 @@ final class ActionChanges {
               if (previousEdge != null && !isSameAction(previousEdge, edge)) {
                 ForeignKey key = edge.getForeignKey();
                 changedKeys.put(
-                    key.id(), Elements.withPreviousBehavior(key, previousEdge.getDeleteBehavior()));
+                    key.id(), key.withPreviousBehavior(previousEdge.getDeleteBehavior()));
               }
             });
     if (changedKeys.isEmpty()) {

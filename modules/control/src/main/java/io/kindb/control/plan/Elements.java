@@ -3,7 +3,6 @@ package io.kindb.control.plan;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
-import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
@@ -113,50 +112,6 @@ final class Elements {
   static Index withName(Index index, String name) {
     return new Index(
         index.id(), name, index.kind(), index.columnIds(), index.constraint(), index.state());
-  }
-
-  static ForeignKey withState(ForeignKey key, ForeignKey.State state, boolean validated) {
-    return new ForeignKey(
-        key.id(),
-        key.name(),
-        key.childTableId(),
-        key.childColumnIds(),
-        key.parentTableId(),
-        key.parentColumnIds(),
-        key.parentIndexId(),
-        key.reverseIndexId(),
-        key.onDelete(),
-        key.onUpdate(),
-        key.nulledColumnIds(),
-        key.previousBehavior(),
-        key.matchFull(),
-        key.timing(),
-        validated,
-        state);
-  }
-
-  static ForeignKey withState(ForeignKey key, ForeignKey.State state) {
-    return withState(key, state, key.validated());
-  }
-
-  static ForeignKey withPreviousBehavior(ForeignKey key, DeleteBehavior previousBehavior) {
-    return new ForeignKey(
-        key.id(),
-        key.name(),
-        key.childTableId(),
-        key.childColumnIds(),
-        key.parentTableId(),
-        key.parentColumnIds(),
-        key.parentIndexId(),
-        key.reverseIndexId(),
-        key.onDelete(),
-        key.onUpdate(),
-        key.nulledColumnIds(),
-        previousBehavior,
-        key.matchFull(),
-        key.timing(),
-        key.validated(),
-        key.state());
   }
 
   /** Replaces each table and index id of {@code key} that is a key of {@code newIds}. */

@@ -51,10 +51,10 @@ record ForeignKeyTransition(
 
   private static ForeignKey computeAddedKey(ForeignKey key, Phase phase) {
     return switch (phase) {
-      case ADD_DELETE_ONLY -> Elements.withState(key, State.DELETE_ONLY, false);
-      case ADD_WRITE_ONLY -> Elements.withState(key, State.WRITE_ONLY, false);
-      case ADD_GUARDED, SWITCH_STORAGE -> Elements.withState(key, State.GUARDED, false);
-      case PUBLISH -> Elements.withState(key, State.PUBLIC_STRICT);
+      case ADD_DELETE_ONLY -> key.withState(State.DELETE_ONLY).withValidated(false);
+      case ADD_WRITE_ONLY -> key.withState(State.WRITE_ONLY).withValidated(false);
+      case ADD_GUARDED, SWITCH_STORAGE -> key.withState(State.GUARDED).withValidated(false);
+      case PUBLISH -> key.withState(State.PUBLIC_STRICT);
       case DROP_GUARDED, DROP_WRITE_ONLY, DROP_DELETE_ONLY, COMPLETE -> key;
     };
   }
@@ -62,10 +62,10 @@ record ForeignKeyTransition(
   private static @Nullable ForeignKey computeDroppedKey(ForeignKey key, Phase phase) {
     return switch (phase) {
       case ADD_DELETE_ONLY, ADD_WRITE_ONLY, ADD_GUARDED, SWITCH_STORAGE -> key;
-      case PUBLISH -> Elements.withState(key, State.PUBLIC_STRICT);
-      case DROP_GUARDED -> Elements.withState(key, State.GUARDED);
-      case DROP_WRITE_ONLY -> Elements.withState(key, State.WRITE_ONLY);
-      case DROP_DELETE_ONLY -> Elements.withState(key, State.DELETE_ONLY);
+      case PUBLISH -> key.withState(State.PUBLIC_STRICT);
+      case DROP_GUARDED -> key.withState(State.GUARDED);
+      case DROP_WRITE_ONLY -> key.withState(State.WRITE_ONLY);
+      case DROP_DELETE_ONLY -> key.withState(State.DELETE_ONLY);
       case COMPLETE -> null;
     };
   }

@@ -140,7 +140,7 @@ final class StorageReplacement {
     boolean guarded =
         rewriteTargets.containsKey(key.childTableId())
             && (phase == Phase.ADD_GUARDED || phase == Phase.SWITCH_STORAGE);
-    ForeignKey guardedKey = guarded ? Elements.withState(key, ForeignKey.State.GUARDED) : key;
+    ForeignKey guardedKey = guarded ? key.withState(ForeignKey.State.GUARDED) : key;
     return phase.isBefore(Phase.SWITCH_STORAGE)
         ? guardedKey
         : Elements.replaceRelationIds(guardedKey, newIds);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ElementState;
-import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -60,26 +59,6 @@ final class ConstraintCommands {
     }
   }
 
-  static ForeignKey copyForeignKey(ForeignKey key, String name, boolean validated) {
-    return new ForeignKey(
-        key.id(),
-        name,
-        key.childTableId(),
-        key.childColumnIds(),
-        key.parentTableId(),
-        key.parentColumnIds(),
-        key.parentIndexId(),
-        key.reverseIndexId(),
-        key.onDelete(),
-        key.onUpdate(),
-        key.nulledColumnIds(),
-        key.previousBehavior(),
-        key.matchFull(),
-        key.timing(),
-        validated,
-        key.state());
-  }
-
   void addConstraint(TableConstraint constraint) {
     switch (constraint) {
       case PrimaryKey key -> addPrimaryKey(key);
@@ -97,7 +76,7 @@ final class ConstraintCommands {
   void validateConstraint(String name) {
     switch (requireNonNull(resolveConstraint(draft, tableId, name, false))) {
       case CatalogConstraint.OfForeignKey constraint ->
-          draft.putForeignKey(copyForeignKey(constraint.key(), name, true));
+          draft.putForeignKey(constraint.key().withValidated(true));
       case CatalogConstraint.OfCheck(Table _, CheckConstraint check) ->
           draft.editTable(
               tableId, table -> table.replaceCheck(check, name, check.expression(), true));

@@ -76,7 +76,7 @@ final class RenameCommands {
               tableId,
               table -> table.replaceCheck(check, newName, check.expression(), check.validated()));
       case CatalogConstraint.OfForeignKey(Table _, ForeignKey key, Table _) ->
-          draft.putForeignKey(ConstraintCommands.copyForeignKey(key, newName, key.validated()));
+          draft.putForeignKey(key.withName(newName));
     }
   }
 
