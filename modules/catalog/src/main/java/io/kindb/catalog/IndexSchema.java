@@ -42,6 +42,10 @@ public final class IndexSchema {
 
   /** Confirms an entry at its row (I1): returns whether {@code row} still holds that reference. */
   public boolean confirmEntry(byte[] entryKey, Row row) {
-    return Keys.getReferenceId(entryKey) == keyCodec.computeReferenceId(row);
+    return confirmReference(Keys.getReferenceId(entryKey), row);
+  }
+
+  public boolean confirmReference(long referenceId, Row row) {
+    return referenceId == keyCodec.computeReferenceId(row);
   }
 }

@@ -52,6 +52,17 @@ public final class Keys {
     return createKey(getRowPartitionId(entryKey), tableId, entryKey, start, length);
   }
 
+  /** Returns the encoded primary-key columns of the row that an entry points to. */
+  public static byte[] getPrimaryKey(byte[] entryKey) {
+    return Arrays.copyOfRange(
+        entryKey, getEntryPrefixLength(entryKey), entryKey.length - ENTRY_TRAILER_LENGTH);
+  }
+
+  /** {@code primaryKey} is a value of {@link #getPrimaryKey}. */
+  public static byte[] createRowKey(int partitionId, int tableId, byte[] primaryKey) {
+    return createKey(partitionId, tableId, primaryKey, 0, primaryKey.length);
+  }
+
   public static int getRowPartitionId(byte[] entryKey) {
     return getShort(entryKey, entryKey.length - 4);
   }

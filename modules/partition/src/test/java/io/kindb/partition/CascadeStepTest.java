@@ -9,6 +9,8 @@ import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.Step;
+import io.kindb.partition.protocol.StepList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,8 +65,9 @@ class CascadeStepTest extends PartitionTestBase {
   }
 
   private PartitionResponse applyStep(long catalogVersion) {
-    var step = new PartitionRequest.Step(TestPartition.FOREIGN_KEY, getEntryKey(child));
+    var steps = new StepList.Builder();
+    steps.addStep(Step.forEntry(TestPartition.FOREIGN_KEY, getEntryKey(child)));
     return partition.call(
-        new PartitionRequest.ApplySteps(catalogVersion, partition.createId(), 1, List.of(step)));
+        new PartitionRequest.ApplySteps(catalogVersion, partition.createId(), 1, steps.build()));
   }
 }

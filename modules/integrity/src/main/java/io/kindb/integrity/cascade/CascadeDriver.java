@@ -58,6 +58,6 @@ public final class CascadeDriver implements CascadeExecutor {
             tombstone.cascadeId(), tombstone.catalogVersion(), tombstone.depth() + 1);
     levelsById
         .computeIfAbsent(levelId, id -> new CascadeLevel(gateway, id, () -> levelsById.remove(id)))
-        .addTask(new TombstoneTask(gateway, handle));
+        .addTombstone(handle);
   }
 }

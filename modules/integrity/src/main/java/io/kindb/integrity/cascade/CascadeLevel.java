@@ -1,16 +1,21 @@
 package io.kindb.integrity.cascade;
 
 import io.kindb.catalog.Keys;
+import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Step;
+import io.kindb.partition.protocol.StepList;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,190 +29,250 @@ final class CascadeLevel {
   /** {@code depth} is that of the rows that the steps change. */
   record Id(TransactionId cascadeId, long catalogVersion, int depth) {}
 
-  private static final int MIN_WINDOW_STEP_COUNT = 4_096;
-  private static final int MAX_WINDOW_STEP_COUNT = 32_768;
-  private static final int WINDOW_STEPS_PER_PARTITION = 32;
+  /** The steps of one request, and the page of each. */
+  private static final class Outbox {
+    final StepList.Builder steps = new StepList.Builder();
+    final List<RangeProgress.Page> pages = new ArrayList<>();
+    final int partitionId;
+
+    Outbox(int partitionId) {
+      this.partitionId = partitionId;
+    }
+  }
+
+  // The window is a sum of step weights.
+  private static final int MIN_WINDOW_WEIGHT = 32_768;
+  private static final int MAX_WINDOW_WEIGHT = 262_144;
+  private static final int WINDOW_WEIGHT_PER_PARTITION = 256;
+
   private static final int SCANNED_STEPS_PER_TURN = 1_024;
+
+  /** The fixed cost of a page, in scanned steps. */
+  private static final int PAGE_COST = 8;
+
   private static final int MAX_STEPS_PER_REQUEST = 512;
   private static final long RETRY_DELAY_MILLIS = 20;
 
   /**
-   * With this many steps in flight, new ones wait until they are as many, or {@link
-   * #LINGER_MILLIS}.
+   * With this many steps in flight, new ones wait until they are as many, but for no longer than a
+   * fraction of the cascade's age. So a giant cascade gets large requests, and a small one no
+   * delay.
    */
   private static final int LINGER_STEP_COUNT = 256;
 
-  private static final long LINGER_MILLIS = 50;
+  private static final int AGE_PER_LINGER = 8;
+  private static final long MAX_LINGER_MILLIS = 200;
 
   private final Gateway gateway;
   private final Id id;
   private final Runnable onIdle;
-  private final int windowStepCount;
+  private final int windowWeight;
   private final ArrayDeque<TombstoneTask> unscannedTasks = new ArrayDeque<>(2);
-  private Map<Integer, List<ChildStep>> unsentStepsByPartitionId = new LinkedHashMap<>();
+  private final Int2ObjectMap<Outbox> outboxesByPartitionId = new Int2ObjectOpenHashMap<>(4);
+  private List<Outbox> unsentOutboxes = new ArrayList<>();
   private int unsentCount;
-  private int unfinishedCount;
+  private int inFlightCount;
+  private int unfinishedWeight;
   private boolean scanning;
-  private boolean sendScheduled;
+  private long sendDeadlineMillis = Long.MAX_VALUE;
+  private EventLoop.@Nullable Timer sendTimer;
+  private boolean lingering;
 
   CascadeLevel(Gateway gateway, Id id, Runnable onIdle) {
     this.gateway = gateway;
     this.id = id;
     this.onIdle = onIdle;
-    windowStepCount =
+    windowWeight =
         Math.clamp(
-            (long) WINDOW_STEPS_PER_PARTITION * gateway.getLatestSchema().getPartitionCount(),
-            MIN_WINDOW_STEP_COUNT,
-            MAX_WINDOW_STEP_COUNT);
+            (long) WINDOW_WEIGHT_PER_PARTITION * gateway.getLatestSchema().getPartitionCount(),
+            MIN_WINDOW_WEIGHT,
+            MAX_WINDOW_WEIGHT);
   }
 
-  void addTask(TombstoneTask task) {
-    unscannedTasks.add(task);
-    refillWindow();
+  void addTombstone(TombstoneHandle handle) {
+    queueTask(new TombstoneTask(gateway, this, handle));
+  }
+
+  void queueTask(TombstoneTask task) {
+    if (!task.queued) {
+      task.queued = true;
+      unscannedTasks.add(task);
+      refillWindow();
+    }
+  }
+
+  void queueSteps(RangeProgress.Page page, List<byte[]> entryKeys) {
+    unfinishedWeight += page.stepWeight * entryKeys.size();
+    int foreignKeyId = page.range.childRange.foreignKeyId();
+    for (byte[] entryKey : entryKeys) {
+      int partitionId = Keys.getRowPartitionId(entryKey);
+      queueStep(partitionId, Step.forEntry(foreignKeyId, entryKey), page);
+    }
   }
 
   private void refillWindow() {
-    if (scanning || unfinishedCount > windowStepCount / 2) {
+    if (scanning || unfinishedWeight > windowWeight / 2) {
       return;
     }
     if (!unscannedTasks.isEmpty()) {
       scanning = true;
       gateway.loop().executeAtEndOfTurn(() -> scanPages(0));
-    } else if (unfinishedCount == 0) {
+    } else if (unfinishedWeight == 0) {
       onIdle.run();
     }
   }
 
   private void scanPages(int initialCost) {
     int cost = initialCost;
-    while (!unscannedTasks.isEmpty() && unfinishedCount < windowStepCount) {
+    while (removeScannedTasks() && unfinishedWeight < windowWeight) {
       if (cost >= SCANNED_STEPS_PER_TURN) {
         gateway.loop().executeNextTurn(() -> scanPages(0));
         return;
       }
-      Promise<List<ChildStep>> page = unscannedTasks.getFirst().scanPage(SCANNED_STEPS_PER_TURN);
-      if (!page.isDone()) {
+      Promise<Integer> pageCost = unscannedTasks.getFirst().scanPage(SCANNED_STEPS_PER_TURN);
+      if (!pageCost.isDone()) {
         sendSteps();
-        page.onValue(steps -> scanPages(addPage(steps)));
+        pageCost.onValue(this::scanPages);
         return;
       }
-      cost += addPage(page.getValue());
+      cost += pageCost.getValue() + PAGE_COST;
     }
     scanning = false;
-    int inFlightCount = unfinishedCount - unsentCount;
-    scheduleSend(
-        inFlightCount < Math.max(LINGER_STEP_COUNT, unsentCount)
-                || unfinishedCount >= windowStepCount
-            ? 0
-            : LINGER_MILLIS);
+    if (unfinishedWeight >= windowWeight || !shouldLinger()) {
+      sendSteps();
+    } else {
+      lingering = unsentCount > 0;
+      long ageMillis = id.cascadeId.computeAgeMillis(gateway.clock().nextTimestamp());
+      scheduleSend(Math.clamp(ageMillis / AGE_PER_LINGER, 1, MAX_LINGER_MILLIS));
+    }
     refillWindow();
   }
 
-  /** Queues a page of the first task, and returns its cost in steps. A seek costs about 16. */
-  private int addPage(List<ChildStep> steps) {
-    unfinishedCount += steps.size();
-    steps.forEach(this::queueStep);
-    if (unscannedTasks.getFirst().isScanned()) {
-      unscannedTasks.remove();
+  /** Returns whether a task is left. */
+  private boolean removeScannedTasks() {
+    while (!unscannedTasks.isEmpty() && unscannedTasks.getFirst().isScanned()) {
+      unscannedTasks.remove().queued = false;
     }
-    return steps.size() + 16;
+    return !unscannedTasks.isEmpty();
   }
 
-  private void queueStep(ChildStep step) {
+  private boolean shouldLinger() {
+    return inFlightCount >= Math.max(LINGER_STEP_COUNT, unsentCount);
+  }
+
+  private void queueStep(int partitionId, Step step, RangeProgress.Page page) {
+    Outbox outbox = outboxesByPartitionId.get(partitionId);
+    if (outbox == null || outbox.pages.size() == MAX_STEPS_PER_REQUEST) {
+      outbox = new Outbox(partitionId);
+      outboxesByPartitionId.put(partitionId, outbox);
+      unsentOutboxes.add(outbox);
+    }
+    outbox.steps.addStep(step);
+    outbox.pages.add(page);
     unsentCount++;
-    unsentStepsByPartitionId
-        .computeIfAbsent(Keys.getRowPartitionId(step.step().entryKey()), _ -> new ArrayList<>())
-        .add(step);
   }
 
   private void scheduleSend(long delayMillis) {
-    if (delayMillis == 0) {
-      sendSteps();
-    } else if (!sendScheduled && unsentCount > 0) {
-      sendScheduled = true;
-      gateway
-          .loop()
-          .schedule(
-              delayMillis,
-              () -> {
-                sendScheduled = false;
-                sendSteps();
-              });
+    long deadlineMillis = gateway.loop().getMonotonicMillis() + delayMillis;
+    if (unsentCount > 0 && deadlineMillis < sendDeadlineMillis) {
+      cancelSendTimer();
+      sendDeadlineMillis = deadlineMillis;
+      sendTimer = gateway.loop().schedule(delayMillis, this::sendSteps);
+    }
+  }
+
+  private void cancelSendTimer() {
+    if (sendTimer != null) {
+      sendTimer.cancel();
+      sendTimer = null;
+      sendDeadlineMillis = Long.MAX_VALUE;
     }
   }
 
   private void sendSteps() {
-    Map<Integer, List<ChildStep>> stepsByPartitionId = unsentStepsByPartitionId;
-    unsentStepsByPartitionId = new LinkedHashMap<>();
-    unsentCount = 0;
-    stepsByPartitionId.forEach(
-        (partitionId, steps) -> {
-          for (int start = 0; start < steps.size(); start += MAX_STEPS_PER_REQUEST) {
-            sendRequest(
-                partitionId,
-                steps.subList(start, Math.min(steps.size(), start + MAX_STEPS_PER_REQUEST)));
-          }
-        });
+    cancelSendTimer();
+    lingering = false;
+    if (unsentCount > 0) {
+      List<Outbox> outboxes = unsentOutboxes;
+      unsentOutboxes = new ArrayList<>();
+      outboxesByPartitionId.clear();
+      outboxes.forEach(this::sendRequest);
+    }
   }
 
-  private void sendRequest(int partitionId, List<ChildStep> steps) {
-    var requestSteps = new ArrayList<PartitionRequest.Step>(steps.size());
-    steps.forEach(step -> requestSteps.add(step.step()));
+  private void sendRequest(Outbox outbox) {
+    int partitionId = outbox.partitionId;
+    StepList steps = outbox.steps.build();
+    List<RangeProgress.Page> pages = outbox.pages;
+    unsentCount -= pages.size();
+    inFlightCount += pages.size();
     gateway
         .router()
         .send(
             partitionId,
-            new PartitionRequest.ApplySteps(
-                id.catalogVersion, id.cascadeId, id.depth, requestSteps))
-        .onComplete((response, _) -> handleResponse(steps, response));
+            new PartitionRequest.ApplySteps(id.catalogVersion, id.cascadeId, id.depth, steps))
+        .onComplete((response, _) -> handleResponse(partitionId, steps, pages, response));
   }
 
-  private void handleResponse(List<ChildStep> steps, @Nullable PartitionResponse response) {
+  private void handleResponse(
+      int partitionId,
+      StepList steps,
+      List<RangeProgress.Page> pages,
+      @Nullable PartitionResponse response) {
+    inFlightCount -= pages.size();
+    List<PartitionResponse.StepStatus> statuses;
     if (response instanceof PartitionResponse.StepResults results) {
-      steps.getFirst().task().addRowCount(results.rowCount());
-      for (int index = 0; index < steps.size(); index++) {
-        handleStatus(steps.get(index), results.statuses().get(index));
-      }
-    } else if (response instanceof PartitionResponse.SenderBehind) {
-      // The version is retired, so its cascades are complete and these steps are repetitions.
-      steps.forEach(this::finishStep);
+      pages.getFirst().range.task.handle.addRowCount(results.rowCount());
+      statuses = results.statuses();
     } else {
-      steps.forEach(this::retryStep);
+      // If the version is retired, its cascades are complete and these steps are repetitions.
+      statuses =
+          Collections.nCopies(
+              pages.size(),
+              response instanceof PartitionResponse.SenderBehind
+                  ? PartitionResponse.StepStatus.DONE
+                  : PartitionResponse.StepStatus.PENDING);
     }
+    int index = 0;
+    for (Step step : steps) {
+      RangeProgress.Page page = pages.get(index);
+      switch (statuses.get(index++)) {
+        case DONE -> finishStep(page);
+        case PENDING -> retryStep(partitionId, step, page);
+        case NEEDS_TRANSACTION -> runTransaction(partitionId, step, page);
+      }
+    }
+    if (lingering && !scanning && !shouldLinger()) {
+      sendSteps();
+    }
+    refillWindow();
   }
 
-  private void handleStatus(ChildStep step, PartitionResponse.StepStatus status) {
-    switch (status) {
-      case DONE -> finishStep(step);
-      case PENDING -> retryStep(step);
-      case NEEDS_TRANSACTION ->
-          SetNullTransaction.clearReference(gateway, id, step.step())
-              .onComplete(
-                  (done, _) ->
-                      handleStatus(
-                          step,
-                          Boolean.TRUE.equals(done)
-                              ? PartitionResponse.StepStatus.DONE
-                              : PartitionResponse.StepStatus.PENDING));
-    }
+  private void runTransaction(int partitionId, Step step, RangeProgress.Page page) {
+    SetNullTransaction.clearReference(gateway, id, partitionId, step)
+        .onComplete(
+            (done, _) -> {
+              if (Boolean.TRUE.equals(done)) {
+                finishStep(page);
+              } else {
+                retryStep(partitionId, step, page);
+              }
+              refillWindow();
+            });
   }
 
-  private void retryStep(ChildStep step) {
-    if (step.task().isActive()) {
-      queueStep(step);
+  /** A step is abandoned if its tombstone has a new leader. */
+  private void retryStep(int partitionId, Step step, RangeProgress.Page page) {
+    if (page.range.task.handle.isActive()) {
+      queueStep(partitionId, step, page);
       scheduleSend(RETRY_DELAY_MILLIS);
     } else {
-      releaseWindowSlot();
+      unfinishedWeight -= page.stepWeight;
     }
   }
 
-  private void finishStep(ChildStep step) {
-    step.task().finishStep(step.page());
-    releaseWindowSlot();
-  }
-
-  private void releaseWindowSlot() {
-    unfinishedCount--;
-    refillWindow();
+  private void finishStep(RangeProgress.Page page) {
+    page.finishStep();
+    unfinishedWeight -= page.stepWeight;
   }
 }

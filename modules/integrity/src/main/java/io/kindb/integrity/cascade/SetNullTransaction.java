@@ -11,6 +11,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.SetNullWrites;
+import io.kindb.partition.protocol.Step;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.CommitOutcome;
 import io.kindb.txn.CommitRequest;
@@ -23,20 +24,18 @@ final class SetNullTransaction {
 
   /** Makes one attempt. Yields true if the row no longer holds the step's reference. */
   static Promise<Boolean> clearReference(
-      Gateway gateway, CascadeLevel.Id level, PartitionRequest.Step step) {
+      Gateway gateway, CascadeLevel.Id level, int partitionId, Step step) {
     Schema schema = gateway.cluster().getSchemas().findSchema(level.catalogVersion());
     if (schema == null) {
       gateway.cluster().requestRefresh();
       return Promise.of(false);
     }
     Edge edge = schema.getEdge(step.foreignKeyId());
-    byte[] rowKey = Keys.getRowKey(step.entryKey(), edge.getChild().getId());
+    byte[] rowKey = Keys.createRowKey(partitionId, edge.getChild().getId(), step.primaryKey());
     var tag = new FenceTag(level.catalogVersion(), true);
     return gateway
         .router()
-        .send(
-            Keys.getPartitionId(rowKey),
-            new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of(rowKey)))
+        .send(partitionId, new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of(rowKey)))
         .then(
             response -> {
               if (!(response instanceof PartitionResponse.Rows rows)) {
@@ -47,19 +46,20 @@ final class SetNullTransaction {
                   storedValue == null
                       ? null
                       : edge.getChild().getRowCodec().decodeRow(rowKey, storedValue);
-              return row == null || !edge.getReverseIndex().confirmEntry(step.entryKey(), row)
+              return row == null
+                      || !edge.getReverseIndex().confirmReference(step.referenceId(), row)
                   ? Promise.of(true)
-                  : commitUpdate(gateway, level, edge, row, step.entryKey());
+                  : commitUpdate(gateway, level, edge, row);
             });
   }
 
   private static Promise<Boolean> commitUpdate(
-      Gateway gateway, CascadeLevel.Id level, Edge edge, Row row, byte[] entryKey) {
+      Gateway gateway, CascadeLevel.Id level, Edge edge, Row row) {
     var request = new CommitRequest(new FenceTag(level.catalogVersion(), true));
     request.addCondition(
         new Condition.RowLive(
             row.key(), LockMode.EXCLUSIVE, row.version(), Condition.ANY, Condition.ANY));
-    SetNullWrites.computeWrites(edge, row, entryKey, Row.generateStamp(gateway.loop().getRandom()))
+    SetNullWrites.computeWrites(edge, row, Row.generateStamp(gateway.loop().getRandom()))
         .forEach(request::addWrite);
     return gateway
         .committer()

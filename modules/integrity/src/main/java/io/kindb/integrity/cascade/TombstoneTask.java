@@ -1,6 +1,11 @@
 package io.kindb.integrity.cascade;
 
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
+import io.kindb.integrity.constraint.Edges;
+import io.kindb.partition.leader.EntryPage;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -16,78 +21,80 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The work of one tombstone: read its child ranges page by page, and finish their steps. Entries
- * are removed in key order, behind the finished pages, which is the progress that a new leader
- * inherits.
+ * The work of one tombstone: read its child ranges page by page, and finish their steps.
+ *
+ * <p>A large range whose cascade may null rows that another range's cascade deletes is postponed
+ * until the other ranges are finished. Most of those rows are then never rewritten.
  */
 final class TombstoneTask {
-  /** Consecutive entries of one range. */
-  static final class Page {
-    private final List<byte[]> entryKeys;
-    private final boolean endsRange;
-    private int unfinishedCount;
-
-    private Page(List<byte[]> entryKeys, boolean endsRange) {
-      this.entryKeys = entryKeys;
-      this.endsRange = endsRange;
-      unfinishedCount = entryKeys.size();
-    }
-  }
-
-  private static final int REMOVAL_BATCH_SIZE = 32_768;
-
-  /** Bounds the finished pages behind one whose step is slow. */
-  private static final int MAX_PAGE_COUNT = 128;
-
   private static final long RETRY_DELAY_MILLIS = 20;
 
+  /** A smaller range is not worth the rounds that postponing it adds. */
+  private static final int MIN_POSTPONED_ENTRY_COUNT = 1_024;
+
+  final TombstoneHandle handle;
+
   private final Gateway gateway;
-  private final TombstoneHandle handle;
-  private final Tombstone tombstone;
-  private final ArrayDeque<Page> pages = new ArrayDeque<>(2);
-  private List<byte[]> finishedEntryKeys = new ArrayList<>(0);
-  private int rangeIndex;
-  private byte @Nullable [] resumeKey;
+  private final CascadeLevel level;
+  private final @Nullable Schema schema;
+  private final ArrayDeque<RangeProgress> unscannedRanges = new ArrayDeque<>(2);
+  private final List<RangeProgress> postponedRanges = new ArrayList<>(0);
+  private int unfinishedRangeCount;
+  private boolean mayPostpone;
 
-  TombstoneTask(Gateway gateway, TombstoneHandle handle) {
+  /** Whether the level has the task in its queue. */
+  boolean queued;
+
+  TombstoneTask(Gateway gateway, CascadeLevel level, TombstoneHandle handle) {
     this.gateway = gateway;
+    this.level = level;
     this.handle = handle;
-    tombstone = handle.getTombstone();
-  }
-
-  boolean isActive() {
-    return handle.isActive();
-  }
-
-  boolean isScanned() {
-    return rangeIndex == tombstone.childRanges().size() || !isActive();
-  }
-
-  void addRowCount(long rowCount) {
-    handle.addRowCount(rowCount);
-  }
-
-  /** Yields the next steps, or none if the page must be read later. Never fails. */
-  Promise<List<ChildStep>> scanPage(int limit) {
-    if (isScanned()) {
-      return Promise.of(List.of());
+    Tombstone tombstone = handle.getTombstone();
+    schema = gateway.cluster().getSchemas().findSchema(tombstone.catalogVersion());
+    List<EntryPage> firstPages = handle.takeFirstPages();
+    for (Tombstone.ChildRange range : tombstone.childRanges()) {
+      EntryPage firstPage =
+          firstPages.isEmpty() ? EntryPage.UNREAD : firstPages.get(unfinishedRangeCount);
+      unscannedRanges.add(new RangeProgress(this, range, firstPage, mayCreateTombstones(range)));
+      unfinishedRangeCount++;
     }
-    if (pages.size() >= MAX_PAGE_COUNT) {
+    mayPostpone = unfinishedRangeCount > 1;
+  }
+
+  /** Returns whether there is nothing to read, at least until running steps have finished. */
+  boolean isScanned() {
+    return unscannedRanges.isEmpty() || !handle.isActive();
+  }
+
+  /**
+   * Passes the next page to the level, unless it must be read later. Yields the cost of that, in
+   * steps. Never fails.
+   */
+  Promise<Integer> scanPage(int limit) {
+    if (isScanned()) {
+      return Promise.of(0);
+    }
+    RangeProgress range = unscannedRanges.getFirst();
+    EntryPage firstPage = range.takeFirstPage();
+    if (firstPage != null) {
+      return Promise.of(addPage(range, firstPage));
+    }
+    if (range.hasTooManyPages()) {
       return delayRetry();
     }
-    byte[] prefix = tombstone.childRanges().get(rangeIndex).prefix();
-    byte[] startKey = resumeKey == null ? prefix : resumeKey;
-    byte[] endKey = Bytes.computePrefixEnd(prefix);
-    if (Keys.getPartitionId(prefix) != Keys.getPartitionId(tombstone.rowKey())) {
-      return scanRemotePage(startKey, endKey, limit);
+    byte[] endKey = Bytes.computePrefixEnd(range.childRange.prefix());
+    if (!range.isLocal()) {
+      return scanRemotePage(range, endKey, limit);
     }
-    List<byte[]> entryKeys = handle.scanEntries(startKey, endKey, limit);
-    return Promise.of(addPage(entryKeys, entryKeys.size() == limit));
+    List<byte[]> entryKeys = handle.scanEntries(range.getResumeKey(), endKey, limit);
+    return Promise.of(addPage(range, new EntryPage(entryKeys, entryKeys.size() == limit)));
   }
 
-  void finishStep(Page page) {
-    if (--page.unfinishedCount == 0) {
-      removeFinishedPages();
+  void finishRange() {
+    if (--unfinishedRangeCount == 0) {
+      handle.finishTombstone();
+    } else {
+      resumeIfOnlyPostponed();
     }
   }
 
@@ -95,8 +102,9 @@ final class TombstoneTask {
    * Reads the children of a UNIQUE key, whose entries are in another partition. They belong to this
    * row only while the tombstone exists, which a deposed leader cannot know.
    */
-  private Promise<List<ChildStep>> scanRemotePage(byte[] startKey, byte[] endKey, int limit) {
-    var tag = new FenceTag(tombstone.catalogVersion(), true);
+  private Promise<Integer> scanRemotePage(RangeProgress range, byte[] endKey, int limit) {
+    var tag = new FenceTag(handle.getTombstone().catalogVersion(), true);
+    byte[] startKey = range.getResumeKey();
     return gateway
         .router()
         .send(
@@ -111,44 +119,64 @@ final class TombstoneTask {
                           .confirmLeadership()
                           .map(
                               confirmed ->
-                                  confirmed ? addPage(page.keys(), page.hasMore()) : List.of());
+                                  confirmed
+                                      ? addPage(range, new EntryPage(page.keys(), page.hasMore()))
+                                      : 0);
                   // The version is retired, so the cascade is complete.
-                  case PartitionResponse.SenderBehind _ -> Promise.of(addPage(List.of(), false));
+                  case PartitionResponse.SenderBehind _ ->
+                      Promise.of(addPage(range, new EntryPage(List.of(), false)));
                   default -> delayRetry();
                 },
             _ -> delayRetry());
   }
 
-  private Promise<List<ChildStep>> delayRetry() {
-    return gateway.loop().sleep(RETRY_DELAY_MILLIS).map(_ -> List.of());
+  private Promise<Integer> delayRetry() {
+    return gateway.loop().sleep(RETRY_DELAY_MILLIS).map(_ -> 0);
   }
 
-  private List<ChildStep> addPage(List<byte[]> entryKeys, boolean hasMore) {
-    int foreignKeyId = tombstone.childRanges().get(rangeIndex).foreignKeyId();
-    resumeKey = hasMore ? Bytes.computeSuccessor(entryKeys.getLast()) : null;
-    rangeIndex += hasMore ? 0 : 1;
-    var page = new Page(entryKeys, !hasMore);
-    pages.add(page);
-    var steps = new ArrayList<ChildStep>(entryKeys.size());
-    entryKeys.forEach(
-        entryKey ->
-            steps.add(
-                new ChildStep(this, page, new PartitionRequest.Step(foreignKeyId, entryKey))));
-    removeFinishedPages();
-    return steps;
+  /** {@code range} is the first unscanned one. */
+  private int addPage(RangeProgress range, EntryPage entries) {
+    if (!entries.hasMore()) {
+      unscannedRanges.remove();
+    }
+    level.queueSteps(range.addPage(entries), entries.entryKeys());
+    if (entries.hasMore() && shouldPostpone(range)) {
+      postponedRanges.add(unscannedRanges.remove());
+      resumeIfOnlyPostponed();
+    }
+    return entries.entryKeys().size();
   }
 
-  private void removeFinishedPages() {
-    while (isActive() && !pages.isEmpty() && pages.getFirst().unfinishedCount == 0) {
-      Page page = pages.remove();
-      finishedEntryKeys.addAll(page.entryKeys);
-      if (page.endsRange || finishedEntryKeys.size() >= REMOVAL_BATCH_SIZE) {
-        handle.removeEntries(finishedEntryKeys);
-        finishedEntryKeys = new ArrayList<>(0);
-      }
-      if (pages.isEmpty() && isScanned()) {
-        handle.finishTombstone();
+  private boolean shouldPostpone(RangeProgress range) {
+    if (!mayPostpone || schema == null || range.getScannedCount() < MIN_POSTPONED_ENTRY_COUNT) {
+      return false;
+    }
+    EdgeReach reach = EdgeReach.computeReach(schema.getEdge(range.childRange.foreignKeyId()));
+    for (Tombstone.ChildRange other : handle.getTombstone().childRanges()) {
+      if (other.foreignKeyId() != range.childRange.foreignKeyId()
+          && reach.mayNullRowsDeletedBy(
+              EdgeReach.computeReach(schema.getEdge(other.foreignKeyId())))) {
+        return true;
       }
     }
+    return false;
+  }
+
+  private void resumeIfOnlyPostponed() {
+    if (postponedRanges.size() == unfinishedRangeCount) {
+      mayPostpone = false;
+      unscannedRanges.addAll(postponedRanges);
+      postponedRanges.clear();
+      level.queueTask(this);
+    }
+  }
+
+  private boolean mayCreateTombstones(Tombstone.ChildRange range) {
+    if (schema == null) {
+      return true;
+    }
+    Edge edge = schema.getEdge(range.foreignKeyId());
+    return edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+        && Edges.hasCascadeSteps(edge.getChild());
   }
 }

@@ -10,14 +10,8 @@ import java.util.List;
 
 /** Merges the removals of entries and finished tombstones of one partition into few log entries. */
 final class CleanupWriter {
-  /**
-   * Longer runs of entries are deleted as a range, which makes earlier snapshots of the index
-   * unreadable.
-   */
-  private static final int MIN_RANGE_ENTRY_COUNT = 4_096;
-
   private static final int MAX_BATCH_KEY_COUNT = 256;
-  private static final long LINGER_MILLIS = 50;
+  private static final long LINGER_MILLIS = 200;
 
   private final Leadership leadership;
   private Effect.Cleanup batch = Effect.Cleanup.createEmpty();
@@ -32,17 +26,13 @@ final class CleanupWriter {
     batch.keys().addAll(entryKeys);
   }
 
-  /** {@code entryKeys} are all the entries between the first and the last of them. */
-  void addConsecutiveEntries(List<byte[]> entryKeys) {
-    if (entryKeys.size() >= MIN_RANGE_ENTRY_COUNT && leadership.isLocal(entryKeys.getFirst())) {
-      batch
-          .ranges()
-          .add(
-              new Effect.KeySpan(
-                  entryKeys.getFirst(), Bytes.computeSuccessor(entryKeys.getLast())));
-    } else {
-      addEntries(entryKeys);
-    }
+  void addRange(byte[] startKey, byte[] endKey) {
+    batch.ranges().add(new Effect.KeySpan(startKey, endKey));
+  }
+
+  /** Returns whether {@link #flushLater} would not wait for more. */
+  boolean isFull() {
+    return batch.keys().size() >= MAX_BATCH_KEY_COUNT;
   }
 
   void addTombstone(Tombstone tombstone) {
@@ -52,7 +42,7 @@ final class CleanupWriter {
 
   /** Completes when what was added has been applied, after others have had a moment to add more. */
   Promise<Unit> flushLater() {
-    if (batch.keys().size() >= MAX_BATCH_KEY_COUNT) {
+    if (isFull()) {
       return flushNow();
     }
     if (!flushScheduled) {
@@ -79,6 +69,7 @@ final class CleanupWriter {
     if (cleanup.isEmpty()) {
       applied.complete(Unit.VALUE);
     } else {
+      cleanup.keys().sort(Bytes.ORDER);
       leadership.propose(cleanup, () -> finishCleanup(cleanup, applied));
     }
     return applied;

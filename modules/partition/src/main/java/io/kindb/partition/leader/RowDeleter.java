@@ -7,7 +7,6 @@ import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
-import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
@@ -20,6 +19,7 @@ import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the deletion of rows to a mutation. A row becomes a tombstone only if it may have children.
@@ -35,28 +35,47 @@ record RowDeleter(
     Mutation mutation) {
 
   /** The creator of a root tombstone. */
-  static final byte[] NO_CREATOR = {};
+  static final int NO_CREATOR = 0;
 
-  /** The row must be locked exclusively. The sender of a step removes {@code creatorEntryKey}. */
-  void deleteRow(TableSchema table, Row row, byte[] creatorEntryKey) {
+  /** Most rows have no more children, so their ranges are read once. */
+  private static final int FIRST_PAGE_SIZE = 16;
+
+  /**
+   * The row must be locked exclusively. The sender of a step removes the row's entry in the index
+   * {@code creatorIndexId}.
+   *
+   * @return the entries that were read, for each child range of the tombstone
+   */
+  List<EntryPage> deleteRow(TableSchema table, Row row, int creatorIndexId) {
     mutation.writes().add(new Write.RemoveRow(row.key()));
-    List<Tombstone.ChildRange> childRanges = findChildRanges(table, row);
+    var childRanges = new ArrayList<Tombstone.ChildRange>(0);
+    var firstPages = new ArrayList<EntryPage>(0);
+    for (Edge edge : table.getChildEdges()) {
+      byte[] prefix = hasSteps(edge) ? edge.computeChildrenPrefix(row.values()) : null;
+      EntryPage page = prefix == null ? null : readFirstPage(prefix);
+      if (prefix != null && page != null) {
+        childRanges.add(new Tombstone.ChildRange(edge.getForeignKey().id(), prefix));
+        firstPages.add(page);
+      }
+    }
+    boolean leavesTombstone = !childRanges.isEmpty();
+    byte[] creatorEntryKey = {};
     var uniqueEntryKeys = new ArrayList<byte[]>(0);
     for (IndexSchema index : table.getIndexes()) {
-      boolean isCreatorIndex =
-          creatorEntryKey.length > 0
-              && Keys.getRelationId(creatorEntryKey) == index.getIndex().id();
-      byte[] entryKey = isCreatorIndex ? null : index.computeEntryKey(row);
-      if (entryKey != null
-          && !childRanges.isEmpty()
-          && index.getIndex().kind() == Index.Kind.UNIQUE) {
+      boolean isCreator = index.getIndex().id() == creatorIndexId;
+      byte[] entryKey = isCreator && !leavesTombstone ? null : index.computeEntryKey(row);
+      if (entryKey == null) {
+        continue;
+      }
+      if (isCreator) {
+        creatorEntryKey = entryKey;
+      } else if (leavesTombstone && index.getIndex().kind() == Index.Kind.UNIQUE) {
         uniqueEntryKeys.add(entryKey);
-      } else if (entryKey != null) {
+      } else {
         mutation.writes().add(new Write.RemoveEntry(entryKey));
       }
     }
-    if (!childRanges.isEmpty()) {
-      byte[] primaryKeyValues = depth == 0 ? encodePrimaryKey(table, row) : new byte[0];
+    if (leavesTombstone) {
       mutation
           .tombstones()
           .add(
@@ -66,30 +85,26 @@ record RowDeleter(
                   cascadeId,
                   depth,
                   creatorEntryKey,
-                  primaryKeyValues,
+                  depth == 0 ? encodePrimaryKey(table, row) : new byte[0],
                   childRanges,
                   uniqueEntryKeys));
     }
+    return firstPages;
   }
 
-  private List<Tombstone.ChildRange> findChildRanges(TableSchema table, Row row) {
-    var ranges = new ArrayList<Tombstone.ChildRange>(0);
-    for (Edge edge : table.getChildEdges()) {
-      DeleteBehavior behavior = edge.getDeleteBehavior();
-      if (behavior == DeleteBehavior.CASCADE || behavior == DeleteBehavior.SET_NULL) {
-        byte[] prefix = edge.computeChildrenPrefix(row.values());
-        if (prefix != null && mayHaveEntries(prefix)) {
-          ranges.add(new Tombstone.ChildRange(edge.getForeignKey().id(), prefix));
-        }
-      }
+  private static boolean hasSteps(Edge edge) {
+    DeleteBehavior behavior = edge.getDeleteBehavior();
+    return behavior == DeleteBehavior.CASCADE || behavior == DeleteBehavior.SET_NULL;
+  }
+
+  /** Returns null if the range is known to be empty. The row's lock excludes new entries. */
+  private @Nullable EntryPage readFirstPage(byte[] prefix) {
+    if (mayAddChildren || !leadership.isLocal(prefix)) {
+      return EntryPage.UNREAD;
     }
-    return ranges;
-  }
-
-  private boolean mayHaveEntries(byte[] prefix) {
-    return mayAddChildren
-        || !leadership.isLocal(prefix)
-        || !leadership.scanKeys(prefix, Bytes.computePrefixEnd(prefix), 1).isEmpty();
+    int limit = depth == 0 ? 1 : FIRST_PAGE_SIZE;
+    List<byte[]> entryKeys = leadership.scanKeys(prefix, Bytes.computePrefixEnd(prefix), limit);
+    return entryKeys.isEmpty() ? null : new EntryPage(entryKeys, entryKeys.size() == limit);
   }
 
   private static byte[] encodePrimaryKey(TableSchema table, Row row) {

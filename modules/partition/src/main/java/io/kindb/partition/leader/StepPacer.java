@@ -5,13 +5,18 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
 
 /**
- * Limits the share of an event loop that long cascades take while it serves clients. Evaluating a
- * step is about a quarter of the work that the step causes here and on the followers, so each batch
- * is followed by a pause of several times its duration. A loop that is short of CPU thereby slows
- * down.
+ * Limits the share of an event loop that long cascades take while it serves clients. Each batch is
+ * followed by a pause of a multiple of its duration. The multiple rises while the loop's turns are
+ * long, since a request waits for several turns, and falls to 0 while they are short. Unlike commit
+ * latency, that signal does not depend on the disk or the network.
  */
 final class StepPacer {
-  private static final int PAUSE_FACTOR = 6;
+  /** Evaluating a step is about a quarter of the work that it causes here and on the followers. */
+  private static final double MAX_PAUSE_FACTOR = 8;
+
+  private static final double PAUSE_FACTOR_INCREASE = 0.5;
+  private static final double PAUSE_FACTOR_DECREASE = 0.1;
+  private static final long MAX_TURN_NANOS = 3_000_000;
   private static final long MAX_PAUSE_NANOS = 100_000_000;
   private static final long IDLE_MILLIS = 200;
 
@@ -26,6 +31,8 @@ final class StepPacer {
   private boolean readSinceTick;
   private long idleAtMillis = Long.MIN_VALUE;
   private long resumeNanos = Long.MIN_VALUE;
+  private double pauseFactor = 1;
+  private boolean measuringTurn;
 
   StepPacer(EventLoop loop, HybridClock clock) {
     this.loop = loop;
@@ -48,8 +55,7 @@ final class StepPacer {
   }
 
   boolean isPaced(TransactionId cascadeId) {
-    long ageMillis =
-        ((clock.nextTimestamp() - cascadeId.timestamp()) >> HybridClock.LOGICAL_BITS) / 1_000;
+    long ageMillis = cascadeId.computeAgeMillis(clock.nextTimestamp());
     return isServingClients()
         && (cascadeId.equals(StepScheduler.STALE_ENTRY_REMOVAL)
             || (MIN_PACED_AGE_MILLIS < ageMillis && ageMillis < MAX_PACED_AGE_MILLIS));
@@ -67,6 +73,16 @@ final class StepPacer {
     long endNanos = loop.getMonotonicNanos();
     resumeNanos =
         Math.max(resumeNanos, endNanos)
-            + Math.min(MAX_PAUSE_NANOS, PAUSE_FACTOR * (endNanos - startNanos));
+            + Math.min(MAX_PAUSE_NANOS, (long) (pauseFactor * (endNanos - startNanos)));
+    if (!measuringTurn) {
+      measuringTurn = true;
+      loop.executeNextTurn(() -> adjustPauseFactor(loop.getMonotonicNanos() - endNanos));
+    }
+  }
+
+  private void adjustPauseFactor(long turnNanos) {
+    measuringTurn = false;
+    double change = turnNanos > MAX_TURN_NANOS ? PAUSE_FACTOR_INCREASE : -PAUSE_FACTOR_DECREASE;
+    pauseFactor = Math.clamp(pauseFactor + change, 0, MAX_PAUSE_FACTOR);
   }
 }

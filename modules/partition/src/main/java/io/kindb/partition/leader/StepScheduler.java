@@ -7,11 +7,8 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -23,12 +20,15 @@ import java.util.function.Supplier;
  */
 public final class StepScheduler {
   /** The most steps in one turn, and so in one log entry. */
-  static final int STEPS_PER_TURN = 128;
+  static final int STEPS_PER_TURN = 256;
 
-  private static final int MAX_RUNNING_STEP_COUNT = 256;
+  /** The fixed cost of a batch, in steps. */
+  private static final int BATCH_COST = 4;
+
+  private static final int MAX_RUNNING_STEP_COUNT = 1_024;
 
   /** The limit while the loop serves no client, whose latency the lower one would protect. */
-  private static final int MAX_RUNNING_STEP_COUNT_WHEN_IDLE = 2_048;
+  private static final int MAX_RUNNING_STEP_COUNT_WHEN_IDLE = 4_096;
 
   /** The removal of stale entries takes its turn like one more cascade. */
   static final TransactionId STALE_ENTRY_REMOVAL = new TransactionId(0, 0);
@@ -39,19 +39,13 @@ public final class StepScheduler {
   /** New cascades are refused while one rotation over the running ones takes this long. */
   private static final long OVERLOAD_DELAY_MILLIS = 2_000;
 
-  private static final class Batch {
-    final int stepCount;
-    final Supplier<Promise<Unit>> evaluation;
-    long startMillis;
-
-    Batch(int stepCount, Supplier<Promise<Unit>> evaluation) {
-      this.stepCount = stepCount;
-      this.evaluation = evaluation;
-    }
+  /** Steps that have been evaluated, and are being replicated until {@code applied} completes. */
+  record Batch(int stepCount, Promise<Unit> applied) {
+    static final Batch EMPTY = new Batch(0, Promise.done());
   }
 
   private static final class CascadeQueue {
-    final ArrayDeque<Runnable> starts = new ArrayDeque<>(2);
+    final ArrayDeque<Supplier<Batch>> starts = new ArrayDeque<>(2);
     long waitStartMillis;
   }
 
@@ -59,7 +53,7 @@ public final class StepScheduler {
   private final SequencedMap<TransactionId, CascadeQueue> rotation = new LinkedHashMap<>();
   private final Map<TransactionId, CascadeQueue> pausedQueues = new LinkedHashMap<>();
   private final StepPacer pacer;
-  private final Set<Batch> runningBatches = new LinkedHashSet<>();
+  private final Map<Batch, Long> startMillisByRunningBatch = new LinkedHashMap<>();
   private int runningStepCount;
   private int turnStepCount;
 
@@ -73,25 +67,23 @@ public final class StepScheduler {
   /** Stops counting the stalled batches. */
   public void handleTick() {
     pacer.handleTick();
-    for (Batch batch : List.copyOf(runningBatches)) {
-      if (loop.getMonotonicMillis() - batch.startMillis >= STALL_MILLIS) {
-        finishBatch(batch);
-      }
-    }
+    long nowMillis = loop.getMonotonicMillis();
+    startMillisByRunningBatch.entrySet().stream()
+        .filter(running -> nowMillis - running.getValue() >= STALL_MILLIS)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::finishBatch);
   }
 
-  /** Runs {@code evaluation} in its cascade's turn, and yields its result. */
-  Promise<Unit> submitBatch(
-      TransactionId cascadeId, int stepCount, Supplier<Promise<Unit>> evaluation) {
+  /** Runs {@code start} in its cascade's turn. It chooses its steps only then. */
+  void submitBatch(TransactionId cascadeId, Supplier<Batch> start) {
     CascadeQueue queue = rotation.getOrDefault(cascadeId, pausedQueues.get(cascadeId));
     if (queue == null) {
       queue = new CascadeQueue();
       joinRotation(cascadeId, queue);
     }
-    var finished = new Promise<Unit>();
-    queue.starts.add(() -> startBatch(new Batch(stepCount, evaluation)).forwardTo(finished));
+    queue.starts.add(start);
     scheduleTurn();
-    return finished;
   }
 
   void recordClientRead() {
@@ -136,14 +128,14 @@ public final class StepScheduler {
       pauseQueue(cascadeId, queue);
       return;
     }
-    Runnable start = queue.starts.remove();
+    Supplier<Batch> start = queue.starts.remove();
     if (!queue.starts.isEmpty()) {
       joinRotation(cascadeId, queue);
     }
     if (paced) {
-      pacer.runPaced(start);
+      pacer.runPaced(() -> startBatch(start));
     } else {
-      start.run();
+      startBatch(start);
     }
   }
 
@@ -160,18 +152,18 @@ public final class StepScheduler {
     pausedQueues.put(cascadeId, queue);
   }
 
-  private Promise<Unit> startBatch(Batch batch) {
-    batch.startMillis = loop.getMonotonicMillis();
-    runningBatches.add(batch);
-    runningStepCount += batch.stepCount;
-    Promise<Unit> finished = batch.evaluation.get();
-    // A batch that has finished at once was abandoned, and has cost nothing.
-    turnStepCount += finished.isDone() ? 0 : batch.stepCount;
-    return finished.andFinally(() -> finishBatch(batch));
+  private void startBatch(Supplier<Batch> start) {
+    Batch batch = start.get();
+    turnStepCount += batch.stepCount + BATCH_COST;
+    if (!batch.applied.isDone()) {
+      startMillisByRunningBatch.put(batch, loop.getMonotonicMillis());
+      runningStepCount += batch.stepCount;
+      batch.applied.onValue(_ -> finishBatch(batch));
+    }
   }
 
   private void finishBatch(Batch batch) {
-    if (runningBatches.remove(batch)) {
+    if (startMillisByRunningBatch.remove(batch) != null) {
       runningStepCount -= batch.stepCount;
       scheduleTurn();
     }

@@ -11,6 +11,9 @@ public interface TombstoneHandle {
   /** Returns false once leadership is lost. The next leader then starts the work again. */
   boolean isActive();
 
+  /** Returns, once, what is already read of each child range. The list may be empty. */
+  List<EntryPage> takeFirstPages();
+
   /** Returns up to {@code limit} entries of {@code [startKey, endKey)} in this partition. */
   List<byte[]> scanEntries(byte[] startKey, byte[] endKey, int limit);
 
@@ -19,8 +22,14 @@ public interface TombstoneHandle {
 
   void addRowCount(long rowCount);
 
-  /** Removes consecutive entries of one child range, whose steps are done. */
+  /** Removes entries whose steps are done. */
   void removeEntries(List<byte[]> entryKeys);
+
+  /**
+   * Removes the entries of {@code [startKey, endKey)} in this partition. That makes earlier
+   * snapshots of the index unreadable, so it is for thousands of entries.
+   */
+  void removeEntryRange(byte[] startKey, byte[] endKey);
 
   /**
    * Reports that all steps, and the cascades of their rows, are done, and removes the tombstone.

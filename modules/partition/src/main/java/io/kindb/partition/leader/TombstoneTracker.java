@@ -11,7 +11,6 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -34,13 +33,21 @@ final class TombstoneTracker {
   }
 
   /**
-   * Yields the rows changed by the cascade that the step for {@code entryKey} started here, if any.
+   * Returns whether {@code step} has created the tombstone of its row. If so, the step is finished
+   * when the tombstone's children are.
    */
-  Promise<Long> awaitCascadeOfStep(byte[] rowKey, byte[] entryKey) {
-    ActiveTombstone active = tombstonesByRowKey.get(rowKey);
-    return active != null && Arrays.equals(active.tombstone.creatorEntryKey(), entryKey)
-        ? active.childrenDone.map(_ -> active.rowCount)
-        : Promise.of(0L);
+  boolean attachCreator(RowStep step) {
+    ActiveTombstone active =
+        tombstonesByRowKey.isEmpty() ? null : tombstonesByRowKey.get(step.rowKey);
+    if (active == null || !step.isCreatorOf(active.tombstone)) {
+      return false;
+    }
+    if (step.changedRow) {
+      active.firstPages = step.firstPages;
+      step.firstPages = List.of();
+    }
+    active.childrenDone.onValue(_ -> step.finish(active.rowCount));
+    return true;
   }
 
   Promise<PartitionResponse> awaitRows(PartitionRequest.AwaitRows request) {
@@ -75,7 +82,7 @@ final class TombstoneTracker {
     for (byte[] key : request.keys()) {
       ActiveTombstone active = tombstonesByRowKey.get(key);
       if (active != null) {
-        conditions.add(request.childrenOnly() ? active.childrenDone : active.removed);
+        conditions.add(request.childrenOnly() ? active.childrenDone : active.awaitRemoval());
       }
     }
     // A deposed leader may never have seen the tombstones that it does not have.
@@ -92,10 +99,24 @@ final class TombstoneTracker {
     private final Tombstone tombstone;
     private final Promise<Unit> childrenDone = new Promise<>();
     private final Promise<Unit> removed = new Promise<>();
+    private List<EntryPage> firstPages = List.of();
     private long rowCount;
 
     ActiveTombstone(Tombstone tombstone) {
       this.tombstone = tombstone;
+    }
+
+    /** A statement that waits for the key does not wait for other removals to join it. */
+    Promise<Unit> awaitRemoval() {
+      childrenDone.onValue(_ -> cleanup.flushNow());
+      return removed;
+    }
+
+    @Override
+    public List<EntryPage> takeFirstPages() {
+      List<EntryPage> pages = firstPages;
+      firstPages = List.of();
+      return pages;
     }
 
     @Override
@@ -125,7 +146,13 @@ final class TombstoneTracker {
 
     @Override
     public void removeEntries(List<byte[]> entryKeys) {
-      cleanup.addConsecutiveEntries(entryKeys);
+      cleanup.addEntries(entryKeys);
+      cleanup.flushLater();
+    }
+
+    @Override
+    public void removeEntryRange(byte[] startKey, byte[] endKey) {
+      cleanup.addRange(startKey, endKey);
       cleanup.flushLater();
     }
 

@@ -156,11 +156,8 @@ public sealed interface PartitionRequest {
 
   /** Deletes or nulls each row that still holds its entry (I8). Yields {@code StepResults}. */
   @Tag(12)
-  record ApplySteps(long catalogVersion, TransactionId cascadeId, int depth, List<Step> steps)
+  record ApplySteps(long catalogVersion, TransactionId cascadeId, int depth, StepList steps)
       implements PartitionRequest {}
-
-  /** One reverse-index entry under a tombstone. */
-  record Step(int foreignKeyId, byte[] entryKey) {}
 
   /** Removes entries that their rows are known not to hold any more. Yields {@code Done}. */
   @Tag(13)

@@ -18,7 +18,7 @@ public final class SetNullWrites {
    * Returns the writes that clear the reference of {@code row}. The step's sender removes its
    * entry.
    */
-  public static List<Write> computeWrites(Edge edge, Row row, byte[] stepEntryKey, long stamp) {
+  public static List<Write> computeWrites(Edge edge, Row row, long stamp) {
     TableSchema table = edge.getChild();
     Row updated = table.updateRow(row, edge.clearReference(row.values()), stamp);
     var writes = new ArrayList<Write>();
@@ -29,7 +29,7 @@ public final class SetNullWrites {
       if (Arrays.equals(oldEntryKey, newEntryKey)) {
         continue;
       }
-      if (oldEntryKey != null && !Arrays.equals(oldEntryKey, stepEntryKey)) {
+      if (oldEntryKey != null && index.getIndex().id() != edge.getForeignKey().reverseIndexId()) {
         writes.add(new Write.RemoveEntry(oldEntryKey));
       }
       if (newEntryKey != null && index.getIndex().state().isWritable()) {

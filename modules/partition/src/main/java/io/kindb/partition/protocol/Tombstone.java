@@ -1,6 +1,5 @@
 package io.kindb.partition.protocol;
 
-import io.kindb.runtime.HybridClock;
 import java.util.List;
 
 /**
@@ -29,6 +28,6 @@ public record Tombstone(
 
   /** Returns the time from the start of the deleting transaction to {@code timestamp}. */
   public long computeAgeMillis(long timestamp) {
-    return ((timestamp - cascadeId.timestamp()) >> HybridClock.LOGICAL_BITS) / 1000;
+    return cascadeId.computeAgeMillis(timestamp);
   }
 }

@@ -4,6 +4,7 @@ import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.replication.snapshot.SnapshotRequest;
 import io.kindb.runtime.Promise;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts rare protocol paths, by observing the calls that nodes serve and their placement. */
 final class RarePathCounter implements CallObserver {
-  private record StepKey(TransactionId cascadeId, ByteBuffer entryKey) {}
+  private record StepKey(
+      TransactionId cascadeId, int foreignKeyId, long referenceId, ByteBuffer primaryKey) {}
 
   /** The nodes that first sent and first received a step. */
   private record StepRoute(int sourceNodeId, SimulatedNode server) {}
@@ -76,10 +78,15 @@ final class RarePathCounter implements CallObserver {
 
   private void observeSteps(
       int partitionId, StepRoute route, PartitionRequest.ApplySteps request, Promise<?> response) {
-    List<StepKey> keys =
-        request.steps().stream()
-            .map(step -> new StepKey(request.cascadeId(), ByteBuffer.wrap(step.entryKey())))
-            .toList();
+    var keys = new ArrayList<StepKey>();
+    for (Step step : request.steps()) {
+      keys.add(
+          new StepKey(
+              request.cascadeId(),
+              step.foreignKeyId(),
+              step.referenceId(),
+              ByteBuffer.wrap(step.primaryKey())));
+    }
     keys.forEach(key -> routesByStep.putIfAbsent(key, route));
     response.onComplete(
         (value, _) -> {

@@ -1,0 +1,156 @@
+package io.kindb.integrity.cascade;
+
+import io.kindb.catalog.Keys;
+import io.kindb.partition.leader.EntryPage;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.runtime.Bytes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress through one child range of a tombstone. Entries are removed in key order, behind the
+ * finished pages, which is the progress that a new leader inherits.
+ */
+final class RangeProgress {
+  /** Consecutive entries, whose steps finish in any order. */
+  static final class Page {
+    final RangeProgress range;
+
+    /** The share of the level's window that each step takes. */
+    final int stepWeight;
+
+    /** Only the last key is kept of a page that is removed as a range. */
+    private final List<byte[]> entryKeys;
+
+    private final int entryCount;
+    private int unfinishedCount;
+
+    private Page(RangeProgress range, int stepWeight, List<byte[]> entryKeys, int entryCount) {
+      this.range = range;
+      this.stepWeight = stepWeight;
+      this.entryKeys = entryKeys;
+      this.entryCount = entryCount;
+      unfinishedCount = entryCount;
+    }
+
+    void finishStep() {
+      if (--unfinishedCount == 0) {
+        range.removeFinishedPages();
+      }
+    }
+  }
+
+  /** A step that can leave a tombstone on three replicas takes the most memory. */
+  static final int MAX_STEP_WEIGHT = 8;
+
+  private static final int RETAINED_KEY_WEIGHT = 2;
+
+  /** A local range with more entries is removed with range deletions. */
+  private static final int MAX_POINT_REMOVAL_COUNT = 4_096;
+
+  private static final int REMOVAL_BATCH_SIZE = 32_768;
+
+  /** Bounds the finished pages behind one whose step is slow. */
+  private static final int MAX_PAGE_COUNT = 512;
+
+  final TombstoneTask task;
+  final Tombstone.ChildRange childRange;
+
+  private final boolean local;
+  private final boolean createsTombstones;
+  private final ArrayDeque<Page> pages = new ArrayDeque<>(1);
+  private @Nullable EntryPage firstPage;
+  private byte @Nullable [] resumeKey;
+  private long scannedCount;
+  private boolean scanned;
+  private List<byte[]> finishedKeys = new ArrayList<>(0);
+  private int finishedCount;
+  private byte[] removalStartKey;
+
+  RangeProgress(
+      TombstoneTask task,
+      Tombstone.ChildRange childRange,
+      EntryPage firstPage,
+      boolean createsTombstones) {
+    this.task = task;
+    this.childRange = childRange;
+    this.firstPage = firstPage.entryKeys().isEmpty() ? null : firstPage;
+    this.createsTombstones = createsTombstones;
+    removalStartKey = childRange.prefix();
+    local =
+        Keys.getPartitionId(childRange.prefix())
+            == Keys.getPartitionId(task.handle.getTombstone().rowKey());
+  }
+
+  boolean isLocal() {
+    return local;
+  }
+
+  long getScannedCount() {
+    return scannedCount;
+  }
+
+  boolean hasTooManyPages() {
+    return pages.size() >= MAX_PAGE_COUNT;
+  }
+
+  byte[] getResumeKey() {
+    return resumeKey == null ? childRange.prefix() : resumeKey;
+  }
+
+  /** Returns, once, the entries that were read when the row was deleted. */
+  @Nullable EntryPage takeFirstPage() {
+    EntryPage page = firstPage;
+    firstPage = null;
+    return page;
+  }
+
+  /** Records the entries that follow the previous page. The caller sends their steps. */
+  Page addPage(EntryPage entries) {
+    List<byte[]> keys = entries.entryKeys();
+    scanned = !entries.hasMore();
+    resumeKey = scanned ? null : Bytes.computeSuccessor(keys.getLast());
+    scannedCount += keys.size();
+    boolean retainsKeys = keys.isEmpty() || !usesRangeRemoval();
+    int weight = createsTombstones ? MAX_STEP_WEIGHT : retainsKeys ? RETAINED_KEY_WEIGHT : 1;
+    var page = new Page(this, weight, retainsKeys ? keys : List.of(keys.getLast()), keys.size());
+    pages.add(page);
+    if (keys.isEmpty()) {
+      removeFinishedPages();
+    }
+    return page;
+  }
+
+  private boolean usesRangeRemoval() {
+    return local && scannedCount > MAX_POINT_REMOVAL_COUNT;
+  }
+
+  private void removeFinishedPages() {
+    while (task.handle.isActive() && !pages.isEmpty() && pages.getFirst().unfinishedCount == 0) {
+      Page page = pages.remove();
+      finishedKeys.addAll(page.entryKeys);
+      finishedCount += page.entryCount;
+      boolean finished = scanned && pages.isEmpty();
+      if (finishedCount >= (finished ? 1 : REMOVAL_BATCH_SIZE)) {
+        removeFinishedEntries();
+      }
+      if (finished) {
+        task.finishRange();
+      }
+    }
+  }
+
+  private void removeFinishedEntries() {
+    if (usesRangeRemoval()) {
+      byte[] endKey = Bytes.computeSuccessor(finishedKeys.getLast());
+      task.handle.removeEntryRange(removalStartKey, endKey);
+      removalStartKey = endKey;
+    } else {
+      task.handle.removeEntries(finishedKeys);
+    }
+    finishedKeys = new ArrayList<>(0);
+    finishedCount = 0;
+  }
+}

@@ -1,0 +1,60 @@
+package io.kindb.partition.leader;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Step;
+import io.kindb.runtime.Promise;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+
+/** One {@code ApplySteps} request, whose steps are taken in order into batches. */
+final class StepRun {
+  final PartitionRequest.ApplySteps request;
+  final Schema schema;
+  final Promise<PartitionResponse> response = new Promise<>();
+
+  private final Iterator<Step> steps;
+  private final PartitionResponse.StepStatus[] statuses;
+  private int takenCount;
+  private int unfinishedCount;
+  private long rowCount;
+
+  StepRun(PartitionRequest.ApplySteps request, Schema schema) {
+    this.request = request;
+    this.schema = schema;
+    steps = request.steps().iterator();
+    unfinishedCount = request.steps().count();
+    statuses = new PartitionResponse.StepStatus[unfinishedCount];
+    Arrays.fill(statuses, PartitionResponse.StepStatus.PENDING);
+  }
+
+  /** The steps of an answered request are not started, since the sender repeats them. */
+  boolean hasUntakenStep() {
+    return takenCount < statuses.length && !response.isDone();
+  }
+
+  RowStep takeStep(int partitionId) {
+    Step step = steps.next();
+    Edge edge = schema.getEdge(step.foreignKeyId());
+    byte[] rowKey = Keys.createRowKey(partitionId, edge.getChild().getId(), step.primaryKey());
+    return new RowStep(this, takenCount++, edge, step.referenceId(), rowKey);
+  }
+
+  void finishStep(int index, PartitionResponse.StepStatus status, long changedRowCount) {
+    statuses[index] = status;
+    rowCount += changedRowCount;
+    if (--unfinishedCount == 0) {
+      respond();
+    }
+  }
+
+  void respond() {
+    if (!response.isDone()) {
+      response.complete(new PartitionResponse.StepResults(List.of(statuses), rowCount));
+    }
+  }
+}
