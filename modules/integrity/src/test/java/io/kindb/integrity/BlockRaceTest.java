@@ -149,6 +149,19 @@ class BlockRaceTest extends IntegrityTestBase {
   }
 
   @Test
+  void parentThatExistedOnlyBetweenOwnParentsIsNotReplaced() {
+    startWithParents(RESTRICT);
+    client.begin();
+    client.execute(insertRow("parents", 12, 3));
+    client.execute(deleteRow("parents", 12));
+    otherClient.execute(insertRow("parents", 13, 3));
+    client.execute(insertRow("children", 5, 3, 0));
+    otherClient.execute(deleteRow("parents", 13));
+    client.execute(insertRow("parents", 14, 3));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @Test
   void releasedReferenceNeedsItsParentAtCommit() {
     deleteParentAfterInsertOfChild(CASCADE);
     client.execute(setColumn("children", 5, "parent_code", 2));

@@ -116,11 +116,10 @@ final class BlockHistory {
    * excuse it. A stored reference may dangle until the key is first taken.
    */
   private static boolean isOrphaned(Edge edge, KeySpan reference, List<KeySpan> holders) {
-    int firstStart = holders.getFirst().start();
-    if (reference.start() < firstStart && isImmediate(edge, reference)) {
+    if (isImmediate(edge, reference) && findGap(holders, reference.start()) == reference.start()) {
       return true;
     }
-    int gap = findGap(holders, Math.max(reference.start(), firstStart));
+    int gap = findGap(holders, Math.max(reference.start(), holders.getFirst().start()));
     if (reference.release() == null || gap >= reference.getEnd()) {
       return false;
     }

@@ -98,16 +98,22 @@ final class RowWorkload {
                 : client.execute("ROLLBACK").map(_ -> Unit.VALUE));
   }
 
+  /** Until a block has changed a row, its statements must fail as single statements would. */
   private Promise<SqlResult> runBlockWrite(
       Client client, RowSpace space, List<Operation.Write> appliedWrites) {
     Operation.Write write = drawLikelyWrite(space, appliedWrites);
+    Consumer<Outcome> call = appliedWrites.isEmpty() ? space.history().beginCall(write) : _ -> {};
     return client
         .execute(space.formatStatement(write))
         .map(
             result -> {
-              if (recordOutcome(space, write, result) instanceof Outcome.Applied) {
+              Outcome outcome = recordOutcome(space, write, result);
+              if (outcome instanceof Outcome.Applied) {
                 appliedWrites.add(write);
               }
+              boolean isBuffered =
+                  outcome instanceof Outcome.Applied || outcome instanceof Outcome.Unknown;
+              call.accept(isBuffered ? new Outcome.Refused() : outcome);
               return result;
             });
   }
