@@ -1,50 +1,134 @@
 package io.kindb.cli;
 
+import static io.kindb.cli.HibernateEntities.createProject;
+import static io.kindb.cli.HibernateEntities.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.zaxxer.hikari.HikariDataSource;
+import io.kindb.cli.HibernateEntities.Project;
+import io.kindb.cli.HibernateEntities.Task;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.flywaydb.core.Flyway;
+import org.hibernate.SessionFactory;
+import org.hibernate.cfg.Configuration;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Unmodified PostgreSQL clients on a cluster of real processes. It needs psql and pgbench. */
+/**
+ * Unmodified PostgreSQL clients on three real nodes. Each client deletes one of two projects with
+ * three tasks, and is then refused a task for it. It needs psql, pgbench, Node.js and npm.
+ */
 @Timeout(300)
 class ClientCompatibilityTest {
   private static final String SCHEMA =
       """
       CREATE TABLE projects (id bigserial PRIMARY KEY, name varchar(20) NOT NULL UNIQUE);
       CREATE TABLE tasks (
-        project_id bigint REFERENCES projects ON DELETE CASCADE,
-        id integer CHECK (id > 0),
-        PRIMARY KEY (project_id, id));
+        id integer PRIMARY KEY CHECK (id >= 0),
+        project_id bigint REFERENCES projects ON DELETE CASCADE);
       """;
+
+  private static final String ROWS =
+      """
+      INSERT INTO projects VALUES (1, 'kept'), (2, 'deleted');
+      INSERT INTO tasks SELECT i, 1 + i % 2 FROM generate_series(1, 6) i;
+      """;
+
+  private static final String DELETE_PROJECT = "DELETE FROM projects WHERE id = 2;\n";
+  private static final String INSERT_ORPHAN = "INSERT INTO tasks VALUES (0, 2);\n";
+
+  private static TestCluster cluster;
 
   @TempDir private Path directory;
 
-  private TestCluster cluster;
-
-  @BeforeEach
-  void startCluster() {
-    cluster = new TestCluster(directory.resolve("cluster"));
+  @BeforeAll
+  static void startCluster(@TempDir Path clusterDirectory) {
+    cluster = new TestCluster(clusterDirectory);
     // pgbench loads 100,000 rows in one transaction, which exceeds the limit of a 512 MB node.
     cluster.start("1G");
   }
 
-  @AfterEach
-  void stopCluster() {
+  @AfterAll
+  static void stopCluster() {
     cluster.stop();
+  }
+
+  @AfterEach
+  void dropTables() {
+    createFlyway(0).clean();
+  }
+
+  @Test
+  void runsPsqlScript() throws Exception {
+    cluster.execute(SCHEMA);
+    Path input = writeFile("tasks.csv", "id,project_id\n1,1\n2,1\n3,1\n4,2\n5,2\n\"6\",2\n");
+    Path script =
+        writeFile(
+            "script.sql",
+            """
+            \\set VERBOSITY verbose
+            INSERT INTO projects VALUES (1, 'kept'), (2, 'deleted');
+            \\copy tasks FROM '%s' CSV HEADER
+            \\copy (SELECT count(*), 'tasks' FROM tasks) TO STDOUT CSV
+            \\copy tasks FROM STDIN
+            7\t1
+            8\tone
+            \\.
+            """
+                    .formatted(input)
+                + DELETE_PROJECT
+                + INSERT_ORPHAN);
+
+    assertThat(runClient("psql", "-X", "-f", script.toString()))
+        .contains("6,tasks", "COPY tasks, line 2, column project_id", "ERROR:  23503");
+    assertCascadeCompleted();
+  }
+
+  @Test
+  void cancelsStatementWhenPsqlIsInterrupted() throws Exception {
+    String url = "postgresql://kindb@" + cluster.getAddress(0);
+    Process psql =
+        new ProcessBuilder(
+                "psql",
+                "-X",
+                url,
+                "-c",
+                "SELECT pg_advisory_lock(1) FROM generate_series(1, 1e15::bigint) i WHERE i = 1 OR i < 0")
+            .redirectErrorStream(true)
+            .start();
+    try {
+      TestCluster.waitUntil(
+          () -> cluster.queryNumbers(1, "SELECT 1 WHERE pg_try_advisory_xact_lock(1)").isEmpty());
+      Programs.runProgram(List.of("sh", "-c", "kill -INT " + psql.pid()));
+
+      assertThat(psql.getInputStream())
+          .asString(StandardCharsets.UTF_8)
+          .contains("canceling statement due to user request");
+    } finally {
+      psql.destroy();
+    }
   }
 
   @Test
@@ -53,11 +137,30 @@ class ClientCompatibilityTest {
 
     assertThat(
             runClient(
-                "psql", "-XA", "-c", "\\dt+", "-c", "\\d tasks", "-c", "\\d projects", "-c", "\\l"))
+                "psql",
+                "-XA",
+                "-c",
+                "\\dt+",
+                "-c",
+                "\\d tasks",
+                "-c",
+                "\\d projects",
+                "-c",
+                "\\di",
+                "-c",
+                "\\ds",
+                "-c",
+                "\\dn",
+                "-c",
+                "\\du",
+                "-c",
+                "\\d+ tasks",
+                "-c",
+                "\\l"))
         .contains(
             "public|projects|table|kindb",
-            "\"tasks_pkey\" PRIMARY KEY, btree (project_id, id)",
-            "\"tasks_id_check\" CHECK (id > 0)",
+            "\"tasks_pkey\" PRIMARY KEY, btree (id)",
+            "\"tasks_id_check\" CHECK (id >= 0)",
             "TABLE \"tasks\" CONSTRAINT \"tasks_project_id_fkey\" FOREIGN KEY (project_id) REFERENCES projects(id) ON DELETE CASCADE",
             "id|bigint||not null|nextval('projects_id_seq'::regclass)",
             "kindb|kindb|UTF8")
@@ -71,7 +174,7 @@ class ClientCompatibilityTest {
       assertThat(readColumn(metadata.getColumns(null, "public", "projects", "%"), "TYPE_NAME"))
           .containsExactly("bigserial", "varchar");
       assertThat(readColumn(metadata.getPrimaryKeys(null, "public", "tasks"), "COLUMN_NAME"))
-          .containsExactly("project_id", "id");
+          .containsExactly("id");
       assertThat(readColumn(metadata.getImportedKeys(null, "public", "tasks"), "DELETE_RULE"))
           .containsExactly(String.valueOf(DatabaseMetaData.importedKeyCascade));
       assertThat(
@@ -83,22 +186,110 @@ class ClientCompatibilityTest {
   }
 
   @Test
+  void runsJdbcBatchesThroughHikari() throws Exception {
+    try (HikariDataSource pool = createPool();
+        Connection connection = pool.getConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(SCHEMA + "INSERT INTO projects VALUES (1, 'kept'), (2, 'deleted')");
+      connection.setAutoCommit(false);
+      try (PreparedStatement insert =
+          connection.prepareStatement("INSERT INTO tasks VALUES (?, ?)")) {
+        for (int id = 1; id <= 6; id++) {
+          insert.setInt(1, id);
+          insert.setLong(2, 1 + id % 2);
+          insert.addBatch();
+        }
+        assertThat(insert.executeBatch()).containsExactly(1, 1, 1, 1, 1, 1);
+      }
+      connection.commit();
+      statement.execute(DELETE_PROJECT);
+      connection.commit();
+
+      assertViolation(() -> statement.execute(INSERT_ORPHAN));
+    }
+    assertCascadeCompleted();
+  }
+
+  @Test
+  void createsValidatesAndUsesHibernateSchema() throws Exception {
+    try (HikariDataSource pool = createPool();
+        SessionFactory sessions =
+            new Configuration()
+                .addAnnotatedClasses(Project.class, Task.class)
+                .setProperty("hibernate.hbm2ddl.auto", "update")
+                .addProperties(createProperties(pool))
+                .buildSessionFactory()) {
+      sessions.getSchemaManager().validate();
+      Project deleted = createProject("deleted");
+      sessions.inTransaction(
+          session -> {
+            for (Project project : List.of(createProject("kept"), deleted)) {
+              session.persist(project);
+              Stream.generate(() -> createTask(project)).limit(3).forEach(session::persist);
+            }
+          });
+      sessions.inTransaction(
+          session ->
+              session
+                  .createSelectionQuery(
+                      "from Task t where t.project.name = :name order by t.id", Task.class)
+                  .setParameter("name", "kept")
+                  .setMaxResults(2)
+                  .getResultList()
+                  .forEach(task -> task.status = HibernateEntities.Status.DONE));
+      sessions.inTransaction(session -> session.remove(session.find(Project.class, deleted.id)));
+
+      assertViolation(
+          () ->
+              sessions.inTransaction(
+                  session ->
+                      session.persist(
+                          createTask(session.getReference(Project.class, deleted.id)))));
+    }
+    assertThat(cluster.queryNumbers(1, "SELECT sum(version) FROM tasks")).containsExactly(2L);
+    assertCascadeCompleted();
+  }
+
+  @Test
+  void runsNodePostgresScript() throws Exception {
+    cluster.execute(SCHEMA);
+    for (String name : List.of("package.json", "client.js")) {
+      Files.copy(Path.of("src/test/resources/node-postgres", name), directory.resolve(name));
+    }
+    Programs.runProgram(
+        List.of(
+            "npm",
+            "install",
+            "--prefix",
+            directory.toString(),
+            "--prefer-offline",
+            "--ignore-scripts",
+            "--no-audit"));
+
+    Programs.runProgram(
+        List.of(
+            "node",
+            directory.resolve("client.js").toString(),
+            "postgresql://kindb@" + cluster.getAddress(1) + "/kindb"));
+
+    assertCascadeCompleted();
+  }
+
+  @Test
   void appliesEachFlywayMigrationOnceFromConcurrentNodes() throws Exception {
-    Path migrations = Files.createDirectory(directory.resolve("migrations"));
-    Files.writeString(migrations.resolve("V1__schema.sql"), SCHEMA);
-    Files.writeString(
-        migrations.resolve("V2__seed.sql"),
-        "ALTER TABLE tasks ADD due date; INSERT INTO projects (name) VALUES ('a');");
+    writeFile("V1__schema.sql", SCHEMA);
+    writeFile("V2__seed.sql", ROWS + "ALTER TABLE tasks ADD due date;");
+    writeFile("V3__delete.sql", DELETE_PROJECT);
 
     CompletableFuture<Integer> otherCount =
-        CompletableFuture.supplyAsync(
-            () -> createFlyway(1, migrations).migrate().migrationsExecuted);
-    int migrationCount =
-        createFlyway(0, migrations).migrate().migrationsExecuted + otherCount.get();
+        CompletableFuture.supplyAsync(() -> createFlyway(1).migrate().migrationsExecuted);
+    int migrationCount = createFlyway(0).migrate().migrationsExecuted + otherCount.get();
 
-    assertThat(migrationCount).isEqualTo(2);
-    assertThat(cluster.queryNumbers(2, "SELECT count(*) FROM projects")).containsExactly(1L);
-    createFlyway(2, migrations).clean();
+    assertThat(migrationCount).isEqualTo(3);
+    writeFile("V4__orphan.sql", INSERT_ORPHAN);
+    assertViolation(createFlyway(2)::migrate);
+    assertCascadeCompleted();
+    createFlyway(2).clean();
     assertThat(cluster.queryNumbers(2, "SELECT count(*) FROM pg_tables")).containsExactly(0L);
   }
 
@@ -110,12 +301,52 @@ class ClientCompatibilityTest {
         .contains("processed: 20/20");
     assertThat(cluster.queryNumbers(1, "SELECT sum(delta) FROM pgbench_history"))
         .isEqualTo(cluster.queryNumbers(2, "SELECT sum(bbalance) FROM pgbench_branches"));
+
+    cluster.execute(SCHEMA + ROWS);
+    Path script = writeFile("script.sql", DELETE_PROJECT + INSERT_ORPHAN);
+    assertThatThrownBy(() -> runClient("pgbench", "--no-vacuum", "--file=" + script))
+        .hasMessageContaining("violates foreign key constraint \"tasks_project_id_fkey\"");
+    assertCascadeCompleted();
   }
 
-  private Flyway createFlyway(int nodeIndex, Path migrations) {
+  private static void assertCascadeCompleted() throws Exception {
+    TestCluster.waitUntil(() -> cluster.queryNumbers(2, "SELECT 1 FROM kindb.cascades").isEmpty());
+    assertThat(cluster.queryNumbers(2, "SELECT project_id FROM tasks"))
+        .hasSize(3)
+        .hasSameElementsAs(cluster.queryNumbers(2, "SELECT id FROM projects WHERE name = 'kept'"));
+  }
+
+  private static void assertViolation(ThrowingCallable action) {
+    Throwable failure = catchThrowable(action);
+    assertThat(Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList())
+        .last()
+        .hasFieldOrPropertyWithValue("SQLState", "23503");
+  }
+
+  private Path writeFile(String name, String content) throws IOException {
+    return Files.writeString(directory.resolve(name), content);
+  }
+
+  private static String getJdbcUrl(int nodeIndex) {
+    return "jdbc:postgresql://" + cluster.getAddress(nodeIndex) + "/kindb?user=kindb";
+  }
+
+  private static HikariDataSource createPool() {
+    var pool = new HikariDataSource();
+    pool.setJdbcUrl(getJdbcUrl(1));
+    return pool;
+  }
+
+  private static Properties createProperties(HikariDataSource pool) {
+    var properties = new Properties();
+    properties.put("jakarta.persistence.nonJtaDataSource", pool);
+    return properties;
+  }
+
+  private Flyway createFlyway(int nodeIndex) {
     return Flyway.configure()
-        .dataSource("jdbc:postgresql://" + cluster.getAddress(nodeIndex) + "/kindb", "kindb", "")
-        .locations("filesystem:" + migrations)
+        .dataSource(getJdbcUrl(nodeIndex), "kindb", "")
+        .locations("filesystem:" + directory)
         .cleanDisabled(false)
         .load();
   }
