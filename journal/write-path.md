@@ -45,3 +45,20 @@ A `count(*)` failed with 40001 after 30 s while COPY loaded another table. Each 
 version: one that is newer than the read, after all recorded changes are undone, was inserted later. What is still needed is
 the vote timestamp, which decides uncertainty, and that is 16 bytes per transaction and partition. Treating every newer row as
 uncertain would need no record at all, but a stream of inserts could then restart a list of children for ever.
+
+## Outcomes share log entries
+
+| Option | Verdict |
+|---|---|
+| Register at the parents, then commit at the row: 3 entries for an insert with two parents, not 6 | Not built. It adds a serial round, and it ends the rule that a stale entry never becomes valid. Steps, probes and UNIQUE lookups rely on that, so each would have to fence a pending insert |
+| The leader applies a commit before it is in the log | Not built. Its storage would be ahead of a successor's log, which breaks the replica checksum |
+| The leader keeps the outcome back, and writes it with the partition's next entry | Chosen. The same 3 entries under load, and no change to the protocol: an outcome could always be late |
+
+The locks stay held meanwhile, so whatever waits for one flushes the outcome at once, and then waits one replication round that it
+formerly often avoided. Aborts, cascading deletes and large transactions are never kept back. The saving needs another entry within
+100 ms, so it shrinks when a partition has fewer than ten writes a second.
+
+## Fewer live objects
+
+Followers keep a prepared transaction as the bytes that they received, and never decode its locks. A lock is one list node instead of
+five objects. The maps of keys used `Arrays.hashCode`, which gives 65,536 consecutive big-endian ids about 8,000 distinct values.

@@ -1,5 +1,7 @@
 package io.kindb.catalog;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import java.util.Arrays;
@@ -25,7 +27,14 @@ public final class Keys {
 
   private static final int ENTRY_TRAILER_LENGTH = 12;
 
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
+
   private Keys() {}
+
+  /** Returns a hash for tables in memory. It is never stored. */
+  public static int computeHash(byte[] key) {
+    return HASHER.hashBytesToInt(key);
+  }
 
   /** Returns the prefix of all keys of a table, index or sequence in one partition. */
   public static byte[] createRelationPrefix(int partitionId, int relationId) {

@@ -48,13 +48,15 @@ final class PartitionReplica implements StateMachine {
 
   @Override
   public void apply(long index, byte[] command) {
-    Effect effect;
     if (leader != null) {
-      effect = leader.applyProposal(index);
+      leader.applyProposal(index, this::applyEffect);
     } else {
-      effect = PartitionFormat.EFFECT_CODEC.decode(command);
-      state.apply(effect);
+      PartitionFormat.decodeEffects(command, this::applyEffect);
     }
+  }
+
+  private void applyEffect(Effect effect) {
+    state.apply(effect);
     preparedBudget.recordEffect(state, effect);
     // While the log is replayed after a restart, storage may be ahead of the entry.
     if (effect instanceof Effect.ComputeChecksum(long checksumId)

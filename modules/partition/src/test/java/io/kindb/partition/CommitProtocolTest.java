@@ -77,6 +77,39 @@ class CommitProtocolTest extends PartitionTestBase {
   }
 
   @Test
+  void outcomeSharesTheNextLogEntry() {
+    Prepare first = insertParent(WITH_OTHERS, 1, 10);
+    Promise<PartitionResponse> outcome = partition.send(new Resolve(first.id(), prepare(first)));
+    assertThat(partition.getUnappliedEntryCount()).isZero();
+    partition.send(insertParent(WITH_OTHERS, 2, 20));
+    assertThat(partition.getUnappliedEntryCount()).isOne();
+    assertThat(outcome.isDone()).isFalse();
+    partition.replaceLeader();
+    assertThat(readValue(getParentKey(1), ReadTime.LATEST)).isEqualTo(10L);
+    assertThat(partition.host.computeBacklog().preparedCount()).isOne();
+  }
+
+  @Test
+  void outcomeIsReplicatedAtOnceForWaitingReadOrLock() {
+    Prepare first = insertParent(WITH_OTHERS, 1, 10);
+    partition.send(new Resolve(first.id(), prepare(first)));
+    assertThat(readValue(getParentKey(1), ReadTime.LATEST)).isEqualTo(10L);
+    Prepare second = updateParent(WITH_OTHERS, 1, 11);
+    partition.send(new Resolve(second.id(), prepare(second)));
+    assertThat(partition.call(deleteRow(getParentKey(1))))
+        .isInstanceOf(PartitionResponse.Committed.class);
+  }
+
+  @Test
+  void outcomeThatNoLeaderReplicatedIsNotAcknowledged() {
+    Prepare insert = insertParent(WITH_OTHERS, 1, 10);
+    Promise<PartitionResponse> outcome = partition.send(new Resolve(insert.id(), prepare(insert)));
+    partition.replaceLeader();
+    assertThat(outcome.getValue()).isInstanceOf(PartitionResponse.NotLeader.class);
+    assertThat(partition.host.computeBacklog().preparedCount()).isOne();
+  }
+
+  @Test
   void olderTransactionWaitsForYoungerOne() {
     commit(insertParent(ALONE, 1, 10));
     Prepare older = updateParent(WITH_OTHERS, 1, 11);

@@ -112,7 +112,15 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   PartitionResponse call(PartitionRequest request) {
     Promise<PartitionResponse> response = send(request);
     applyLog();
+    if (!response.isDone() && request instanceof PartitionRequest.Resolve) {
+      simulation.runUntil(() -> !unappliedCommands.isEmpty());
+      applyLog();
+    }
     return response.getValue();
+  }
+
+  int getUnappliedEntryCount() {
+    return unappliedCommands.size();
   }
 
   void applyLog() {

@@ -14,11 +14,10 @@ import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.KeyMap;
 import io.kindb.txn.CommitRequest;
 import io.kindb.txn.IntentSet;
 import io.kindb.txn.RetryException;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,8 +29,7 @@ import java.util.Map;
  * key-share lock, so the checks add none for such a row.
  */
 final class CommitPlan {
-  private final Map<byte[], Condition> keyShareConditions =
-      new Object2ObjectLinkedOpenCustomHashMap<>(4, ByteArrays.HASH_STRATEGY);
+  private final Map<byte[], Condition> keyShareConditions = KeyMap.createMap();
   private final List<Condition> rangeConditions = new ArrayList<>(0);
   private final List<byte[]> staleEntryKeys = new ArrayList<>(0);
 

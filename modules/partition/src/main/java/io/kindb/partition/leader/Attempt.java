@@ -31,6 +31,9 @@ final class Attempt {
 
   Phase phase = Phase.WAITING;
 
+  /** Whether the commit may wait for the next log entry while nothing waits for its locks. */
+  boolean mayCommitLazily;
+
   /** When a waiting attempt votes no, or a prepared one starts recovery. */
   long deadlineMillis;
 

@@ -18,13 +18,20 @@ import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One period in which this node leads a partition: its log, and the state that all request handlers
  * share. After it ends, nothing is proposed and no callback runs.
  */
 final class Leadership {
-  private record Proposal(long index, Effect effect, Runnable onApplied) {}
+  /** One log entry, with a callback for each of its effects. */
+  private static final class Proposal {
+    final List<Effect> effects = new ArrayList<>(2);
+    final List<Runnable> callbacks = new ArrayList<>(2);
+    long index;
+  }
 
   final LoopContext context;
   final PartitionState state;
@@ -36,6 +43,9 @@ final class Leadership {
   private final Replica replica;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>(2);
   private boolean active = true;
+
+  /** The effects that wait for the next log entry. */
+  private @Nullable Proposal nextProposal;
 
   Leadership(LoopContext context, Replica replica, PartitionState state) {
     this.context = context;
@@ -67,15 +77,35 @@ final class Leadership {
 
   /** Replicates {@code effect}, and runs {@code onApplied} right after it changes the state. */
   void propose(Effect effect, Runnable onApplied) {
-    if (active) {
-      proposals.add(
-          new Proposal(
-              replica.propose(PartitionFormat.EFFECT_CODEC.encode(effect)), effect, onApplied));
+    proposeLazily(effect, onApplied);
+    flushProposals();
+  }
+
+  /**
+   * Like {@link #propose}, for an effect that no client waits for. It shares the partition's next
+   * log entry, and waits at most until the next tick. All effects are applied in the order of the
+   * calls.
+   */
+  void proposeLazily(Effect effect, Runnable onApplied) {
+    if (nextProposal == null) {
+      nextProposal = new Proposal();
+    }
+    nextProposal.effects.add(effect);
+    nextProposal.callbacks.add(onApplied);
+  }
+
+  /** Replicates the effects that {@link #proposeLazily} has kept back. */
+  void flushProposals() {
+    Proposal proposal = nextProposal;
+    nextProposal = null;
+    if (active && proposal != null) {
+      proposal.index = replica.propose(PartitionFormat.encodeEffects(proposal.effects));
+      proposals.add(proposal);
     }
   }
 
-  /** Applies the oldest proposal, which needs no decoding, and returns its effect. */
-  Effect applyProposal(long index) {
+  /** Applies the oldest proposal, which needs no decoding, with {@code applier}. */
+  void applyProposal(long index, Consumer<Effect> applier) {
     Proposal proposal = proposals.remove();
     checkInvariant(
         proposal.index == index,
@@ -83,9 +113,10 @@ final class Leadership {
         getPartitionId(),
         index,
         proposal.index);
-    state.apply(proposal.effect);
-    proposal.onApplied.run();
-    return proposal.effect;
+    for (int position = 0; position < proposal.effects.size(); position++) {
+      applier.accept(proposal.effects.get(position));
+      proposal.callbacks.get(position).run();
+    }
   }
 
   /**
@@ -122,6 +153,6 @@ final class Leadership {
   }
 
   static Promise<List<Unit>> awaitReleases(List<LockOwner> owners) {
-    return Promise.all(owners.stream().distinct().map(LockOwner::awaitRelease).toList());
+    return Promise.all(owners.stream().distinct().map(LockOwner::requestRelease).toList());
   }
 }

@@ -11,6 +11,7 @@ import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.OutcomeTable;
+import io.kindb.partition.state.PreparedContent;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
@@ -191,7 +192,7 @@ final class Participant {
       byte[] key = locks.get(index).key();
       if (intents.getHeldToken(key, request.age()) != 0) {
         LockOwner intent = intents.consumeIntent(key, request.age());
-        attempt.owner.awaitRelease().onValue(_ -> leadership.locks.release(intent));
+        attempt.owner.requestRelease().onValue(_ -> leadership.locks.release(intent));
         consumedIntents = consumedIntents == null ? KeyMap.createMap() : consumedIntents;
         consumedIntents.put(key, intent);
       }
@@ -242,8 +243,7 @@ final class Participant {
               request.tag().version(),
               timestamp,
               attempt.participantIds,
-              locks,
-              mutation));
+              PreparedContent.of(mutation, locks)));
     }
   }
 
@@ -253,6 +253,8 @@ final class Participant {
       voteNo(attempt, new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1));
       return;
     }
+    attempt.mayCommitLazily =
+        !attempt.pending.getMutation().startsCascade() && !PreparedBudget.isCounted(prepare);
     attempt.pending.publish(prepare.voteTimestamp());
     attempt.phase = Attempt.Phase.PREPARED;
     scheduleRecovery(attempt);
@@ -274,9 +276,14 @@ final class Participant {
   private void proposeOutcome(Attempt attempt, long commitTimestamp) {
     markDecided(attempt);
     leadership.context.runtime().getClock().observeTimestamp(commitTimestamp);
-    leadership.propose(
+    leadership.proposeLazily(
         new Effect.Resolve(attempt.id, commitTimestamp),
         () -> finishAttempt(attempt, commitTimestamp));
+    if (attempt.mayCommitLazily && commitTimestamp != PartitionRequest.Resolve.ABORT) {
+      attempt.owner.runWhenAwaited(leadership::flushProposals);
+    } else {
+      leadership.flushProposals();
+    }
   }
 
   private void finishAttempt(Attempt attempt, long commitTimestamp) {
@@ -309,10 +316,14 @@ final class Participant {
    * Takes over a transaction that an earlier leader prepared. Its gateway may have died with it.
    */
   private void inheritPrepared(Effect.Prepare prepare) {
-    var owner = new LockOwner(prepare.age(), prepare.locks());
+    var owner = new LockOwner(prepare.age(), prepare.content().readLocks());
     Attempt attempt =
         addAttempt(
-            prepare.id(), owner, prepare.mutation(), prepare.participantIds(), Network.NO_NODE);
+            prepare.id(),
+            owner,
+            prepare.content().readMutation(),
+            prepare.participantIds(),
+            Network.NO_NODE);
     leadership.locks.enqueue(owner, List.of());
     attempt.pending.publish(prepare.voteTimestamp());
     attempt.phase = Attempt.Phase.PREPARED;

@@ -12,6 +12,7 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Answers a partition's requests for one period of leadership. */
 public final class PartitionLeader {
@@ -56,9 +57,9 @@ public final class PartitionLeader {
     return response;
   }
 
-  /** Applies this leader's proposal at {@code index} and returns it. */
-  public Effect applyProposal(long index) {
-    return leadership.applyProposal(index);
+  /** Passes the effects of this leader's proposal at {@code index} to {@code applier}. */
+  public void applyProposal(long index, Consumer<Effect> applier) {
+    leadership.applyProposal(index, applier);
   }
 
   public void handleTick() {
@@ -68,6 +69,7 @@ public final class PartitionLeader {
     participant.handleTimeouts(Network.NO_NODE);
     sweeper.sweepIfDue();
     staleEntries.forgetIfDue();
+    leadership.flushProposals();
   }
 
   public StaleEntryQueue getStaleEntries() {

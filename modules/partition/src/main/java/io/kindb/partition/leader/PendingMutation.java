@@ -1,6 +1,8 @@
 package io.kindb.partition.leader;
 
 import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
@@ -13,7 +15,8 @@ final class PendingMutation {
   private final Leadership leadership;
   private final LockOwner owner;
   private final Mutation mutation;
-  private final Map<byte[], byte @Nullable []> rowsByKey = KeyMap.createMap();
+  private final Map<byte[], byte @Nullable []> rowsByKey = KeyMap.createLookupMap();
+  private boolean conditionsChecked;
   private long voteTimestamp;
 
   PendingMutation(Leadership leadership, LockOwner owner, Mutation mutation) {
@@ -40,6 +43,19 @@ final class PendingMutation {
     return value;
   }
 
+  /**
+   * Returns the stored value of a condition's row. Every row that a transaction writes has a
+   * condition, so only the rows that exist and may be written are kept.
+   */
+  byte @Nullable [] readConditionRow(Condition condition) {
+    conditionsChecked = true;
+    byte[] value = leadership.storage.get(condition.key());
+    if (value != null && condition.mode() != LockMode.KEY_SHARE) {
+      rowsByKey.put(condition.key(), value);
+    }
+    return value;
+  }
+
   /** Reads locked rows together, for later calls of {@link #readRow}. */
   void prefetchRows(List<byte[]> keys) {
     List<byte @Nullable []> values = leadership.storage.getAll(keys);
@@ -52,7 +68,8 @@ final class PendingMutation {
   void publish(long timestamp) {
     voteTimestamp = timestamp;
     for (Write write : mutation.writes()) {
-      if (write instanceof Write.PutRow || write instanceof Write.RemoveRow) {
+      if (!conditionsChecked
+          && (write instanceof Write.PutRow || write instanceof Write.RemoveRow)) {
         readRow(write.key());
       }
     }
@@ -66,7 +83,7 @@ final class PendingMutation {
       if (write instanceof Write.RemoveEntry) {
         leadership.recordEntryRemoval(write.key(), commitTimestamp);
       } else if (!(write instanceof Write.PutEntry)) {
-        byte[] previousValue = rowsByKey.get(write.key());
+        byte[] previousValue = rowsByKey.isEmpty() ? null : rowsByKey.get(write.key());
         if (previousValue != null) {
           leadership.history.recordRowChange(
               write.key(), previousValue, commitTimestamp, voteTimestamp);

@@ -66,7 +66,7 @@ final class PrepareEvaluator {
     if (leadership.state.findTombstone(condition.key()) != null) {
       return AbortReason.TOMBSTONE;
     }
-    byte[] storedValue = pending.readRow(condition.key());
+    byte[] storedValue = pending.readConditionRow(condition);
     if (!(condition instanceof Condition.RowLive live)) {
       return storedValue == null ? null : AbortReason.ROW_EXISTS;
     }

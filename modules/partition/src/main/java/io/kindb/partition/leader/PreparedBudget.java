@@ -3,10 +3,8 @@ package io.kindb.partition.leader;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionState;
-import io.kindb.partition.state.RowLock;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -73,6 +71,13 @@ public final class PreparedBudget {
         .forEach(this::removeShare);
   }
 
+  /**
+   * Returns whether {@code prepare} belongs to a transaction that is large enough to be counted.
+   */
+  static boolean isCounted(Effect.Prepare prepare) {
+    return computeCountedBytes(prepare) > 0;
+  }
+
   /** Returns whether the leader may propose {@code prepare}, and counts it if so. */
   boolean admitPrepare(PartitionState state, Effect.Prepare prepare, long nowMillis) {
     long sizeBytes = computeCountedBytes(prepare);
@@ -117,14 +122,8 @@ public final class PreparedBudget {
   }
 
   private static long computeCountedBytes(Effect.Prepare prepare) {
-    long sizeBytes = 0;
-    for (RowLock lock : prepare.locks()) {
-      sizeBytes += HEAP_BYTES_PER_KEY + lock.key().length;
-    }
-    for (Write write : prepare.mutation().writes()) {
-      sizeBytes += HEAP_BYTES_PER_KEY + write.key().length;
-      sizeBytes += write instanceof Write.PutRow put ? put.payload().length : 0;
-    }
+    long sizeBytes =
+        HEAP_BYTES_PER_KEY * prepare.content().getKeyCount() + prepare.content().getDataBytes();
     int participantCount = ParticipantLists.getParticipantCount(prepare.participantIds());
     return sizeBytes * participantCount < MIN_COUNTED_BYTES ? 0 : sizeBytes;
   }

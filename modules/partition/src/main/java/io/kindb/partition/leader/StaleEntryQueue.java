@@ -47,7 +47,7 @@ public final class StaleEntryQueue {
         && !forgetting
         && (count >= FORGET_COUNT || leadership.getMonotonicMillis() >= forgetDeadlineMillis)) {
       forgetting = true;
-      leadership.propose(
+      leadership.proposeLazily(
           new Effect.ForgetStaleEntries(count),
           () -> {
             forgetting = false;

@@ -5,6 +5,7 @@ import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One transaction, intent or batch of cascade steps in a {@link LockTable}. It waits until the
@@ -21,6 +22,12 @@ public final class LockOwner {
   boolean intent;
   boolean decided;
   int blockerCount;
+
+  /** The claims of {@code locks}, once they are enqueued. */
+  LockTable.Claim[] claims = LockTable.NO_CLAIMS;
+
+  private boolean awaited;
+  private @Nullable Runnable waitListener;
 
   public LockOwner(TransactionId age, List<RowLock> locks) {
     this.effectiveAge = age;
@@ -40,6 +47,26 @@ public final class LockOwner {
 
   public Promise<Unit> awaitRelease() {
     return released;
+  }
+
+  /** Like {@link #awaitRelease}, for a caller whose own work is delayed until then. */
+  public Promise<Unit> requestRelease() {
+    Runnable listener = waitListener;
+    waitListener = null;
+    awaited = true;
+    if (listener != null) {
+      listener.run();
+    }
+    return released;
+  }
+
+  /** Runs {@code listener} once, as soon as {@link #requestRelease} has been called. */
+  public void runWhenAwaited(Runnable listener) {
+    if (awaited) {
+      listener.run();
+    } else {
+      waitListener = listener;
+    }
   }
 
   public boolean isIntent() {

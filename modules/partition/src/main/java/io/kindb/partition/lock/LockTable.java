@@ -7,48 +7,58 @@ import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grants row locks in arrival order. A waiting owner's claims conflict with later requests just as
  * held locks do, so a stream of key-share locks cannot starve a delete.
  */
 public final class LockTable {
-  private record Claim(LockOwner owner, LockMode mode) {}
+  /** One lock of an owner, in a list with the other sharers or the other writers of its key. */
+  static final class Claim {
+    final LockOwner owner;
+    final RowLock lock;
+    @Nullable Claim older;
+    @Nullable Claim newer;
 
-  /** A hot parent has many key-share claims, which another key-share request never examines. */
-  private static final class KeyClaims {
-    final List<LockOwner> sharers = new ArrayList<>(2);
-    final List<Claim> writers = new ArrayList<>(2);
+    private Claim(LockOwner owner, RowLock lock) {
+      this.owner = owner;
+      this.lock = lock;
+    }
   }
 
-  private final Map<byte[], KeyClaims> claimsByKey = KeyMap.createMap();
+  static final Claim[] NO_CLAIMS = {};
+
+  // Each map holds the newest claim of a key. A hot parent has many key-share claims, which another
+  // key-share request never examines.
+  private final Map<byte[], Claim> sharersByKey = KeyMap.createLookupMap();
+  private final Map<byte[], Claim> writersByKey = KeyMap.createLookupMap();
 
   /** Returns the owners, holding or waiting, that conflict with {@code lock}. */
   public List<LockOwner> findConflicts(RowLock lock) {
-    KeyClaims claims = claimsByKey.isEmpty() ? null : claimsByKey.get(lock.key());
-    if (claims == null) {
+    Claim writer = writersByKey.isEmpty() ? null : writersByKey.get(lock.key());
+    Claim sharer =
+        !sharersByKey.isEmpty() && lock.mode().conflictsWith(LockMode.KEY_SHARE)
+            ? sharersByKey.get(lock.key())
+            : null;
+    if (writer == null && sharer == null) {
       return List.of();
     }
     var conflicts = new ArrayList<LockOwner>();
-    for (Claim claim : claims.writers) {
-      if (claim.mode.conflictsWith(lock.mode())) {
-        conflicts.add(claim.owner);
-      }
-    }
-    if (lock.mode().conflictsWith(LockMode.KEY_SHARE)) {
-      conflicts.addAll(claims.sharers);
-    }
+    collectConflicts(writer, lock.mode(), conflicts);
+    collectConflicts(sharer, lock.mode(), conflicts);
     return conflicts;
   }
 
   /** Adds the claims of {@code owner}, and grants them once all {@code blockers} are released. */
   public void enqueue(LockOwner owner, List<LockOwner> blockers) {
-    for (RowLock lock : owner.locks) {
-      KeyClaims claims = claimsByKey.computeIfAbsent(lock.key(), _ -> new KeyClaims());
-      if (lock.mode() == LockMode.KEY_SHARE) {
-        claims.sharers.add(owner);
-      } else {
-        claims.writers.add(new Claim(owner, lock.mode()));
+    owner.claims = new Claim[owner.locks.size()];
+    for (int index = 0; index < owner.claims.length; index++) {
+      var claim = new Claim(owner, owner.locks.get(index));
+      owner.claims[index] = claim;
+      claim.older = getClaims(claim.lock).put(claim.lock.key(), claim);
+      if (claim.older != null) {
+        claim.older.newer = claim;
       }
     }
     owner.blockerCount = blockers.size() + 1;
@@ -56,31 +66,44 @@ public final class LockTable {
       if (!blocker.canBeAwaitedBy(owner.effectiveAge)) {
         owner.effectiveAge = blocker.effectiveAge;
       }
-      blocker.released.onValue(_ -> removeBlocker(owner));
+      blocker.requestRelease().onValue(_ -> removeBlocker(owner));
     }
     removeBlocker(owner);
   }
 
   /** Removes the claims of a holding or waiting owner. */
   public void release(LockOwner owner) {
-    if (owner.released.isDone()) {
-      return;
+    for (Claim claim : owner.claims) {
+      removeClaim(claim);
     }
-    for (RowLock lock : owner.locks) {
-      KeyClaims claims = claimsByKey.get(lock.key());
-      if (claims == null) {
-        continue;
-      }
-      if (lock.mode() == LockMode.KEY_SHARE) {
-        claims.sharers.remove(owner);
-      } else {
-        claims.writers.removeIf(claim -> claim.owner == owner);
-      }
-      if (claims.sharers.isEmpty() && claims.writers.isEmpty()) {
-        claimsByKey.remove(lock.key());
-      }
-    }
+    owner.claims = NO_CLAIMS;
     owner.released.complete(Unit.VALUE);
+  }
+
+  private void removeClaim(Claim claim) {
+    if (claim.older != null) {
+      claim.older.newer = claim.newer;
+    }
+    if (claim.newer != null) {
+      claim.newer.older = claim.older;
+    } else if (claim.older != null) {
+      getClaims(claim.lock).put(claim.lock.key(), claim.older);
+    } else {
+      getClaims(claim.lock).remove(claim.lock.key());
+    }
+  }
+
+  private Map<byte[], Claim> getClaims(RowLock lock) {
+    return lock.mode() == LockMode.KEY_SHARE ? sharersByKey : writersByKey;
+  }
+
+  private static void collectConflicts(
+      @Nullable Claim newest, LockMode mode, List<LockOwner> conflicts) {
+    for (Claim claim = newest; claim != null; claim = claim.older) {
+      if (claim.lock.mode().conflictsWith(mode)) {
+        conflicts.add(claim.owner);
+      }
+    }
   }
 
   private static void removeBlocker(LockOwner owner) {

@@ -6,7 +6,7 @@ import io.kindb.runtime.Tag;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One log entry of a partition: the result of a request that the leader has evaluated. */
+/** A change in the log of a partition: the result of a request that the leader has evaluated. */
 public sealed interface Effect {
   /** Commits a transaction that has no other participant. */
   @Tag(1)
@@ -20,8 +20,7 @@ public sealed interface Effect {
       long catalogVersion,
       long voteTimestamp,
       int[] participantIds,
-      List<RowLock> locks,
-      Mutation mutation)
+      PreparedContent content)
       implements Effect {}
 
   /** Records an outcome, and applies it if the transaction is prepared. An abort is a no vote. */

@@ -1,15 +1,39 @@
 package io.kindb.partition.state;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import io.kindb.catalog.Keys;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import java.util.Arrays;
 import java.util.Map;
 
 /** Creates hash maps whose keys are byte arrays. */
 public final class KeyMap {
+  /** {@code Arrays.hashCode} maps consecutive big-endian numbers to few values. */
+  private static final Hash.Strategy<byte[]> STRATEGY =
+      new Hash.Strategy<>() {
+        @Override
+        public int hashCode(byte[] key) {
+          return Keys.computeHash(key);
+        }
+
+        @Override
+        public boolean equals(byte[] first, byte[] second) {
+          return Arrays.equals(first, second);
+        }
+      };
+
   private KeyMap() {}
+
+  /**
+   * Returns an empty map that compares keys by content, for lookups only: its order is arbitrary.
+   */
+  public static <V> Map<byte[], V> createLookupMap() {
+    return new Object2ObjectOpenCustomHashMap<>(4, STRATEGY);
+  }
 
   /** Returns an empty map that compares keys by content and iterates in insertion order. */
   public static <V> Map<byte[], V> createMap() {
-    return new Object2ObjectLinkedOpenCustomHashMap<>(4, ByteArrays.HASH_STRATEGY);
+    return new Object2ObjectLinkedOpenCustomHashMap<>(4, STRATEGY);
   }
 }

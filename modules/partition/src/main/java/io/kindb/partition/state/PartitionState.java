@@ -131,7 +131,7 @@ public final class PartitionState {
     int[] participantIds = OutcomeTable.NO_PARTICIPANTS;
     if (resolve.commitTimestamp() != PartitionRequest.Resolve.ABORT) {
       requireNonNull(prepare, "a transaction commits that is not prepared");
-      applyMutation(prepare.mutation(), resolve.commitTimestamp());
+      applyMutation(prepare.content().readMutation(), resolve.commitTimestamp());
       participantIds = prepare.participantIds();
     }
     outcomes.addOutcome(resolve.id(), resolve.commitTimestamp(), participantIds);

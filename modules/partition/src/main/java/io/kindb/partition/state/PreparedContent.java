@@ -1,0 +1,100 @@
+package io.kindb.partition.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.RecordCodec;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The mutation and the locks of a prepared transaction. A follower keeps them encoded, as one
+ * array, and decodes the mutation only to apply it. Otherwise the collector would copy a dozen
+ * objects per row of a large transaction while its other participants vote.
+ */
+public final class PreparedContent {
+  private record Decoded(Mutation mutation, List<RowLock> locks) {}
+
+  private static final Codec<Mutation> MUTATION_CODEC = RecordCodec.create(Mutation.class);
+  private static final Codec<Decoded> DECODED_CODEC = RecordCodec.create(Decoded.class);
+
+  /** A tag or a lock mode, and the lengths of a key and a payload. */
+  private static final int ENCODING_BYTES_PER_KEY = 4;
+
+  public static final Codec<PreparedContent> CODEC =
+      new Codec<>() {
+        @Override
+        public void write(ByteWriter writer, PreparedContent content) {
+          writer.writeVarInt(content.keyCount);
+          writer.writeVarInt(content.dataBytes);
+          int lengthOffset = writer.getSize();
+          writer.writeInt(0);
+          if (content.decoded != null) {
+            DECODED_CODEC.write(writer, content.decoded);
+          } else {
+            writer.writeRaw(requireNonNull(content.encoded));
+          }
+          Bytes.setInt(
+              writer.getBuffer(), lengthOffset, writer.getSize() - lengthOffset - Integer.BYTES);
+        }
+
+        @Override
+        public PreparedContent read(ByteReader reader) {
+          return new PreparedContent(
+              reader.readVarInt(), reader.readVarInt(), null, reader.readRaw(reader.readInt()));
+        }
+      };
+
+  private final int keyCount;
+  private final int dataBytes;
+  private final @Nullable Decoded decoded;
+  private final byte @Nullable [] encoded;
+
+  private PreparedContent(
+      int keyCount, int dataBytes, @Nullable Decoded decoded, byte @Nullable [] encoded) {
+    this.keyCount = keyCount;
+    this.dataBytes = dataBytes;
+    this.decoded = decoded;
+    this.encoded = encoded;
+  }
+
+  public static PreparedContent of(Mutation mutation, List<RowLock> locks) {
+    int dataBytes = 0;
+    for (RowLock lock : locks) {
+      dataBytes += lock.key().length;
+    }
+    for (Write write : mutation.writes()) {
+      dataBytes +=
+          write.key().length + (write instanceof Write.PutRow put ? put.payload().length : 0);
+    }
+    return new PreparedContent(
+        locks.size() + mutation.writes().size(), dataBytes, new Decoded(mutation, locks), null);
+  }
+
+  /** Returns the number of locks and writes. */
+  public int getKeyCount() {
+    return keyCount;
+  }
+
+  /** Returns the total length of the keys and payloads. */
+  public int getDataBytes() {
+    return dataBytes;
+  }
+
+  /** On a follower, each call decodes the mutation again. */
+  public Mutation readMutation() {
+    return decoded != null ? decoded.mutation : MUTATION_CODEC.decode(requireNonNull(encoded));
+  }
+
+  public List<RowLock> readLocks() {
+    return (decoded != null ? decoded : DECODED_CODEC.decode(requireNonNull(encoded))).locks;
+  }
+
+  int estimateEncodedBytes() {
+    return dataBytes + ENCODING_BYTES_PER_KEY * keyCount;
+  }
+}
