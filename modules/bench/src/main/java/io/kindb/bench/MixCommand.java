@@ -6,6 +6,11 @@ import io.kindb.bench.mix.MixReport;
 import io.kindb.bench.mix.RateSearch;
 import io.kindb.bench.mix.Verification;
 import io.kindb.bench.schema.Dataset;
+import io.kindb.bench.mix.Interval;
+import io.kindb.bench.mix.Traffic;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +45,13 @@ final class MixCommand extends BenchSubcommand {
 
   @Option(names = "--search", description = "Search for the sustained rate, starting at --rate.")
   boolean search;
+
+  @Option(
+      names = "--phases",
+      description =
+          "Instead of --duration: start a measurement at each line of standard input, without"
+              + " pausing the traffic, and stop at its end.")
+  boolean phases;
 
   @Mixin TrafficOptions trafficOptions = new TrafficOptions();
 
@@ -89,7 +101,7 @@ final class MixCommand extends BenchSubcommand {
         var failure = Verification.createFrom(initialRowCount, mix.getViolations());
         return new MixResult(mix.getDataset(), initialRowCount, List.of(), null, failure);
       }
-      List<MixReport> trials = search ? searchRate(mix) : List.of(runTrial(mix, rate));
+      List<MixReport> trials = search ? searchRate(mix) : phases ? runPhases(mix) : List.of(runTrial(mix, rate));
       printProgress("Comparing the database with the model");
       Verification verification = mix.verifyContents();
       MixReport sustained =
@@ -111,6 +123,18 @@ final class MixCommand extends BenchSubcommand {
       rateSearch.recordTrial(trials.getLast().meetsLimits());
     }
     return trials;
+  }
+
+  private List<MixReport> runPhases(Mix mix) throws SQLException, InterruptedException {
+    var intervals = new ArrayList<Interval>();
+    try (Traffic traffic = mix.startTraffic(rate)) {
+      Thread.sleep(trafficOptions.getWarmup());
+      printProgress("Waiting for the first phase");
+      new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
+          .lines()
+          .forEach(_ -> intervals.add(traffic.startInterval()));
+    }
+    return intervals.stream().map(Interval::createReport).toList();
   }
 
   private MixReport runTrial(Mix mix, double trialRate) throws SQLException, InterruptedException {
