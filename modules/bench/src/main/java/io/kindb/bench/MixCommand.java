@@ -1,13 +1,13 @@
 package io.kindb.bench;
 
 import io.kindb.bench.jdbc.Database;
+import io.kindb.bench.mix.Interval;
 import io.kindb.bench.mix.Mix;
 import io.kindb.bench.mix.MixReport;
 import io.kindb.bench.mix.RateSearch;
+import io.kindb.bench.mix.Traffic;
 import io.kindb.bench.mix.Verification;
 import io.kindb.bench.schema.Dataset;
-import io.kindb.bench.mix.Interval;
-import io.kindb.bench.mix.Traffic;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
@@ -101,7 +101,8 @@ final class MixCommand extends BenchSubcommand {
         var failure = Verification.createFrom(initialRowCount, mix.getViolations());
         return new MixResult(mix.getDataset(), initialRowCount, List.of(), null, failure);
       }
-      List<MixReport> trials = search ? searchRate(mix) : phases ? runPhases(mix) : List.of(runTrial(mix, rate));
+      List<MixReport> trials =
+          search ? searchRate(mix) : phases ? runPhases(mix) : List.of(runTrial(mix, rate));
       printProgress("Comparing the database with the model");
       Verification verification = mix.verifyContents();
       MixReport sustained =

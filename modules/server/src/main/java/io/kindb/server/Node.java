@@ -166,7 +166,7 @@ public final class Node implements AutoCloseable {
 
   private Promise<Unit> startControl(ReplicationNode opened) {
     replication = opened;
-    return control.start(opened, gateways, sql.getRowEvaluator());
+    return control.start(opened, gateways, sql.getRowEvaluator(), options.getBackfillBytes());
   }
 
   private StateMachine createStateMachine(Replica replica, byte @Nullable [] state) {

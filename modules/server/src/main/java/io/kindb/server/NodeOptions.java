@@ -24,4 +24,8 @@ public record NodeOptions(ControlOptions control, ReplicationOptions replication
   long getStatementBytes() {
     return heapBytes / 8;
   }
+
+  long getBackfillBytes() {
+    return heapBytes / 16;
+  }
 }

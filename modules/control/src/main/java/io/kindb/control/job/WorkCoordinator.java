@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one {@link Work} on all partitions. Each event loop of each node works through the
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * partitions go to their current leaders.
  */
 final class WorkCoordinator {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkCoordinator.class);
   private static final long FIRST_TASK_TIMEOUT_MILLIS = 12_000;
   private static final long MAX_TASK_TIMEOUT_MILLIS = 60_000;
   private static final long RETRY_DELAY_MILLIS = 100;
@@ -125,6 +128,8 @@ final class WorkCoordinator {
         .map(
             result -> {
               long nowMillis = gateway.loop().getMonotonicMillis();
+              LOGGER.debug(
+                  "{} on {} at {} took {} ms", work, worker, pace, nowMillis - startMillis);
               if (result.foregroundActive()) {
                 yieldUntilMillis = nowMillis + IDLE_MILLIS;
               }
@@ -149,6 +154,10 @@ final class WorkCoordinator {
   }
 
   private Promise<Unit> redistributeCursors(List<Cursor> cursors, long timeoutMillis) {
+    LOGGER.info(
+        "A task of {} was interrupted; its {} partitions go to their leaders",
+        work,
+        cursors.size());
     interrupted = true;
     return leadership
         .sleep(RETRY_DELAY_MILLIS)

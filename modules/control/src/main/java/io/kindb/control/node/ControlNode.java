@@ -164,9 +164,13 @@ public final class ControlNode {
    * Starts the node's duties. Completes when the node may accept clients.
    *
    * @param gateways one for each event loop, in their order
+   * @param backfillBytes the heap that the loops together may use for the buffers of a backfill
    */
   public Promise<Unit> start(
-      ReplicationNode replication, List<Gateway> gateways, RowEvaluator evaluator) {
+      ReplicationNode replication,
+      List<Gateway> gateways,
+      RowEvaluator evaluator,
+      long backfillBytes) {
     var watcher = new ImageWatcher(controlLoop, store, getClient(controlLoop));
     int nodeId = runtime.getNetwork().getLocalNodeId();
     for (Gateway gateway : gateways) {
@@ -178,7 +182,7 @@ public final class ControlNode {
       loop.execute(
           () -> {
             agent.start(gateways.size());
-            new ScanWorker(gateway, fetcher, evaluator).start();
+            new ScanWorker(gateway, fetcher, evaluator, backfillBytes / gateways.size()).start();
           });
     }
     controlLoop

@@ -30,14 +30,14 @@ import java.util.TreeSet;
  * scatters them over all partitions.
  */
 final class Backfiller implements PageProcessor {
-  /** The entries of the rows that were in {@code [startKey, endKey)}. */
-  private record ScannedRange(byte[] startKey, byte[] endKey, List<byte[]> entryKeys) {}
+  /** The rows of {@code [startKey, endKey)} yielded the buffer's page {@code pageIndex}. */
+  private record ScannedRange(byte[] startKey, byte[] endKey, int pageIndex) {}
 
   private final PartitionAccess access;
   private final TableSchema table;
   private final List<IndexSchema> indexes;
   private final List<ScannedRange> ranges = new ArrayList<>();
-  private long bufferedBytes;
+  private final EntryBuffer buffer = new EntryBuffer();
 
   Backfiller(PartitionAccess access, TableSchema table, List<Integer> indexIds) {
     this.access = access;
@@ -57,8 +57,7 @@ final class Backfiller implements PageProcessor {
                     new ScannedRange(
                         page.keys().getFirst(),
                         Bytes.computeSuccessor(page.keys().getLast()),
-                        entryKeys));
-                entryKeys.forEach(entryKey -> bufferedBytes += entryKey.length);
+                        buffer.addPage(entryKeys)));
               }
               return PartitionAccess.findNextCursor(page);
             });
@@ -66,20 +65,17 @@ final class Backfiller implements PageProcessor {
 
   @Override
   public boolean isBufferFull() {
-    return bufferedBytes >= access.getPace().bufferBytes();
+    return buffer.getSizeBytes() >= access.getBufferBytes();
   }
 
   @Override
   public Promise<Unit> flush() {
-    List<byte[]> entryKeys = ranges.stream().flatMap(range -> range.entryKeys().stream()).toList();
-    return access
-        .runInBatches(entryKeys, key -> key, this::writeEntries)
+    return Tasks.runForEach(
+            buffer.listRuns(),
+            PartitionAccess.REQUEST_CONCURRENCY,
+            run -> access.runInBatches(run.get(), key -> key, this::writeEntries))
         .then(
-            _ ->
-                Tasks.runForEach(
-                    ranges,
-                    access.computeConcurrency(ranges.size(), entryKeys.size()),
-                    this::recheckRange));
+            _ -> Tasks.runForEach(ranges, PartitionAccess.REQUEST_CONCURRENCY, this::recheckRange));
   }
 
   private List<byte[]> computeEntryKeys(Page page) {
@@ -124,11 +120,12 @@ final class Backfiller implements PageProcessor {
         .then(
             page -> {
               List<byte[]> currentKeys = computeEntryKeys(page);
-              if (Arrays.deepEquals(currentKeys.toArray(), range.entryKeys().toArray())) {
+              List<byte[]> writtenKeys = buffer.readPage(range.pageIndex());
+              if (Arrays.deepEquals(currentKeys.toArray(), writtenKeys.toArray())) {
                 return Promise.done();
               }
               var missingKeys = new TreeSet<>(Bytes.ORDER);
-              missingKeys.addAll(range.entryKeys());
+              missingKeys.addAll(writtenKeys);
               currentKeys.forEach(missingKeys::remove);
               return new EntryConfirmer(access, table).removeStaleEntries(List.copyOf(missingKeys));
             });

@@ -23,7 +23,6 @@ import io.kindb.txn.Gateway;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -37,18 +36,23 @@ final class PartitionAccess {
   /** The keys of one request. A partition's event loop handles that many in about a millisecond. */
   static final int PAGE_SIZE = 256;
 
-  static final int REQUEST_CONCURRENCY = 16;
+  static final int REQUEST_CONCURRENCY = 32;
   private static final int MAX_ATTEMPT_COUNT = 40;
   private static final long RETRY_DELAY_MILLIS = 25;
 
   private final Gateway gateway;
   private final FenceTag tag;
-  private final Pace pace;
+  private final RequestWindow window;
+  private final long bufferBytes;
   private final long initialRouterRequestCount;
   private long requestCount;
 
-  PartitionAccess(Gateway gateway, long catalogVersion, Pace pace) {
-    this.pace = pace;
+  /** The estimated size of the next page. It is small while the partitions hold few keys. */
+  private int lastPageSize = PAGE_SIZE;
+
+  PartitionAccess(Gateway gateway, long catalogVersion, RequestWindow window, long bufferBytes) {
+    this.window = window;
+    this.bufferBytes = bufferBytes;
     initialRouterRequestCount = gateway.router().getRequestCount();
     this.gateway = gateway;
     tag = FenceTag.forTransaction(catalogVersion);
@@ -65,42 +69,29 @@ final class PartitionAccess {
     return new Cursor(Keys.getPartitionId(startKey), startKey);
   }
 
-  /**
-   * Returns how many of {@code batchCount} batches, of {@code keyCount} keys in all, may run at
-   * once.
-   */
-  int computeConcurrency(int batchCount, int keyCount) {
-    return Math.max(1, pace.getKeysInProgress() * batchCount / Math.max(1, keyCount));
-  }
-
-  /** Runs {@code task} on key-ordered batches of one partition each, with few keys in progress. */
+  /** Runs {@code task} on key-ordered batches of one partition each. */
   <T> Promise<Unit> runInBatches(
       Collection<T> elements,
       Function<T, byte[]> keyGetter,
       Function<List<T>, Promise<Unit>> task) {
+    var sorted = new ArrayList<>(elements);
+    sorted.sort(Comparator.comparing(keyGetter, Bytes.ORDER));
     var batches = new ArrayList<List<T>>();
-    var openBatches = new HashMap<Integer, List<T>>();
-    for (T element : elements) {
-      List<T> batch = openBatches.get(Keys.getPartitionId(keyGetter.apply(element)));
-      if (batch == null || batch.size() == Math.min(PAGE_SIZE, pace.getKeysInProgress())) {
-        batch = new ArrayList<>();
-        batches.add(batch);
-        openBatches.put(Keys.getPartitionId(keyGetter.apply(element)), batch);
+    int batchPartitionId = -1;
+    for (T element : sorted) {
+      int partitionId = Keys.getPartitionId(keyGetter.apply(element));
+      if (partitionId != batchPartitionId || batches.getLast().size() == PAGE_SIZE) {
+        batches.add(new ArrayList<>());
+        batchPartitionId = partitionId;
       }
-      batch.add(element);
+      batches.getLast().add(element);
     }
-    int concurrency = computeConcurrency(batches.size(), elements.size());
-    return Tasks.runForEach(
-        batches,
-        concurrency,
-        batch -> {
-          batch.sort(Comparator.comparing(keyGetter, Bytes.ORDER));
-          return task.apply(batch);
-        });
+    return Tasks.runForEach(batches, REQUEST_CONCURRENCY, task);
   }
 
-  Pace getPace() {
-    return pace;
+  /** Returns how much a task may read before it writes. */
+  long getBufferBytes() {
+    return bufferBytes;
   }
 
   /** Returns how many requests the loop has sent for others since this object was created. */
@@ -116,7 +107,7 @@ final class PartitionAccess {
   Promise<Page> scanRows(byte[] startKey, byte[] endKey) {
     var request =
         new PartitionRequest.ScanRows(tag, ReadTime.LATEST, startKey, endKey, false, PAGE_SIZE);
-    return send(Keys.getPartitionId(startKey), request, Page.class);
+    return readPage(Keys.getPartitionId(startKey), request);
   }
 
   Promise<Page> scanEntries(int indexId, Cursor cursor) {
@@ -129,7 +120,7 @@ final class PartitionAccess {
     var request =
         new PartitionRequest.ScanEntries(
             tag, ReadTime.LATEST, startKey, Bytes.computePrefixEnd(prefix), false, PAGE_SIZE, 0);
-    return send(Keys.getPartitionId(prefix), request, Page.class);
+    return readPage(Keys.getPartitionId(prefix), request);
   }
 
   /** Reads {@code keys}, which are not empty and are in one partition. */
@@ -137,6 +128,7 @@ final class PartitionAccess {
     return send(
         Keys.getPartitionId(keys.getFirst()),
         new PartitionRequest.GetRows(tag, ReadTime.LATEST, keys),
+        keys.size(),
         Rows.class);
   }
 
@@ -148,6 +140,7 @@ final class PartitionAccess {
             send(
                     Keys.getPartitionId(batch.getFirst()),
                     new PartitionRequest.RemoveEntries(batch),
+                    batch.size(),
                     PartitionResponse.Done.class)
                 .map(_ -> Unit.VALUE));
   }
@@ -162,7 +155,9 @@ final class PartitionAccess {
     writes.forEach(request::addWrite);
     TransactionId age = gateway.committer().createTransactionId();
     return retry(
-        1, () -> gateway.committer().commit(request, age).map(PartitionAccess::interpretOutcome));
+        1,
+        writes.size(),
+        () -> gateway.committer().commit(request, age).map(PartitionAccess::interpretOutcome));
   }
 
   private static Optional<Boolean> interpretOutcome(CommitOutcome outcome) {
@@ -177,10 +172,20 @@ final class PartitionAccess {
     };
   }
 
+  private Promise<Page> readPage(int partitionId, PartitionRequest request) {
+    return send(partitionId, request, lastPageSize, Page.class)
+        .map(
+            page -> {
+              lastPageSize = page.keys().size();
+              return page;
+            });
+  }
+
   private <R extends PartitionResponse> Promise<R> send(
-      int partitionId, PartitionRequest request, Class<R> expectedType) {
+      int partitionId, PartitionRequest request, int keyCount, Class<R> expectedType) {
     return retry(
         1,
+        keyCount,
         () ->
             gateway
                 .router()
@@ -198,10 +203,11 @@ final class PartitionAccess {
   }
 
   /** Each attempt sends one request. */
-  private <T> Promise<T> retry(int attemptNumber, Supplier<Promise<Optional<T>>> attempt) {
+  private <T> Promise<T> retry(
+      int attemptNumber, int keyCount, Supplier<Promise<Optional<T>>> attempt) {
     requestCount++;
-    return attempt
-        .get()
+    return window
+        .submitRequest(keyCount, attempt)
         .then(
             result -> {
               if (result.isPresent()) {
@@ -214,7 +220,7 @@ final class PartitionAccess {
                   : gateway
                       .loop()
                       .sleep(RETRY_DELAY_MILLIS)
-                      .then(_ -> retry(attemptNumber + 1, attempt));
+                      .then(_ -> retry(attemptNumber + 1, keyCount, attempt));
             });
   }
 

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * key column, which tells a row that an earlier attempt copied from a duplicate key.
  */
 final class RowCopier implements PageProcessor {
+  /** Decoded rows are many small objects, and are sorted in one turn of the event loop. */
+  private static final int MAX_BUFFER_BYTES = 4 << 20;
+
   private final PartitionAccess access;
   private final TableSchema source;
   private final TableSchema target;
@@ -64,7 +67,7 @@ final class RowCopier implements PageProcessor {
 
   @Override
   public boolean isBufferFull() {
-    return bufferedBytes >= access.getPace().bufferBytes();
+    return bufferedBytes >= Math.min(MAX_BUFFER_BYTES, access.getBufferBytes());
   }
 
   @Override

@@ -25,17 +25,24 @@ public final class ScanWorker {
   /** Tolerates a client that only polls the job's progress. */
   private static final int IDLE_REQUEST_COUNT = 5;
 
-  /** The partitions that are read at once; when yielding, only while each has less than a page. */
-  private static final int READER_COUNT = 8;
+  /** The partitions that are read at once, as far as the {@link RequestWindow} allows. */
+  private static final int READER_COUNT = 16;
 
-  private static final long READ_DURATION_MILLIS = 1_000;
+  /** A backfill task then writes and rechecks what it has read, which takes a few times longer. */
+  private static final long READ_DURATION_MILLIS = 1_500;
+
   private static final long CATALOG_TIMEOUT_MILLIS = 2_000;
 
   private final Gateway gateway;
   private final ImageFetcher fetcher;
   private final RowEvaluator evaluator;
+  private final long maxBufferBytes;
+  private final RequestWindow window;
 
-  public ScanWorker(Gateway gateway, ImageFetcher fetcher, RowEvaluator evaluator) {
+  public ScanWorker(
+      Gateway gateway, ImageFetcher fetcher, RowEvaluator evaluator, long maxBufferBytes) {
+    this.maxBufferBytes = maxBufferBytes;
+    window = new RequestWindow(gateway.loop()::getMonotonicMillis);
     this.gateway = gateway;
     this.fetcher = fetcher;
     this.evaluator = evaluator;
@@ -47,7 +54,13 @@ public final class ScanWorker {
   }
 
   private Promise<ScanTask.Result> executeTask(ScanTask task) {
-    var access = new PartitionAccess(gateway, task.catalogVersion(), task.pace());
+    window.setYielding(task.pace().yielding());
+    var access =
+        new PartitionAccess(
+            gateway,
+            task.catalogVersion(),
+            window,
+            Math.min(maxBufferBytes, task.pace().bufferBytes()));
     return fetcher
         .waitForCatalog(gateway.loop(), task.catalogVersion(), CATALOG_TIMEOUT_MILLIS)
         .then(_ -> processCursors(createProcessor(task, access), task))
@@ -79,23 +92,15 @@ public final class ScanWorker {
             queue.isEmpty()
                 || processor.isBufferFull()
                 || gateway.loop().getMonotonicMillis() >= deadlineMillis;
-    boolean yielding = task.pace().yielding();
-    int readerCount = yielding && queue.getFirst().startKey().length > 0 ? 1 : READER_COUNT;
     var readers = new ArrayList<Promise<Unit>>();
-    for (int index = 0; index < readerCount; index++) {
-      readers.add(runReader(processor, queue, finished, index == 0 || !yielding));
+    for (int index = 0; index < READER_COUNT; index++) {
+      readers.add(runReader(processor, queue, finished));
     }
     return Promise.all(readers).then(_ -> processor.flush()).map(_ -> List.copyOf(queue));
   }
 
-  /**
-   * Processes pages one after another; without {@code readsFullPages}, up to the first full one.
-   */
   private static Promise<Unit> runReader(
-      PageProcessor processor,
-      Deque<Cursor> queue,
-      BooleanSupplier finished,
-      boolean readsFullPages) {
+      PageProcessor processor, Deque<Cursor> queue, BooleanSupplier finished) {
     return Promise.repeatWhile(
         () ->
             finished.getAsBoolean()
@@ -105,7 +110,7 @@ public final class ScanWorker {
                     .map(
                         next -> {
                           next.ifPresent(queue::addFirst);
-                          return readsFullPages || next.isEmpty();
+                          return true;
                         }));
   }
 

@@ -103,7 +103,7 @@ final class TestNode {
                           exception -> {
                             throw new AssertionError(exception);
                           });
-                  return control.start(replication, gateways, EVALUATOR);
+                  return control.start(replication, gateways, EVALUATOR, 4 << 20);
                 });
     ready.onValue(_ -> {});
   }

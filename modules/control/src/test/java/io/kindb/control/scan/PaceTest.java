@@ -11,7 +11,7 @@ class PaceTest {
     for (int task = 0; task < 3; task++) {
       pace = pace.computeNext(true, pace.bufferBytes() / 1_000);
     }
-    assertThat(pace.bufferBytes()).isBetween(2_990_000, 3_010_000);
+    assertThat(pace.bufferBytes()).isBetween(3_990_000, 4_010_000);
   }
 
   @Test
@@ -20,7 +20,7 @@ class PaceTest {
     for (int task = 0; task < 20; task++) {
       pace = pace.computeNext(false, 0);
     }
-    assertThat(pace).isEqualTo(new Pace(false, 4 << 20));
+    assertThat(pace).isEqualTo(new Pace(false, 32 << 20));
     assertThat(pace.computeNext(true, 0)).isEqualTo(Pace.INITIAL);
   }
 }
