@@ -56,7 +56,32 @@ It now requires that every running node is live and that they hold exactly three
 Two failures were the checker's. It never tried a read between a delete and the end of its cascade unless that read had
 already returned, and it doomed a row whose parent the same transaction went on to insert.
 
+## Review of the relaxed checks
+
+A reviewer that had written neither the system nor the checks (a model, like their authors) compared each relaxation with the invariants.
+
+| Relaxation | Verdict | Action |
+|---|---|---|
+| A read may take effect between a delete and the end of its cascade | Valid. It is the exception in I6, and a read that begins after the acknowledgement is still rejected | Kept |
+| A blocker outside the subtree counts only at commit | Hid a fault: a delete and a committed RESTRICT reference both succeeded | Undone, and [fixed](block-history.md) |
+| A transaction may reference a key that it inserts later | Hid a fault: the child survived the delete of its parent, under a new row with the same key | Undone, and fixed |
+| A transaction's intermediate references need no parent at commit | No committed state was wrong, but the history had no serial order | Undone; the commit checks those parents |
+| A lost store may stay listed | Valid as documented, but the check also accepted one that still had a metadata vote | That is now refused. 3 of 150 seeds end with a lost store listed, none with a vote |
+| `RandomQueryTest` draws windows only over groups | Hid no wrong answer, since 54000 is the documented limit, but no window over ungrouped rows was drawn any more | Drawn again for joins of up to three items; 12 scripts pass |
+
+## Contended profiles
+
+The broad workload failed in about 1 of 3,500 seeds, too rarely to check a fix on one machine. Its blocks were 8% of the
+operations and ran without pauses, and a seed now also can have few rows, up to 50% blocks, pauses inside them, and a
+narrow set of actions. Half of the seeds under faults draw such a profile; the scenario `RACES` runs one without faults.
+
+| Step | Result |
+|---|---|
+| Few rows and many blocks, drawn uniformly | 4 failures in 420 seeds. Only 27% of the single writes changed a row, and many blocks were empty |
+| Draw a write up to 20 times, until the latest responses suggest that it applies | 56% change a row. Two new faults in about 1,300 seeds of half the length |
+| Derive each codec once, not at each start of a node | The JIT compiler had 35% of the samples of 100 seeds, and 24% of 250 afterwards; the lengths differ, so the gain is not isolated. The rest of the profile is flat |
+
 ## What the model still accepts
 
-A doomed row may appear among the children of any parent. A 40001 needs no cause. An error inside a transaction block is
-not checked against the state, only that the block has no effect.
+A doomed row may appear among the children of any parent. A 40001 needs no cause. Once a block has changed a row, its
+errors are not checked against the state, only that the block has no effect.

@@ -144,6 +144,40 @@ class CascadeRaceTest extends IntegrityTestBase {
   }
 
   @Test
+  void cycleBelowRootCompletes() {
+    startTracker(
+        CatalogBuilder.createTracker()
+            .addTable("epics", "workspace_id", "story_id")
+            .addTable("stories", "epic_id")
+            .addForeignKey("epics", "workspace_id", "workspaces", CASCADE)
+            .addForeignKey("epics", "story_id", "stories", CASCADE)
+            .addForeignKey("stories", "epic_id", "epics", CASCADE));
+    client.execute(insertRow("epics", 3, 2));
+    client.execute(insertRow("stories", 4, 3));
+    client.execute(setColumn("epics", 3, "story_id", 4));
+    client.execute(deleteRow("workspaces", 2));
+    assertThat(client.notices).isEmpty();
+    assertThat(selectAll("stories")).isEmpty();
+  }
+
+  @Test
+  void repeatedStepWaitsForTombstoneThatItCreated() {
+    startTracker();
+    cluster.cascadeGate.holdRequests(
+        request -> request instanceof ApplySteps steps && steps.depth() > 1);
+    Promise<Integer> delete = client.start(deleteRow("workspaces", 1));
+    cluster.simulation.runUntil(cluster.cascadeGate::hasHeldRequests);
+    PartitionRequest.Envelope step = cluster.cascadeGate.findRequest(ApplySteps.class);
+    var results =
+        (PartitionResponse.StepResults)
+            await(otherClient.gateway.router().send(step.partitionId(), step.request()));
+    assertThat(results.statuses()).containsExactly(PartitionResponse.StepStatus.PENDING);
+    releaseCascadeFor(delete);
+    assertThat(await(delete)).isEqualTo(1);
+    assertThat(selectAll("tasks")).isEmpty();
+  }
+
+  @Test
   void insertsStopExtendingDoomedChain() {
     startCluster(
         new CatalogBuilder()

@@ -188,9 +188,14 @@ public final class ClusterRun {
         pollUntil(this::isSettled, CASCADE_DEADLINE_MILLIS),
         "expected that every node is ready and every move completes; %s",
         fetchStatus());
+    if (fetchStatus() instanceof AdminResponse.Status status) {
+      statistics.addCount(
+          "lost store still listed",
+          status.nodes().stream().filter(node -> !node.state().equals("live")).count());
+    }
   }
 
-  /** A member without a process is a lost store, which stays listed until it is decommissioned. */
+  /** A lost store stays listed until it is decommissioned, but holds no replica and no vote. */
   private boolean isSettled() {
     if (!IntStream.range(0, cluster.getNodeCount())
         .allMatch(index -> cluster.isReady(index) || cluster.isRemoved(index))) {
@@ -204,7 +209,10 @@ public final class ClusterRun {
     return fetchStatus() instanceof AdminResponse.Status status
         && status.pendingMoveCount() == 0
         && status.nodes().stream()
-            .allMatch(node -> node.state().equals("live") || !readyNodeIds.contains(node.nodeId()))
+            .allMatch(
+                node ->
+                    node.state().equals("live")
+                        || !(readyNodeIds.contains(node.nodeId()) || node.metadataVoter()))
         && status.nodes().stream().mapToInt(NodeStatus::replicaCount).sum()
             == status.partitionCount() * SimulatedCluster.REPLICA_COUNT;
   }

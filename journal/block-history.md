@@ -1,0 +1,46 @@
+# Checking a transaction block at its commit
+
+## Problem
+
+A block takes no locks before its commit. Each statement is checked against the rows of its own time, and the commit
+checked only the net effect. In seed 5550649 of 4f7ec07, a block deleted a parent, another client added a RESTRICT child,
+and the block deleted that child. No orphan resulted, but a delete and a reference that restricts it had both committed.
+
+Three earlier fixes had each closed one case of this kind: a child that escaped by an UPDATE, a UNIQUE value that was taken
+and released, and a blocker that an expansion removed. The model had been relaxed to accept other cases.
+
+## The rule
+
+A block commits only if its writes are valid statement by statement on the rows that exist at its commit. The model
+therefore has no rules for transactions: it applies those of a single statement to each write.
+
+## Options
+
+| Option | Why not, or result |
+|---|---|
+| Run every statement's checks again at commit | One round trip for each statement, in every block. Not built |
+| Expand all pending cascades before any later write | Two deletes of large subtrees in one block would exceed the size limit. Not built |
+| Refuse a written child whose version is newer than the delete | Misses an old blocker whose ancestor was moved under the deleted row (`blockerMovedBelowDeleteIsNotDeleted`). Not built |
+| Derive from the buffer the statements during which each row had or referenced each key | Chosen. It needs no read, except for the parent of a reference that was set and released |
+
+The buffer is a log, so the ranges (`KeySpan`) cost nothing until the commit of a block with several writing statements.
+A reference's range must be covered by its parent's ranges, and two ranges of one UNIQUE key must not overlap.
+
+This needs exact statement numbers, or a block without any concurrent client would get 40001 on every retry. So an
+expansion now carries the number of the delete that it expands, and a delete that cascades in the buffer first expands the
+earlier cascades that reach the same tables.
+
+## What the first version missed
+
+Seeds of the scenario `RACES` ([simulation](simulation.md#contended-profiles)) found three more faults within 1,600 seeds.
+
+| Seeds | Fault |
+|---|---|
+| 3 read, of 4 in 300 | A cascaded row's RESTRICT reference did not refuse the delete of a UNIQUE key that the block itself had inserted: no lookup finds such a key once it is deleted. This needs no race |
+| 6 in about 1,300 | A block inserted a UNIQUE key, another client inserted it too, and a cascade of the block removed that row. Only released keys had been checked |
+| 1 in about 1,300 | A reference began between two of the block's own parents with that key. The check had looked only before the first |
+
+## Not checked
+
+A deferrable NO ACTION constraint is judged by the net effect even while it is immediate. The simulator draws no
+deferrable constraints, savepoints, key updates or statements on several rows; the differential test draws them without concurrency.
