@@ -51,6 +51,8 @@ final class CascadeLevel {
   private static final int PAGE_COST = 8;
 
   private static final int MAX_STEPS_PER_REQUEST = 512;
+  private static final int MIN_STEPS_PER_REQUEST = 64;
+  private static final long MIN_READ_LINGER_MILLIS = 50;
   private static final long RETRY_DELAY_MILLIS = 20;
 
   /**
@@ -131,7 +133,9 @@ final class CascadeLevel {
       }
       Promise<Integer> pageCost = unscannedTasks.getFirst().scanPage(SCANNED_STEPS_PER_TURN);
       if (!pageCost.isDone()) {
-        sendSteps();
+        // The first steps of a long range are not sent alone, to thousands of partitions.
+        boolean isDense = unsentCount >= MIN_STEPS_PER_REQUEST * unsentOutboxes.size();
+        scheduleSend(isDense ? 0 : Math.max(MIN_READ_LINGER_MILLIS, computeLingerMillis()));
         pageCost.onValue(this::scanPages);
         return;
       }
@@ -142,8 +146,7 @@ final class CascadeLevel {
       sendSteps();
     } else {
       lingering = unsentCount > 0;
-      long ageMillis = id.cascadeId.computeAgeMillis(gateway.clock().nextTimestamp());
-      scheduleSend(Math.clamp(ageMillis / AGE_PER_LINGER, 1, MAX_LINGER_MILLIS));
+      scheduleSend(computeLingerMillis());
     }
     refillWindow();
   }
@@ -154,6 +157,11 @@ final class CascadeLevel {
       unscannedTasks.remove().queued = false;
     }
     return !unscannedTasks.isEmpty();
+  }
+
+  private long computeLingerMillis() {
+    long ageMillis = id.cascadeId.computeAgeMillis(gateway.clock().nextTimestamp());
+    return Math.clamp(ageMillis / AGE_PER_LINGER, 1, MAX_LINGER_MILLIS);
   }
 
   private boolean shouldLinger() {
@@ -234,7 +242,7 @@ final class CascadeLevel {
                   : PartitionResponse.StepStatus.PENDING);
     }
     int index = 0;
-    for (Step step : steps) {
+    for (Step step : steps.decodeSteps()) {
       RangeProgress.Page page = pages.get(index);
       switch (statuses.get(index++)) {
         case DONE -> finishStep(page);

@@ -4,6 +4,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.partition.leader.EntryPage;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,10 +51,12 @@ final class RangeProgress {
   /** A local range with more entries is removed with range deletions. */
   private static final int MAX_POINT_REMOVAL_COUNT = 4_096;
 
+  private static final int MIN_READ_AHEAD_COUNT = 2_048;
+  private static final int READ_AHEAD_PAGE_SIZE = 4_096;
   private static final int REMOVAL_BATCH_SIZE = 32_768;
 
   /** Bounds the finished pages behind one whose step is slow. */
-  private static final int MAX_PAGE_COUNT = 512;
+  private static final int MAX_PAGE_COUNT = 128;
 
   final TombstoneTask task;
   final Tombstone.ChildRange childRange;
@@ -61,7 +64,7 @@ final class RangeProgress {
   private final boolean local;
   private final boolean createsTombstones;
   private final ArrayDeque<Page> pages = new ArrayDeque<>(1);
-  private @Nullable EntryPage firstPage;
+  private @Nullable Promise<EntryPage> nextPage;
   private byte @Nullable [] resumeKey;
   private long scannedCount;
   private boolean scanned;
@@ -76,7 +79,7 @@ final class RangeProgress {
       boolean createsTombstones) {
     this.task = task;
     this.childRange = childRange;
-    this.firstPage = firstPage.entryKeys().isEmpty() ? null : firstPage;
+    nextPage = firstPage.entryKeys().isEmpty() ? null : Promise.of(firstPage);
     this.createsTombstones = createsTombstones;
     removalStartKey = childRange.prefix();
     local =
@@ -100,11 +103,20 @@ final class RangeProgress {
     return resumeKey == null ? childRange.prefix() : resumeKey;
   }
 
-  /** Returns, once, the entries that were read when the row was deleted. */
-  @Nullable EntryPage takeFirstPage() {
-    EntryPage page = firstPage;
-    firstPage = null;
+  /** Returns, once, the read of the next page if it has been started. */
+  @Nullable Promise<EntryPage> takeNextPage() {
+    Promise<EntryPage> page = nextPage;
+    nextPage = null;
     return page;
+  }
+
+  /** Starts to read a long range's next page on a worker thread, while the loop sends steps. */
+  void readAhead() {
+    if (local && !scanned && scannedCount >= MIN_READ_AHEAD_COUNT && task.handle.isActive()) {
+      nextPage =
+          task.handle.scanEntriesInBackground(
+              getResumeKey(), Bytes.computePrefixEnd(childRange.prefix()), READ_AHEAD_PAGE_SIZE);
+    }
   }
 
   /** Records the entries that follow the previous page. The caller sends their steps. */

@@ -68,26 +68,25 @@ final class TombstoneTask {
 
   /**
    * Passes the next page to the level, unless it must be read later. Yields the cost of that, in
-   * steps. Never fails.
+   * steps. Only a storage error fails it.
    */
   Promise<Integer> scanPage(int limit) {
     if (isScanned()) {
       return Promise.of(0);
     }
     RangeProgress range = unscannedRanges.getFirst();
-    EntryPage firstPage = range.takeFirstPage();
-    if (firstPage != null) {
-      return Promise.of(addPage(range, firstPage));
-    }
     if (range.hasTooManyPages()) {
       return delayRetry();
+    }
+    Promise<EntryPage> nextPage = range.takeNextPage();
+    if (nextPage != null) {
+      return nextPage.map(page -> addPage(range, page));
     }
     byte[] endKey = Bytes.computePrefixEnd(range.childRange.prefix());
     if (!range.isLocal()) {
       return scanRemotePage(range, endKey, limit);
     }
-    List<byte[]> entryKeys = handle.scanEntries(range.getResumeKey(), endKey, limit);
-    return Promise.of(addPage(range, new EntryPage(entryKeys, entryKeys.size() == limit)));
+    return Promise.of(addPage(range, handle.scanEntries(range.getResumeKey(), endKey, limit)));
   }
 
   void finishRange() {
@@ -139,7 +138,9 @@ final class TombstoneTask {
     if (!entries.hasMore()) {
       unscannedRanges.remove();
     }
-    level.queueSteps(range.addPage(entries), entries.entryKeys());
+    RangeProgress.Page page = range.addPage(entries);
+    range.readAhead();
+    level.queueSteps(page, entries.entryKeys());
     if (entries.hasMore() && shouldPostpone(range)) {
       postponedRanges.add(unscannedRanges.remove());
       resumeIfOnlyPostponed();

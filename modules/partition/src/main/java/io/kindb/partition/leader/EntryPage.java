@@ -1,5 +1,7 @@
 package io.kindb.partition.leader;
 
+import io.kindb.storage.StorageReader;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -9,4 +11,10 @@ import java.util.List;
  */
 public record EntryPage(List<byte[]> entryKeys, boolean hasMore) {
   public static final EntryPage UNREAD = new EntryPage(List.of(), true);
+
+  static EntryPage read(StorageReader storage, byte[] startKey, byte[] endKey, int limit) {
+    var keys = new ArrayList<byte[]>();
+    storage.scan(startKey, endKey, false, (key, _) -> keys.add(key) && keys.size() < limit);
+    return new EntryPage(keys, keys.size() == limit);
+  }
 }

@@ -147,9 +147,7 @@ final class Leadership {
 
   /** Returns up to {@code limit} stored keys of {@code [startKey, endKey)}. */
   List<byte[]> scanKeys(byte[] startKey, byte[] endKey, int limit) {
-    var keys = new ArrayList<byte[]>();
-    storage.scan(startKey, endKey, false, (key, _) -> keys.add(key) && keys.size() < limit);
-    return keys;
+    return EntryPage.read(storage, startKey, endKey, limit).entryKeys();
   }
 
   static Promise<List<Unit>> awaitReleases(List<LockOwner> owners) {

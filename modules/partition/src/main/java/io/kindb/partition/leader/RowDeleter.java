@@ -103,8 +103,9 @@ record RowDeleter(
       return EntryPage.UNREAD;
     }
     int limit = depth == 0 ? 1 : FIRST_PAGE_SIZE;
-    List<byte[]> entryKeys = leadership.scanKeys(prefix, Bytes.computePrefixEnd(prefix), limit);
-    return entryKeys.isEmpty() ? null : new EntryPage(entryKeys, entryKeys.size() == limit);
+    EntryPage page =
+        EntryPage.read(leadership.storage, prefix, Bytes.computePrefixEnd(prefix), limit);
+    return page.entryKeys().isEmpty() ? null : page;
   }
 
   private static byte[] encodePrimaryKey(TableSchema table, Row row) {

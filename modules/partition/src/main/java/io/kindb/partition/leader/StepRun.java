@@ -26,7 +26,7 @@ final class StepRun {
   StepRun(PartitionRequest.ApplySteps request, Schema schema) {
     this.request = request;
     this.schema = schema;
-    steps = request.steps().iterator();
+    steps = request.steps().decodeSteps().iterator();
     unfinishedCount = request.steps().count();
     statuses = new PartitionResponse.StepStatus[unfinishedCount];
     Arrays.fill(statuses, PartitionResponse.StepStatus.PENDING);

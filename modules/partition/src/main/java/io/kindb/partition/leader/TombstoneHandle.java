@@ -15,7 +15,10 @@ public interface TombstoneHandle {
   List<EntryPage> takeFirstPages();
 
   /** Returns up to {@code limit} entries of {@code [startKey, endKey)} in this partition. */
-  List<byte[]> scanEntries(byte[] startKey, byte[] endKey, int limit);
+  EntryPage scanEntries(byte[] startKey, byte[] endKey, int limit);
+
+  /** Reads as {@link #scanEntries} does, on a worker thread. */
+  Promise<EntryPage> scanEntriesInBackground(byte[] startKey, byte[] endKey, int limit);
 
   /** Yields true if the node led the partition at some time after the call. */
   Promise<Boolean> confirmLeadership();

@@ -10,15 +10,19 @@ import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Hands the leader's tombstones to the cascade driver, and follows their progress. */
 final class TombstoneTracker {
   private final Leadership leadership;
   private final CleanupWriter cleanup;
   private final Map<byte[], ActiveTombstone> tombstonesByRowKey = KeyMap.createMap();
+  private final Set<ActiveTombstone> runningRoots = new LinkedHashSet<>();
 
   TombstoneTracker(Leadership leadership, CleanupWriter cleanup) {
     this.cleanup = cleanup;
@@ -29,6 +33,9 @@ final class TombstoneTracker {
   void startTombstone(Tombstone tombstone) {
     var active = new ActiveTombstone(tombstone);
     tombstonesByRowKey.put(tombstone.rowKey(), active);
+    if (tombstone.depth() == 0) {
+      runningRoots.add(active);
+    }
     leadership.context.cascadeExecutor().driveTombstone(active);
   }
 
@@ -69,8 +76,7 @@ final class TombstoneTracker {
   Promise<PartitionResponse> listRunningRoots() {
     return leadership.confirmResponse(
         new PartitionResponse.Tombstones(
-            tombstonesByRowKey.values().stream()
-                .filter(active -> active.tombstone.depth() == 0 && !active.childrenDone.isDone())
+            runningRoots.stream()
                 .map(
                     active ->
                         new PartitionResponse.TombstoneStatus(active.tombstone, active.rowCount))
@@ -130,8 +136,18 @@ final class TombstoneTracker {
     }
 
     @Override
-    public List<byte[]> scanEntries(byte[] startKey, byte[] endKey, int limit) {
-      return leadership.scanKeys(startKey, endKey, limit);
+    public EntryPage scanEntries(byte[] startKey, byte[] endKey, int limit) {
+      return EntryPage.read(leadership.storage, startKey, endKey, limit);
+    }
+
+    @Override
+    public Promise<EntryPage> scanEntriesInBackground(byte[] startKey, byte[] endKey, int limit) {
+      StorageSnapshot snapshot = leadership.storage.createSnapshot();
+      return leadership
+          .context
+          .loop()
+          .executeBlocking(() -> EntryPage.read(snapshot, startKey, endKey, limit))
+          .andFinally(snapshot::close);
     }
 
     @Override
@@ -158,6 +174,9 @@ final class TombstoneTracker {
 
     @Override
     public void finishTombstone() {
+      if (tombstone.depth() == 0) {
+        runningRoots.remove(this);
+      }
       cleanup.addTombstone(tombstone);
       // A client is likely to insert again only the key that it has deleted itself.
       (tombstone.depth() == 0 ? cleanup.flushNow() : cleanup.flushLater())

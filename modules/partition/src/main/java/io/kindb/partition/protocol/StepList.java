@@ -8,7 +8,7 @@ import java.util.Iterator;
  * Steps in one array, about 20 bytes each. Sender and receiver queue them in this form, so a large
  * window adds no objects for the garbage collector to copy.
  */
-public record StepList(int count, byte[] encodedSteps) implements Iterable<Step> {
+public record StepList(int count, byte[] encodedSteps) {
   /** Collects the steps of one list. */
   public static final class Builder {
     private final ByteWriter writer = new ByteWriter();
@@ -26,8 +26,12 @@ public record StepList(int count, byte[] encodedSteps) implements Iterable<Step>
     }
   }
 
-  @Override
-  public Iterator<Step> iterator() {
+  /** Returns the steps, each decoded when it is reached. */
+  public Iterable<Step> decodeSteps() {
+    return this::createIterator;
+  }
+
+  private Iterator<Step> createIterator() {
     var reader = new ByteReader(encodedSteps);
     return new Iterator<>() {
       @Override

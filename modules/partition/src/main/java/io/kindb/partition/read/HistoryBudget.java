@@ -6,11 +6,10 @@ import java.util.ArrayDeque;
  * Bounds the age and the total size of the before-images of one event loop, evicting the oldest.
  */
 public final class HistoryBudget {
-  private record Retained(VersionHistory history, Change change, long tick) {}
-
+  /** The size of a decoded change, apart from its key and value. */
   private static final int OVERHEAD_BYTES = 160;
 
-  private final ArrayDeque<Retained> queue = new ArrayDeque<>();
+  private final ArrayDeque<ChangeGroup> queue = new ArrayDeque<>();
   private final long capacityBytes;
   private final long retentionTicks;
   private long usedBytes;
@@ -33,21 +32,24 @@ public final class HistoryBudget {
     return tick / retentionTicks;
   }
 
-  void retain(VersionHistory history, Change change) {
-    queue.add(new Retained(history, change, tick));
-    usedBytes += computeSizeBytes(change);
+  ChangeGroup createGroup(
+      VersionHistory history, long commitTimestamp, long maxTimestamp, int firstSizeBytes) {
+    queue.add(new ChangeGroup(history, commitTimestamp, maxTimestamp, tick, firstSizeBytes));
+    return queue.getLast();
+  }
+
+  /** Accounts for a change of {@code sizeBytes} that was added to {@code group}. */
+  void retain(ChangeGroup group, int sizeBytes) {
+    group.sizeBytes += OVERHEAD_BYTES + sizeBytes;
+    usedBytes += OVERHEAD_BYTES + sizeBytes;
     while (usedBytes > capacityBytes) {
       evictOldest();
     }
   }
 
   private void evictOldest() {
-    Retained oldest = queue.remove();
-    usedBytes -= computeSizeBytes(oldest.change);
-    oldest.history.evict(oldest.change);
-  }
-
-  private static int computeSizeBytes(Change change) {
-    return OVERHEAD_BYTES + change.key.length + change.previousValue.length;
+    ChangeGroup oldest = queue.remove();
+    usedBytes -= oldest.sizeBytes;
+    oldest.history.evict(oldest);
   }
 }

@@ -1,12 +1,14 @@
 package io.kindb.partition.read;
 
 import io.kindb.runtime.Bytes;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recent changes of one partition, as seen by its leader. Together with storage they give the
@@ -22,6 +24,10 @@ public final class VersionHistory {
   private final HistoryBudget budget;
   private final TreeMap<byte[], Change> newestChanges = new TreeMap<>(Bytes.ORDER);
 
+  /** The changes that {@link #newestChanges} lacks, in the order in which they were recorded. */
+  private final ArrayDeque<ChangeGroup> encodedGroups = new ArrayDeque<>(2);
+
+  private @Nullable ChangeGroup newestGroup;
   private final InsertVotes insertVotes = new InsertVotes();
   private final Map<Integer, Long> bulkRemovalTimestampsByRelationId = new HashMap<>();
   private long oldestReadableTimestamp;
@@ -58,14 +64,16 @@ public final class VersionHistory {
 
   public void recordRowChange(
       byte[] key, byte[] previousValue, long commitTimestamp, long voteTimestamp) {
-    var change = new Change(key, previousValue, commitTimestamp, voteTimestamp);
-    Change older = newestChanges.put(key, change);
-    if (older != null) {
-      change.older = older;
-      older.newer = change;
-    }
     newestTimestamp = Math.max(newestTimestamp, commitTimestamp);
-    budget.retain(this, change);
+    int sizeBytes = key.length + previousValue.length;
+    ChangeGroup group = encodedGroups.peekLast();
+    if (group == null || group != newestGroup || group.commitTimestamp != commitTimestamp) {
+      group = budget.createGroup(this, commitTimestamp, newestTimestamp, sizeBytes);
+      encodedGroups.add(group);
+      newestGroup = group;
+    }
+    group.addChange(key, previousValue, voteTimestamp);
+    budget.retain(group, sizeBytes);
   }
 
   /** {@code timestamp} must follow the change of the row that held the entry. */
@@ -96,6 +104,9 @@ public final class VersionHistory {
    * Returns the newest change of each key; the map may omit those at or before {@code timestamp}.
    */
   NavigableMap<byte[], Change> getChangesAfter(long timestamp) {
+    while (!encodedGroups.isEmpty() && encodedGroups.getLast().maxTimestamp > timestamp) {
+      encodedGroups.removeLast().decodeChanges().forEach(this::indexChange);
+    }
     return timestamp >= newestTimestamp ? SnapshotView.NO_CHANGES : newestChanges;
   }
 
@@ -114,13 +125,44 @@ public final class VersionHistory {
     return copy;
   }
 
-  /** Forgets {@code change}, which is the oldest one of its key. */
-  void evict(Change change) {
-    oldestReadableTimestamp = Math.max(oldestReadableTimestamp, change.commitTimestamp);
+  /** Forgets {@code group}, which is the oldest one. */
+  void evict(ChangeGroup group) {
+    oldestReadableTimestamp = Math.max(oldestReadableTimestamp, group.commitTimestamp);
+    if (group == newestGroup) {
+      newestGroup = null;
+    }
+    if (!group.isDecoded()) {
+      encodedGroups.removeFirst();
+    }
+    for (Change change : group.getDecodedChanges()) {
+      if (change.older != null) {
+        change.older.newer = change.newer;
+      }
+      if (change.newer != null) {
+        change.newer.older = change.older;
+      } else if (change.older != null) {
+        newestChanges.put(change.key, change.older);
+      } else {
+        newestChanges.remove(change.key);
+      }
+    }
+  }
+
+  /** Groups are decoded newest first, so {@code change} may precede others of its key. */
+  private void indexChange(Change change) {
+    Change older = newestChanges.get(change.key);
+    while (older != null && older.commitTimestamp > change.commitTimestamp) {
+      change.newer = older;
+      older = older.older;
+    }
+    change.older = older;
+    if (older != null) {
+      older.newer = change;
+    }
     if (change.newer == null) {
-      newestChanges.remove(change.key);
+      newestChanges.put(change.key, change);
     } else {
-      change.newer.older = null;
+      change.newer.older = change;
     }
   }
 }

@@ -79,7 +79,7 @@ final class RarePathCounter implements CallObserver {
   private void observeSteps(
       int partitionId, StepRoute route, PartitionRequest.ApplySteps request, Promise<?> response) {
     var keys = new ArrayList<StepKey>();
-    for (Step step : request.steps()) {
+    for (Step step : request.steps().decodeSteps()) {
       keys.add(
           new StepKey(
               request.cascadeId(),
