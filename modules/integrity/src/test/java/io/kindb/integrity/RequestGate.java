@@ -2,15 +2,18 @@ package io.kindb.integrity;
 
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Records a gateway's requests, and holds back chosen ones to script an interleaving. */
 final class RequestGate {
@@ -61,8 +64,35 @@ final class RequestGate {
     return overrideMethod(EventLoop.class, loop, "getMessenger", _ -> messenger);
   }
 
-  private Promise<PartitionResponse> call(EventLoop loop, Object[] arguments) {
-    var envelope = (PartitionRequest.Envelope) arguments[3];
+  private Promise<?> call(EventLoop loop, Object[] arguments) {
+    return arguments[3] instanceof ReadBatch batch
+        ? callBatch(loop, arguments, batch)
+        : callAlone(loop, arguments, (PartitionRequest.Envelope) arguments[3]);
+  }
+
+  /** A batch with a read that is to be held gets no answers, so its reads are sent again alone. */
+  private Promise<ReadBatch.Answers> callBatch(
+      EventLoop loop, Object[] arguments, ReadBatch batch) {
+    List<PartitionRequest.Envelope> envelopes =
+        batch.items().stream()
+            .map(item -> new PartitionRequest.Envelope(item.partitionId(), item.request()))
+            .toList();
+    if (envelopes.stream().anyMatch(isHeld)) {
+      return Promise.of(new ReadBatch.Answers(1, Collections.nCopies(envelopes.size(), null)));
+    }
+    return loop.getMessenger()
+        .call(ReadBatch.SERVICE, (int) arguments[1], (int) arguments[2], batch, (long) arguments[4])
+        .map(
+            answers -> {
+              IntStream.range(0, envelopes.size())
+                  .filter(index -> answers.responses().get(index) != null)
+                  .forEach(index -> sentRequests.add(envelopes.get(index)));
+              return answers;
+            });
+  }
+
+  private Promise<PartitionResponse> callAlone(
+      EventLoop loop, Object[] arguments, PartitionRequest.Envelope envelope) {
     var response = new Promise<PartitionResponse>();
     Runnable call =
         () ->

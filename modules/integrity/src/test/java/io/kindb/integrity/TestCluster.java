@@ -3,6 +3,7 @@ package io.kindb.integrity;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.integrity.cascade.CascadeDriver;
+import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -66,10 +67,12 @@ final class TestCluster {
   void startNode(int nodeId) {
     SimulatedProcess process = startProcess(getNode(nodeId), nodeId);
     EventLoop loop = process.getEventLoop(0);
-    Gateway gateway = Gateway.create(cascadeGate.wrapLoop(loop), process, new FixedView(schemas));
+    var followedTerms = new FollowedTerms();
+    Gateway gateway =
+        Gateway.create(cascadeGate.wrapLoop(loop), process, new FixedView(schemas), followedTerms);
     var services =
         new PartitionHost.Services(
-            _ -> {}, new ParticipantRecovery(gateway), new CascadeDriver(gateway));
+            _ -> {}, new ParticipantRecovery(gateway), new CascadeDriver(gateway), followedTerms);
     var host =
         new PartitionHost(
             process, loop, schemas, services, new PartitionHost.MemoryLimits(64 << 20, 64 << 20));
@@ -100,7 +103,9 @@ final class TestCluster {
     view.requestRefresh();
     var gate = new RequestGate();
     return new TestClient(
-        simulation, Gateway.create(gate.wrapLoop(process.getEventLoop(0)), process, view), gate);
+        simulation,
+        Gateway.create(gate.wrapLoop(process.getEventLoop(0)), process, view, new FollowedTerms()),
+        gate);
   }
 
   /** Installs the next catalog version on the partitions and retires its predecessor. */

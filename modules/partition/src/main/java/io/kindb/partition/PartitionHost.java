@@ -1,6 +1,7 @@
 package io.kindb.partition;
 
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.partition.leader.BatchReader;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.LoopContext;
 import io.kindb.partition.leader.OutcomeHorizon;
@@ -12,6 +13,7 @@ import io.kindb.partition.leader.StepScheduler;
 import io.kindb.partition.leader.TransactionResolver;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.read.HistoryBudget;
@@ -40,11 +42,13 @@ public final class PartitionHost implements StateMachine.Factory {
    * The work that partitions hand to the layers above them.
    *
    * @param catalogRefresher asks the node to fetch the given catalog version
+   * @param followedTerms tells the node's gateways which leaders they can confirm
    */
   public record Services(
       LongConsumer catalogRefresher,
       TransactionResolver resolver,
-      CascadeExecutor cascadeExecutor) {}
+      CascadeExecutor cascadeExecutor,
+      FollowedTerms followedTerms) {}
 
   /**
    * One loop's shares of the heap.
@@ -64,6 +68,7 @@ public final class PartitionHost implements StateMachine.Factory {
   private static final int STALE_ENTRY_BYTES = 80;
 
   private final LoopContext context;
+  private final FollowedTerms followedTerms;
   private final long startTimestamp;
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
 
@@ -94,7 +99,13 @@ public final class PartitionHost implements StateMachine.Factory {
             new OutcomeHorizon(),
             new LongAdder());
     startTimestamp = runtime.getClock().nextTimestamp();
+    followedTerms = services.followedTerms;
+    int loopCount = runtime.getEventLoops().size();
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
+    loop.getMessenger()
+        .serve(
+            ReadBatch.SERVICE,
+            (nodeId, batch) -> BatchReader.answerBatch(nodeId, batch, loopCount, this::findLeader));
     loop.getMessenger()
         .addDisconnectListener(nodeId -> visitLeaders(leader -> leader.handleNodeLoss(nodeId)));
     loop.schedule(TICK_MILLIS, this::handleTick);
@@ -134,6 +145,10 @@ public final class PartitionHost implements StateMachine.Factory {
     return context;
   }
 
+  FollowedTerms getFollowedTerms() {
+    return followedTerms;
+  }
+
   long getStartTimestamp() {
     return startTimestamp;
   }
@@ -163,6 +178,11 @@ public final class PartitionHost implements StateMachine.Factory {
               replica == null ? Network.NO_NODE : replica.getLeaderNodeId()));
     }
     return leader.handleRequest(sourceNodeId, request);
+  }
+
+  private @Nullable PartitionLeader findLeader(int partitionId) {
+    PartitionReplica replica = replicasById.get(partitionId);
+    return replica == null ? null : replica.findLeader();
   }
 
   /** Returns null unless {@code request} is about a pin, which needs no replica. */

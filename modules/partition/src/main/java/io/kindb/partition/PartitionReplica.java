@@ -86,6 +86,11 @@ final class PartitionReplica implements StateMachine {
   }
 
   @Override
+  public void onFollowedTermChanged(long term) {
+    host.getFollowedTerms().setTerm(replica.getGroupId(), term);
+  }
+
+  @Override
   public void close() {
     onLeadershipLost();
     preparedBudget.removeReplica(state);

@@ -57,7 +57,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
             process,
             getEventLoop(),
             schemas,
-            new PartitionHost.Services(_ -> {}, this, this),
+            new PartitionHost.Services(_ -> {}, this, this, new FollowedTerms()),
             new PartitionHost.MemoryLimits(1 << 20, 1 << 20));
     machine = host.createStateMachine(this, null);
     machine.onLeadershipGained();
@@ -172,6 +172,11 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   public long propose(byte[] command) {
     unappliedCommands.add(command);
     return appliedIndex + unappliedCommands.size();
+  }
+
+  @Override
+  public boolean formsMajorityWith(int nodeId, long term) {
+    return false;
   }
 
   @Override

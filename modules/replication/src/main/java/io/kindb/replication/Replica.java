@@ -32,4 +32,10 @@ public interface Replica {
    * groups.
    */
   Promise<Boolean> confirmLeadership();
+
+  /**
+   * Returns whether this replica leads in {@code term}, and is a majority of the voters together
+   * with the one on {@code nodeId}. That voter's following of {@code term} is then a confirmation.
+   */
+  boolean formsMajorityWith(int nodeId, long term);
 }

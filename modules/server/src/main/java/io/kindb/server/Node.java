@@ -3,6 +3,7 @@ package io.kindb.server;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
 import io.kindb.integrity.cascade.CascadeDriver;
+import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.Replica;
@@ -64,13 +65,15 @@ public final class Node implements AutoCloseable {
     control = new ControlNode(runtime, options.control(), schemas);
     control.getRemoval().onValue(_ -> exit.complete(new Exit.Removed()));
     sql = new SqlLayer(runtime, options, schemas, control);
+    var followedTerms = new FollowedTerms();
     for (EventLoop loop : runtime.getEventLoops()) {
-      Gateway gateway = Gateway.create(loop, runtime, control.getClusterView());
+      Gateway gateway = Gateway.create(loop, runtime, control.getClusterView(), followedTerms);
       var services =
           new PartitionHost.Services(
               control::requestCatalog,
               new ParticipantRecovery(gateway),
-              new CascadeDriver(gateway));
+              new CascadeDriver(gateway),
+              followedTerms);
       gateways.add(gateway);
       partitionHosts.add(
           new PartitionHost(

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One event loop's access to the store. Not thread-safe. Each group's writes are collected in a
  * batch that may be submitted at any time; reads always see the session's earlier writes. A session
- * may cache what it gets, so it must not get a key again that another session has written.
+ * may cache what it reads, so it must not read a key again that another session has written.
  */
 public interface StorageSession extends StorageReader {
   /** Gets many keys that are unlikely to be read again. It is fastest if they are adjacent. */

@@ -1,6 +1,7 @@
 package io.kindb.txn;
 
 import io.kindb.catalog.Schema;
+import io.kindb.partition.FollowedTerms;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Network;
@@ -14,8 +15,9 @@ public record Gateway(
     ClusterView cluster,
     PartitionRouter router,
     Committer committer) {
-  public static Gateway create(EventLoop loop, NodeRuntime runtime, ClusterView cluster) {
-    var router = new PartitionRouter(loop, cluster);
+  public static Gateway create(
+      EventLoop loop, NodeRuntime runtime, ClusterView cluster, FollowedTerms followedTerms) {
+    var router = new PartitionRouter(loop, cluster, followedTerms);
     return new Gateway(
         loop,
         runtime.getClock(),

@@ -2,11 +2,15 @@ package io.kindb.txn;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,21 +31,24 @@ public final class PartitionRouter {
 
   private final EventLoop loop;
   private final ClusterView cluster;
+  private final FollowedTerms followedTerms;
   private @Nullable PartitionRoute[] routes = new PartitionRoute[0];
 
   /** The routes that have had a request since the last sweep, or still have one. */
   private List<PartitionRoute> activeRoutes = new ArrayList<>();
 
   private final Map<Integer, NodeActivity> activityByNodeId = new HashMap<>();
+  private final Int2ObjectMap<ReadBatcher> batchersByNodeId = new Int2ObjectOpenHashMap<>();
   private boolean sweepScheduled;
   private long requestCount;
 
-  public PartitionRouter(EventLoop loop, ClusterView cluster) {
+  public PartitionRouter(EventLoop loop, ClusterView cluster, FollowedTerms followedTerms) {
+    this.followedTerms = followedTerms;
     this.loop = loop;
     this.cluster = cluster;
   }
 
-  /** Returns how many requests have been passed to {@code send}. */
+  /** Returns how many requests have been sent. */
   public long getRequestCount() {
     return requestCount;
   }
@@ -70,6 +77,20 @@ public final class PartitionRouter {
   /** Sends a request that changes no data. An unreachable partition gives SQLSTATE 40001. */
   public Promise<PartitionResponse> sendOrRefuse(int partitionId, PartitionRequest request) {
     return send(partitionId, request).recover(failure -> Promise.failed(createRefusal(failure)));
+  }
+
+  /** As {@link #sendOrRefuse}. A small read shares a call with the other reads of this turn. */
+  public Promise<PartitionResponse> sendRead(int partitionId, PartitionRequest.Read request) {
+    PartitionRoute route = getRoute(partitionId);
+    int nodeId = route.getLeaderNodeId();
+    if (nodeId != Network.NO_NODE && !route.isLeaderMissing()) {
+      ReadBatcher batcher = getBatcher(nodeId);
+      if (batcher.acceptsRead(request)) {
+        requestCount++;
+        return batcher.addRead(partitionId, request);
+      }
+    }
+    return sendOrRefuse(partitionId, request);
   }
 
   /** Converts the failure of a request that changed no data into the client's error. */
@@ -120,6 +141,21 @@ public final class PartitionRouter {
       routes[partitionId] = route;
     }
     return route;
+  }
+
+  private ReadBatcher getBatcher(int nodeId) {
+    ReadBatcher batcher = batchersByNodeId.get(nodeId);
+    if (batcher == null) {
+      batcher =
+          new ReadBatcher(
+              loop,
+              nodeId,
+              getActivity(nodeId),
+              followedTerms,
+              item -> sendOrRefuse(item.partitionId(), item.request()));
+      batchersByNodeId.put(nodeId, batcher);
+    }
+    return batcher;
   }
 
   private NodeActivity getActivity(int nodeId) {

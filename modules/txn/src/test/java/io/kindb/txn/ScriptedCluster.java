@@ -2,6 +2,7 @@ package io.kindb.txn;
 
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
@@ -22,6 +23,7 @@ final class ScriptedCluster implements ClusterView {
 
   final Simulation simulation = new Simulation(1);
   final List<Received> received = new ArrayList<>();
+  final FollowedTerms followedTerms = new FollowedTerms();
   final Gateway gateway;
   int leaderNodeId = 1;
   long pingDelayMillis;
@@ -40,7 +42,7 @@ final class ScriptedCluster implements ClusterView {
           .getMessenger()
           .serve(PartitionRequest.SERVICE, (_, envelope) -> answer(nodeId, envelope));
     }
-    gateway = Gateway.create(gatewayProcess.getEventLoop(0), gatewayProcess, this);
+    gateway = Gateway.create(gatewayProcess.getEventLoop(0), gatewayProcess, this, followedTerms);
   }
 
   SimulatedNode getNode(int nodeId) {

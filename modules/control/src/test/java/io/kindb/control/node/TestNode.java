@@ -21,6 +21,7 @@ import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.cascade.CascadeDriver;
 import io.kindb.integrity.transaction.ClusterDatabase;
 import io.kindb.integrity.transaction.NodeResources;
+import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.Replica;
@@ -75,13 +76,15 @@ final class TestNode {
     this.machine = machine;
     process = machine.start();
     control = new ControlNode(process, new ControlOptions(joinAddresses, ""), schemas);
+    var followedTerms = new FollowedTerms();
     for (EventLoop loop : process.getEventLoops()) {
-      Gateway loopGateway = Gateway.create(loop, process, control.getClusterView());
+      Gateway loopGateway = Gateway.create(loop, process, control.getClusterView(), followedTerms);
       var services =
           new PartitionHost.Services(
               control::requestCatalog,
               new ParticipantRecovery(loopGateway),
-              new CascadeDriver(loopGateway));
+              new CascadeDriver(loopGateway),
+              followedTerms);
       gateways.add(loopGateway);
       partitionHosts.add(
           new PartitionHost(

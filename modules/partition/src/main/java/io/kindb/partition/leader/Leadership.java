@@ -130,6 +130,10 @@ final class Leadership {
     return active ? replica.confirmLeadership() : Promise.of(false);
   }
 
+  boolean formsMajorityWith(int nodeId, long term) {
+    return replica.formsMajorityWith(nodeId, term);
+  }
+
   PartitionResponse createNotLeader() {
     return new PartitionResponse.NotLeader(replica.getLeaderNodeId());
   }

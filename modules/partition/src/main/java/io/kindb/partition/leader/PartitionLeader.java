@@ -13,6 +13,7 @@ import io.kindb.runtime.Promise;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a partition's requests for one period of leadership. */
 public final class PartitionLeader {
@@ -86,12 +87,18 @@ public final class PartitionLeader {
     List.copyOf(openResponses).forEach(response -> response.complete(leadership.createNotLeader()));
   }
 
+  Leadership getLeadership() {
+    return leadership;
+  }
+
+  /** Returns an unconfirmed response, or null if the read has to wait. */
+  @Nullable PartitionResponse readWithoutWaiting(PartitionRequest.Read request) {
+    return reads.readWithoutWaiting(request);
+  }
+
   private Promise<PartitionResponse> dispatchRequest(int sourceNodeId, PartitionRequest request) {
     return switch (request) {
-      case PartitionRequest.Read read -> {
-        leadership.context.stepScheduler().recordClientRead();
-        yield reads.read(read);
-      }
+      case PartitionRequest.Read read -> reads.read(read);
       case PartitionRequest.Prepare prepare -> participant.prepare(sourceNodeId, prepare);
       case PartitionRequest.Resolve resolve -> participant.resolve(resolve);
       case PartitionRequest.RecoverVote(TransactionId id) -> participant.recoverVote(id);

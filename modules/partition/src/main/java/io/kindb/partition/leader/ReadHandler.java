@@ -9,6 +9,7 @@ import io.kindb.partition.read.PinnedState;
 import io.kindb.partition.read.SnapshotView;
 import io.kindb.runtime.Promise;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,22 +21,51 @@ import org.jspecify.annotations.Nullable;
 final class ReadHandler {
   private final Leadership leadership;
   private final FenceKeeper fence;
+  private final Predicate<byte[]> hasTombstone;
 
   ReadHandler(Leadership leadership, FenceKeeper fence) {
     this.leadership = leadership;
     this.fence = fence;
+    hasTombstone = key -> leadership.state.findTombstone(key) != null;
   }
 
   Promise<PartitionResponse> read(PartitionRequest.Read request) {
-    Function<SnapshotView, PartitionResponse> reader =
-        view -> view.answerRead(request, key -> leadership.state.findTombstone(key) != null);
-    if (request.time() instanceof ReadTime.Snapshot(long timestamp, long observedClock)) {
-      leadership.context.runtime().getClock().observeTimestamp(timestamp);
-      long clock = observedClock == 0 ? leadership.nextTimestamp() : observedClock;
-      return attemptRead(request.tag(), timestamp, clock, false, reader);
+    ReadTime.Snapshot time = startRead(request);
+    return attemptRead(
+        request.tag(),
+        time.timestamp(),
+        time.observedClock(),
+        request.time() instanceof ReadTime.Latest,
+        view -> view.answerRead(request, hasTombstone));
+  }
+
+  /** Returns a response that still needs confirmation, or null if only {@link #read} has one. */
+  @Nullable PartitionResponse readWithoutWaiting(PartitionRequest.Read request) {
+    ReadTime.Snapshot time = startRead(request);
+    PartitionResponse refusal = fence.findRefusal(request.tag());
+    if (refusal != null || time.timestamp() < leadership.history.getOldestReadableTimestamp()) {
+      return refusal;
+    }
+    SnapshotView view = createView(time.timestamp(), time.observedClock());
+    PartitionResponse response = view.answerRead(request, hasTombstone);
+    boolean valid =
+        !view.isIncomplete() && view.getBlockers().isEmpty() && view.getRestartTimestamp() == 0;
+    return valid ? response : null;
+  }
+
+  /**
+   * Raises the clock, and chooses the timestamp and observed clock that the request leaves open.
+   */
+  private ReadTime.Snapshot startRead(PartitionRequest.Read request) {
+    leadership.context.stepScheduler().recordClientRead();
+    if (request.time() instanceof ReadTime.Snapshot time) {
+      leadership.context.runtime().getClock().observeTimestamp(time.timestamp());
+      return time.observedClock() != 0
+          ? time
+          : new ReadTime.Snapshot(time.timestamp(), leadership.nextTimestamp());
     }
     long now = leadership.nextTimestamp();
-    return attemptRead(request.tag(), now, now, true, reader);
+    return new ReadTime.Snapshot(now, now);
   }
 
   Promise<PartitionResponse> pin(PartitionRequest.Pin request) {
@@ -75,13 +105,7 @@ final class ReadHandler {
       return Promise.of(refusal);
     }
 
-    var view =
-        SnapshotView.createView(
-            leadership.storage,
-            leadership.history,
-            leadership.pendingWrites,
-            timestamp,
-            observedClock);
+    SnapshotView view = createView(timestamp, observedClock);
     boolean retained = timestamp >= leadership.history.getOldestReadableTimestamp();
     PartitionResponse response = retained ? reader.apply(view) : null;
     if (response == null || view.isIncomplete()) {
@@ -99,5 +123,10 @@ final class ReadHandler {
     return mayAdvance
         ? attemptRead(tag, view.getRestartTimestamp(), observedClock, true, reader)
         : Promise.of(new PartitionResponse.Uncertain(view.getRestartTimestamp(), observedClock));
+  }
+
+  private SnapshotView createView(long timestamp, long observedClock) {
+    return SnapshotView.createView(
+        leadership.storage, leadership.history, leadership.pendingWrites, timestamp, observedClock);
   }
 }

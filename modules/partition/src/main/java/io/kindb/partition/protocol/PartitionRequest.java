@@ -25,11 +25,19 @@ public sealed interface PartitionRequest {
     FenceTag tag();
 
     ReadTime time();
+
+    /** Returns the most keys that the request reads. */
+    int limit();
   }
 
   /** Reads rows by key. With no keys, it only confirms the catalog version. Yields {@code Rows}. */
   @Tag(1)
-  record GetRows(FenceTag tag, ReadTime time, List<byte[]> keys) implements Read {}
+  record GetRows(FenceTag tag, ReadTime time, List<byte[]> keys) implements Read {
+    @Override
+    public int limit() {
+      return keys.size();
+    }
+  }
 
   /**
    * Reads up to {@code limit} rows, and about 1 MB, of {@code [startKey, endKey)}. Yields {@code
@@ -54,6 +62,11 @@ public sealed interface PartitionRequest {
     @Override
     public ReadTime time() {
       return scan.time();
+    }
+
+    @Override
+    public int limit() {
+      return scan.limit();
     }
   }
 

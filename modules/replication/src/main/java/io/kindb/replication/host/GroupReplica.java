@@ -42,6 +42,7 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   private final LeaderRequests requests = new LeaderRequests();
   private final StateMachine stateMachine;
   private long appliedIndex;
+  private long followedTerm;
   private SortedSet<Integer> retainedNodeIds = new TreeSet<>();
   private @Nullable Configuration retainedCommitted;
   private @Nullable Configuration retainedLatest;
@@ -108,6 +109,13 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
     services.scheduler.flushQueue.add(this);
     services.scheduler.confirmationQueue.add(this);
     return requests.addConfirmation(servingLeader.getConfirmer().requestRound());
+  }
+
+  @Override
+  public boolean formsMajorityWith(int nodeId, long term) {
+    return servingLeader != null
+        && term == raft.getTerm()
+        && servingLeader.getConfirmer().formsMajorityWith(nodeId);
   }
 
   @Override
@@ -217,12 +225,21 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
     isClosed = true;
     raft.close();
     stopServing();
+    reportFollowedTerm();
     stateMachine.close();
     retainPeers(new TreeSet<>());
     requests.completeTarget(/* isLeader= */ false);
   }
 
+  private void reportFollowedTerm() {
+    if (followedTerm != raft.getFollowedTerm()) {
+      followedTerm = raft.getFollowedTerm();
+      stateMachine.onFollowedTermChanged(followedTerm);
+    }
+  }
+
   private void processChanges() {
+    reportFollowedTerm();
     Leader leader = raft.getLeader();
     if (leader != null && requests.hasTarget()) {
       requests.advanceTarget(leader);

@@ -32,6 +32,12 @@ public final class LeadershipConfirmer {
     return sentRound + 1;
   }
 
+  /** Returns whether an acknowledgement from {@code nodeId} alone confirms a round. */
+  public boolean formsMajorityWith(int nodeId) {
+    MemberProgress peer = members.findPeer(nodeId);
+    return peer != null && peer.isVoter && members.getRequiredPeerCount() <= 1;
+  }
+
   public long getConfirmedRound() {
     return confirmedRound;
   }

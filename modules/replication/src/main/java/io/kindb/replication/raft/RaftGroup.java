@@ -77,6 +77,11 @@ public final class RaftGroup {
     return state.getTerm();
   }
 
+  /** Returns the current term if the replica follows its leader, and 0 otherwise. */
+  public long getFollowedTerm() {
+    return follower == null ? 0 : state.getTerm();
+  }
+
   public int getVotedForNodeId() {
     return state.getVotedForNodeId();
   }

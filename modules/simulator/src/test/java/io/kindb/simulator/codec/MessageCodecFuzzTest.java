@@ -7,6 +7,7 @@ import io.kindb.control.AdminResponse;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.state.Effect;
 import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.raft.RaftMessageCodec;
@@ -41,6 +42,8 @@ class MessageCodecFuzzTest {
         new Format<>(RaftMessage.class, RaftMessageCodec.INSTANCE),
         new Format<>(SnapshotRequest.class),
         new Format<>(PartitionRequest.Envelope.class),
+        new Format<>(ReadBatch.class),
+        new Format<>(ReadBatch.Answers.class),
         new Format<>(PartitionResponse.class),
         new Format<>(Effect.class),
         new Format<>(ImageUpdate.class),

@@ -20,11 +20,13 @@ final class RocksSession implements StorageSession {
   private final PrefixScanner prefixScanner;
   private final ValueCache cache;
   private final GroupBatches batches;
+  private final CachingScanner cachingScanner;
 
   RocksSession(
       EventLoop loop, RocksDB database, PrefixLimit prefixLimit, long cacheBytes, long batchBytes) {
     this.cache = new ValueCache(cacheBytes);
     this.batches = new GroupBatches(database, batchBytes);
+    this.cachingScanner = new CachingScanner(cache, this::scanStore);
     this.database = database;
     this.prefixLimit = prefixLimit;
     this.prefixScanner = new PrefixScanner(loop, database);
@@ -73,6 +75,10 @@ final class RocksSession implements StorageSession {
 
   @Override
   public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+    cachingScanner.scan(startKey, endKey, descending, visitor);
+  }
+
+  private void scanStore(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
     if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
       return;
     }

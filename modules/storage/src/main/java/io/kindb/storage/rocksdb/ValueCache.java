@@ -1,159 +1,146 @@
 package io.kindb.storage.rocksdb;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import io.kindb.runtime.Bytes;
+import io.kindb.storage.Storage;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One session's recently read values, outside the heap, where they cost the collector nothing. A
- * hit touches about three cache lines; a RocksDB get, even from its block cache, touches dozens.
+ * One session's recently read values and short scans. A hit touches a few cache lines; RocksDB,
+ * even from its block cache, touches dozens.
  *
- * <p>The cache is set-associative with fixed-size slots, and holds only pairs that fit a slot. It
- * starts small and grows, empty, whenever it is half full. A range deletion advances the epoch of
- * its groups, which invalidates all their slots.
+ * <p>A scan lies within a <i>scope</i>: a filter prefix, or one relation of one group. Its result
+ * is valid while it is newer than the scope's marker, which every write in the scope removes.
  */
 final class ValueCache implements AutoCloseable {
-  private static final int SLOT_BYTES = 256;
-  private static final int WAY_COUNT = 8;
-  private static final int INITIAL_SLOT_COUNT = 1 << 10;
-  private static final int GROWTH_FACTOR = 4;
-  private static final int EMPTY_TAG = 0;
+  /** A group id and a relation id. */
+  static final int RELATION_PREFIX_LENGTH = 6;
 
-  // A slot holds: epoch (4 bytes), key length (1), value length (1), key, value.
-  private static final int KEY_LENGTH_OFFSET = 4;
-  private static final int VALUE_LENGTH_OFFSET = 5;
-  private static final int KEY_OFFSET = 6;
+  private static final long NO_ITEMS = Long.MAX_VALUE;
+  private static final byte[] EMPTY = {};
 
-  private final int maxSlotCount;
-  private final int[] epochsByGroupId = new int[1 << Short.SIZE];
-  private Arena arena = Arena.ofShared();
-  private MemorySegment slots = MemorySegment.NULL;
-  private int[] tags = {};
-  private int insertCount;
+  /** The kinds of item. They are the low bits of the hash, so no two kinds share one. */
+  private static final int VALUE = 1;
+
+  private static final int SCAN = 2;
+  private static final int MARKER = 3;
+
+  private final RingCache ring;
+
+  /**
+   * Earlier items of a group are invalid. A group that is only written, on a follower, has none.
+   */
+  private long[] startPositionsByGroupId = {};
 
   ValueCache(long capacityBytes) {
-    maxSlotCount = Math.clamp(capacityBytes / SLOT_BYTES, INITIAL_SLOT_COUNT, 1 << 28);
-    allocateSlots(INITIAL_SLOT_COUNT);
+    ring = new RingCache(capacityBytes);
   }
 
   byte @Nullable [] findValue(byte[] key) {
-    int slot = findSlot(key, computeHash(key));
-    if (slot < 0) {
-      return null;
+    int hash = computeHash(VALUE, key, key.length);
+    long position = ring.findPosition(hash);
+    byte[] value = position < getStartPosition(key) ? null : ring.readValue(position, key);
+    if (value != null && ring.isExpiring(position)) {
+      ring.putItem(hash, key, value, value.length);
     }
-    long offset = (long) slot * SLOT_BYTES;
-    byte[] value = new byte[Byte.toUnsignedInt(slots.get(JAVA_BYTE, offset + VALUE_LENGTH_OFFSET))];
-    MemorySegment.copy(slots, JAVA_BYTE, offset + KEY_OFFSET + key.length, value, 0, value.length);
     return value;
   }
 
-  /** Adds a pair whose key is not in the cache. */
   void addValue(byte[] key, byte[] value) {
-    if (!fitsSlot(key, value)) {
-      return;
+    openGroup(key);
+    ring.putItem(computeHash(VALUE, key, key.length), key, value, value.length);
+  }
+
+  /**
+   * {@code scanKey} identifies a scan, and starts with the {@code scopeLength} bytes of its scope.
+   */
+  byte @Nullable [] findScan(byte[] scanKey, int scopeLength) {
+    long markerPosition = ring.findPosition(computeHash(MARKER, scanKey, scopeLength));
+    if (markerPosition == RingCache.ABSENT) {
+      return null;
     }
-    if (++insertCount > tags.length / 2 && tags.length + WAY_COUNT <= maxSlotCount) {
-      allocateSlots((int) Math.min(maxSlotCount, (long) GROWTH_FACTOR * tags.length));
+    long position = ring.findPosition(computeHash(SCAN, scanKey, scanKey.length));
+    return position < Math.max(markerPosition, getStartPosition(scanKey))
+        ? null
+        : ring.readValue(position, scanKey);
+  }
+
+  void addScan(byte[] scanKey, int scopeLength, byte[] result, int resultLength) {
+    openGroup(scanKey);
+    int markerHash = computeHash(MARKER, scanKey, scopeLength);
+    if (ring.findPosition(markerHash) == RingCache.ABSENT) {
+      ring.putItem(markerHash, EMPTY, EMPTY, 0);
     }
-    long hash = computeHash(key);
-    int firstSlot = getFirstSlot(hash);
-    int slot = firstSlot + (insertCount & (WAY_COUNT - 1));
-    for (int way = 0; way < WAY_COUNT && tags[slot] != EMPTY_TAG; way++) {
-      slot = tags[firstSlot + way] == EMPTY_TAG ? firstSlot + way : slot;
-    }
-    writeSlot(slot, hash, key, value);
+    ring.putItem(computeHash(SCAN, scanKey, scanKey.length), scanKey, result, resultLength);
   }
 
   /** Updates a cached key, or removes it if {@code value} is null. Other keys are not added. */
   void replaceValue(byte[] key, byte @Nullable [] value) {
-    long hash = computeHash(key);
-    int slot = findSlot(key, hash);
-    if (slot >= 0 && value != null && fitsSlot(key, value)) {
-      writeSlot(slot, hash, key, value);
-    } else if (slot >= 0) {
-      tags[slot] = EMPTY_TAG;
+    if (getStartPosition(key) == NO_ITEMS) {
+      return;
     }
+    int hash = computeHash(VALUE, key, key.length);
+    if (ring.removeHash(hash) && value != null) {
+      ring.putItem(hash, key, value, value.length);
+    }
+    removeMarker(key, RELATION_PREFIX_LENGTH);
+    removeMarker(key, Storage.FILTER_PREFIX_LENGTH);
   }
 
-  /** Forgets all keys of the groups that overlap {@code [startKey, endKey)}. */
+  /** Forgets all items of the groups that overlap {@code [startKey, endKey)}. */
   void removeRange(byte[] startKey, byte[] endKey) {
-    for (int groupId = getGroupId(startKey); groupId <= getGroupId(endKey); groupId++) {
-      epochsByGroupId[groupId]++;
+    int endGroupId = Math.min(getGroupId(endKey) + 1, startPositionsByGroupId.length);
+    for (int groupId = getGroupId(startKey); groupId < endGroupId; groupId++) {
+      startPositionsByGroupId[groupId] = NO_ITEMS;
     }
   }
 
   @Override
   public void close() {
-    arena.close();
+    ring.close();
   }
 
-  private int findSlot(byte[] key, long hash) {
-    int firstSlot = getFirstSlot(hash);
-    for (int slot = firstSlot; slot < firstSlot + WAY_COUNT; slot++) {
-      if (tags[slot] == getTag(hash) && holdsKey(slot, key)) {
-        return slot;
-      }
+  private void removeMarker(byte[] key, int scopeLength) {
+    if (key.length >= scopeLength) {
+      ring.removeHash(computeHash(MARKER, key, scopeLength));
     }
-    return -1;
   }
 
-  private boolean holdsKey(int slot, byte[] key) {
-    long offset = (long) slot * SLOT_BYTES;
-    long keyOffset = offset + KEY_OFFSET;
-    return slots.get(JAVA_INT, offset) == epochsByGroupId[getGroupId(key)]
-        && Byte.toUnsignedInt(slots.get(JAVA_BYTE, offset + KEY_LENGTH_OFFSET)) == key.length
-        && MemorySegment.mismatch(
-                slots, keyOffset, keyOffset + key.length, MemorySegment.ofArray(key), 0, key.length)
-            < 0;
+  private long getStartPosition(byte[] key) {
+    int groupId = getGroupId(key);
+    return groupId < startPositionsByGroupId.length ? startPositionsByGroupId[groupId] : NO_ITEMS;
   }
 
-  private void writeSlot(int slot, long hash, byte[] key, byte[] value) {
-    long offset = (long) slot * SLOT_BYTES;
-    tags[slot] = getTag(hash);
-    slots.set(JAVA_INT, offset, epochsByGroupId[getGroupId(key)]);
-    slots.set(JAVA_BYTE, offset + KEY_LENGTH_OFFSET, (byte) key.length);
-    slots.set(JAVA_BYTE, offset + VALUE_LENGTH_OFFSET, (byte) value.length);
-    MemorySegment.copy(key, 0, slots, JAVA_BYTE, offset + KEY_OFFSET, key.length);
-    MemorySegment.copy(value, 0, slots, JAVA_BYTE, offset + KEY_OFFSET + key.length, value.length);
-  }
-
-  private void allocateSlots(int slotCount) {
-    arena.close();
-    arena = Arena.ofShared();
-    tags = new int[slotCount - slotCount % WAY_COUNT];
-    slots = arena.allocate((long) tags.length * SLOT_BYTES, SLOT_BYTES);
-    insertCount = 0;
-  }
-
-  private int getFirstSlot(long hash) {
-    return WAY_COUNT * (int) Math.unsignedMultiplyHigh(hash, tags.length / WAY_COUNT);
-  }
-
-  private static boolean fitsSlot(byte[] key, byte[] value) {
-    return KEY_OFFSET + key.length + value.length <= SLOT_BYTES;
-  }
-
-  private static int getTag(long hash) {
-    return (int) hash | 1;
+  private void openGroup(byte[] key) {
+    int groupId = getGroupId(key);
+    int groupCount = startPositionsByGroupId.length;
+    if (groupId >= groupCount) {
+      startPositionsByGroupId = Arrays.copyOf(startPositionsByGroupId, 2 * groupId + 1);
+      Arrays.fill(startPositionsByGroupId, groupCount, startPositionsByGroupId.length, NO_ITEMS);
+    }
+    startPositionsByGroupId[groupId] =
+        Math.min(startPositionsByGroupId[groupId], ring.getEndPosition());
   }
 
   private static int getGroupId(byte[] key) {
     return (key.length > 0 ? (key[0] & 0xFF) << 8 : 0) | (key.length > 1 ? key[1] & 0xFF : 0);
   }
 
-  private static long computeHash(byte[] key) {
-    long hash = key.length;
-    for (int offset = 0; offset < key.length && key.length >= Long.BYTES; offset += Long.BYTES) {
-      hash =
-          HashCommon.murmurHash3(
-              hash ^ Bytes.getLong(key, Math.min(offset, key.length - Long.BYTES)));
+  private static int computeHash(int kind, byte[] key, int length) {
+    long hash = length;
+    if (length < Long.BYTES) {
+      for (int offset = 0; offset < length; offset++) {
+        hash = hash << Byte.SIZE | (key[offset] & 0xFF);
+      }
+      hash = HashCommon.murmurHash3(hash);
+    } else {
+      for (int offset = 0; offset < length; offset += Long.BYTES) {
+        hash =
+            HashCommon.murmurHash3(
+                hash ^ Bytes.getLong(key, Math.min(offset, length - Long.BYTES)));
+      }
     }
-    return key.length >= Long.BYTES ? hash : HashCommon.murmurHash3((long) Arrays.hashCode(key));
+    return (int) hash << 2 | kind;
   }
 }

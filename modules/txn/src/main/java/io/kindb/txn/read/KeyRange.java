@@ -79,7 +79,7 @@ public record KeyRange(
     return descending ? LOGICAL_ORDER.reversed() : LOGICAL_ORDER;
   }
 
-  PartitionRequest createRequest(FenceTag tag, ReadTime time, int limit) {
+  PartitionRequest.Read createRequest(FenceTag tag, ReadTime time, int limit) {
     if (rowTableId != 0) {
       return new PartitionRequest.ScanEntries(
           tag, time, startKey, endKey, descending, limit, rowTableId);

@@ -160,7 +160,7 @@ public final class KeyReader {
 
   /** {@code alone} lets the partition choose the timestamp, since no other request is waiting. */
   private Promise<PartitionResponse> read(
-      int partitionId, boolean alone, Function<ReadTime, PartitionRequest> requestFactory) {
+      int partitionId, boolean alone, Function<ReadTime, PartitionRequest.Read> requestFactory) {
     if (snapshot == null) {
       return send(partitionId, requestFactory.apply(ReadTime.LATEST)).map(this::checkFence);
     }
@@ -193,7 +193,7 @@ public final class KeyReader {
   private Promise<PartitionResponse> outliveCatalogVersion(
       SnapshotPin pin,
       int partitionId,
-      Function<ReadTime, PartitionRequest> requestFactory,
+      Function<ReadTime, PartitionRequest.Read> requestFactory,
       RuntimeException failure) {
     if (!versionConfirmed
         || !(failure instanceof RetryException retry)
@@ -210,7 +210,7 @@ public final class KeyReader {
 
   /** If the pin is lost, the leader may still have the timestamp. */
   private Promise<PartitionResponse> readPinned(
-      SnapshotPin pin, int partitionId, Function<ReadTime, PartitionRequest> requestFactory) {
+      SnapshotPin pin, int partitionId, Function<ReadTime, PartitionRequest.Read> requestFactory) {
     cancellationCheck.run();
     PartitionRequest request = requestFactory.apply(pin.getReadTime());
     return gateway
@@ -233,7 +233,7 @@ public final class KeyReader {
   }
 
   private Promise<PartitionResponse> readAt(
-      Snapshot target, int partitionId, PartitionRequest request) {
+      Snapshot target, int partitionId, PartitionRequest.Read request) {
     return send(partitionId, request)
         .map(
             response -> {
@@ -263,12 +263,12 @@ public final class KeyReader {
     return new RetryException(Reason.READ_RESTART);
   }
 
-  private Promise<PartitionResponse> send(int partitionId, PartitionRequest request) {
+  private Promise<PartitionResponse> send(int partitionId, PartitionRequest.Read request) {
     cancellationCheck.run();
     if (restarted) {
       return Promise.failed(new RetryException(Reason.READ_RESTART));
     }
-    return gateway.router().sendOrRefuse(partitionId, request);
+    return gateway.router().sendRead(partitionId, request);
   }
 
   private PartitionResponse checkFence(PartitionResponse response) {

@@ -1,0 +1,99 @@
+package io.kindb.storage.rocksdb;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.Bytes;
+import io.kindb.storage.Storage;
+import io.kindb.storage.StorageReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CachingScannerTest {
+  private static final int STEP_COUNT = 30_000;
+
+  private final NavigableMap<byte[], byte[]> stored = new TreeMap<>(Bytes.ORDER);
+  private final Random random = new Random(1);
+  private int storeScanCount;
+
+  /** The smaller cache overwrites its log many times. */
+  @ParameterizedTest
+  @ValueSource(ints = {128 << 10, 8 << 20})
+  void repeatedScansMatchTheStoreAndMostlyAvoidIt(int capacityBytes) {
+    try (var cache = new ValueCache(capacityBytes)) {
+      var scanner =
+          new CachingScanner(
+              cache,
+              (startKey, endKey, descending, visitor) -> {
+                storeScanCount++;
+                scanStore(startKey, endKey, descending, visitor);
+              });
+      for (int step = 0; step < STEP_COUNT; step++) {
+        if (random.nextInt(20) == 0) {
+          applyRandomWrite(cache);
+        }
+        int scopeLength =
+            random.nextBoolean() ? Storage.FILTER_PREFIX_LENGTH : ValueCache.RELATION_PREFIX_LENGTH;
+        byte[] startKey = Arrays.copyOf(drawKey(), scopeLength);
+        boolean descending = random.nextBoolean();
+        int limit = 1 + random.nextInt(12);
+        assertThat(listPairs(scanner::scan, startKey, descending, limit))
+            .isEqualTo(listPairs(this::scanStore, startKey, descending, limit));
+      }
+    }
+    assertThat(storeScanCount).isLessThan(STEP_COUNT / 2);
+  }
+
+  private void applyRandomWrite(ValueCache cache) {
+    byte[] key = drawKey();
+    if (random.nextInt(100) == 0) {
+      byte[] endKey = Bytes.computePrefixEnd(Arrays.copyOf(key, Storage.FILTER_PREFIX_LENGTH));
+      stored.subMap(key, endKey).clear();
+      cache.removeRange(key, endKey);
+      return;
+    }
+    byte[] value = random.nextInt(3) == 0 ? null : new byte[random.nextInt(500)];
+    if (value != null) {
+      random.nextBytes(value);
+    }
+    stored.compute(key, (_, _) -> value);
+    cache.replaceValue(key, value);
+  }
+
+  private void scanStore(
+      byte[] startKey, byte[] endKey, boolean descending, StorageReader.Visitor visitor) {
+    NavigableMap<byte[], byte[]> range = stored.subMap(startKey, true, endKey, false);
+    for (Map.Entry<byte[], byte[]> pair : (descending ? range.reversed() : range).entrySet()) {
+      if (!visitor.visit(pair.getKey(), pair.getValue())) {
+        return;
+      }
+    }
+  }
+
+  private static List<String> listPairs(
+      CachingScanner.Source source, byte[] prefix, boolean descending, int limit) {
+    var pairs = new ArrayList<String>();
+    source.scan(
+        prefix,
+        Bytes.computePrefixEnd(prefix),
+        descending,
+        (key, value) ->
+            pairs.add(Bytes.formatHex(key) + "=" + Arrays.hashCode(value)) && pairs.size() < limit);
+    return pairs;
+  }
+
+  private byte[] drawKey() {
+    byte[] key = new byte[Storage.FILTER_PREFIX_LENGTH + 1];
+    key[1] = (byte) (1 + random.nextInt(2));
+    key[ValueCache.RELATION_PREFIX_LENGTH - 1] = (byte) random.nextInt(2);
+    key[Storage.FILTER_PREFIX_LENGTH - 1] = (byte) random.nextInt(-1, 3);
+    key[Storage.FILTER_PREFIX_LENGTH] = (byte) random.nextInt(12);
+    return key;
+  }
+}
