@@ -62,3 +62,18 @@ formerly often avoided. Aborts, cascading deletes and large transactions are nev
 
 Followers keep a prepared transaction as the bytes that they received, and never decode its locks. A lock is one list node instead of
 five objects. The maps of keys used `Arrays.hashCode`, which gives 65,536 consecutive big-endian ids about 8,000 distinct values.
+
+## Updates that the partition evaluates
+
+An update by key was a confirmed read and then a commit, and on a hot row also an intent, so at most one update per round trip plus
+replication round. PostgreSQL holds the row lock through its commit, so it too makes one per replication round.
+
+| Option | Verdict |
+|---|---|
+| Guess the row from a cache at the gateway | Not built. Any other gateway's write makes the guess wrong, most of all on hot rows |
+| Send the SQL expressions | Not built. `partition` lies below `sql`, and errors would have to travel back in PostgreSQL's form |
+| Send values, integer increments and comparisons, and fall back to the read for everything else | Chosen. The partition never produces an error: it votes no |
+
+Patches share their lock with each other. At first I meant a patch to be refused by any intent, as every other prepare is. But the
+fallback queues with intents, which would refuse the next patches, so one transaction block could switch a hot row to the slow path
+for as long as it stayed hot. A patch holds no other lock, so it queues behind UPDATE intents instead.

@@ -49,7 +49,7 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
     var countsByTuple = new LinkedHashMap<ByteBuffer, Integer>();
     for (byte[] storedValue : storedValues) {
       @Nullable Object[] values = codec.decodeRow(storedValue, storedValue).values();
-      if (satisfiesConditions(values, scratch)) {
+      if (satisfiesConditions(columns, conditions, values, scratch)) {
         countsByTuple.merge(encodeTuple(values, scratch), 1, Integer::sum);
       }
     }
@@ -93,14 +93,18 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
             .orElseThrow();
   }
 
-  private boolean satisfiesConditions(@Nullable Object[] values, ByteWriter scratch) {
+  static boolean satisfiesConditions(
+      List<Column> columns,
+      List<Condition> conditions,
+      @Nullable Object[] values,
+      ByteWriter scratch) {
     for (Condition condition : conditions) {
       Object value = values[condition.columnId];
       if (value == null) {
         return false;
       }
       scratch.truncate(0);
-      ValueCodec.writeKey(scratch, getDataType(condition.columnId), value);
+      ValueCodec.writeKey(scratch, columns.get(condition.columnId).type().dataType(), value);
       if (!condition.acceptsKey(scratch)) {
         return false;
       }

@@ -89,6 +89,11 @@ public final class TableSchema {
     return reachesChangingEdge;
   }
 
+  /** Returns whether the column is in the primary key or in any index, whatever its state. */
+  public boolean isIndexed(int columnId) {
+    return indexedColumnIds.get(columnId) || table.primaryKeyColumnIds().contains(columnId);
+  }
+
   /** Returns a new row. Its primary-key columns must not be null. */
   public Row createRow(@Nullable Object[] values, long stamp) {
     byte[] key = requireNonNull(primaryKeyCodec.encodeRow(values), "null in a primary key");

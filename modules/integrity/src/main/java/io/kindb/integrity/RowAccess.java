@@ -2,6 +2,7 @@ package io.kindb.integrity;
 
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.RowPatch;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
@@ -65,6 +66,19 @@ public interface RowAccess {
    * assumes that it does, without a read, and is run again if it does not.
    */
   Promise<Boolean> deleteByKey(TableSchema table, @Nullable Object[] keyValues);
+
+  /**
+   * Returns whether {@link #patchByKey} may be called: on the first attempt of an autocommit
+   * statement.
+   */
+  boolean acceptsPatch();
+
+  /**
+   * Has the partition update the row with this primary key, without a read. It must be the
+   * statement's only access to rows. The statement assumes that the patch applies, and is run again
+   * if it does not.
+   */
+  void patchByKey(TableSchema table, @Nullable Object[] keyValues, RowPatch patch);
 
   /** For FOR UPDATE: the transaction commits only if {@code row} is still unchanged. */
   void lockRow(TableSchema table, Row row);

@@ -1,7 +1,11 @@
 package io.kindb.integrity.transaction;
 
+import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.RowPatch;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
@@ -13,6 +17,7 @@ import io.kindb.integrity.ValueCursor;
 import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.constraint.Edges;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.read.KeyReader;
@@ -26,11 +31,12 @@ final class BodyAttempt implements RowAccess {
   private final TransactionState state;
   private final Schema schema;
   private final Cancellation cancellation;
-  private final boolean allowsBlindDeletes;
+  private final boolean allowsBlindWrites;
   private final KeyReader keys;
   private final RowReader reader;
   private final StatementWrites writes;
   private @Nullable ConflictFinder conflictFinder;
+  private Write.@Nullable PatchRow patch;
   private boolean schemaUsed;
   private boolean retryDisabled;
 
@@ -39,11 +45,11 @@ final class BodyAttempt implements RowAccess {
       Schema schema,
       Snapshot snapshot,
       Cancellation cancellation,
-      boolean allowsBlindDeletes) {
+      boolean allowsBlindWrites) {
     this.state = state;
     this.schema = schema;
     this.cancellation = cancellation;
-    this.allowsBlindDeletes = allowsBlindDeletes;
+    this.allowsBlindWrites = allowsBlindWrites;
     keys =
         new KeyReader(
             state.getGateway(), schema, snapshot, state.createCancellationCheck(cancellation));
@@ -117,7 +123,7 @@ final class BodyAttempt implements RowAccess {
     if (key == null || writes.isWritten(key)) {
       return Promise.of(false);
     }
-    if (allowsBlindDeletes && !retryDisabled && !Edges.needsRowForProbe(table)) {
+    if (allowsBlindWrites && !retryDisabled && !Edges.needsRowForProbe(table)) {
       writes.addWrite(new RowWrite.BlindDelete(table, key));
       return Promise.of(true);
     }
@@ -131,6 +137,22 @@ final class BodyAttempt implements RowAccess {
               deleteRow(table, row);
               return true;
             });
+  }
+
+  @Override
+  public boolean acceptsPatch() {
+    return allowsBlindWrites && !retryDisabled;
+  }
+
+  @Override
+  public void patchByKey(TableSchema table, @Nullable Object[] keyValues, RowPatch rowPatch) {
+    checkInvariant(
+        acceptsPatch() && patch == null,
+        "tableId=%d cannot be patched by this attempt",
+        table.getId());
+    patch =
+        new Write.PatchRow(
+            requireNonNull(table.getPrimaryKeyCodec().encodePrefix(keyValues)), rowPatch);
   }
 
   @Override
@@ -160,6 +182,10 @@ final class BodyAttempt implements RowAccess {
 
   StatementWrites getWrites() {
     return writes;
+  }
+
+  Write.@Nullable PatchRow getPatch() {
+    return patch;
   }
 
   long getCatalogVersion() {

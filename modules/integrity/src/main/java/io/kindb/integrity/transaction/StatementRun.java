@@ -8,6 +8,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.buffer.RowWrite;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.IntentSet;
@@ -21,11 +22,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Repeats attempts at one statement until one succeeds or fails for good.
  *
- * <p>The first attempt is optimistic: it deletes by key and inserts without reading. If that fails,
- * later attempts read first. The body is run again only if what it read may have changed; otherwise
- * its writes are reused, so a refused INSERT does not draw from its sequences twice. After a write
- * conflict, an autocommit statement queues for its rows with intents, so a contended row cannot
- * starve it.
+ * <p>The first attempt is optimistic: it updates and deletes by key, and inserts, without reading.
+ * If that fails, later attempts read first. The body is run again only if what it read may have
+ * changed; otherwise its writes are reused, so a refused INSERT does not draw from its sequences
+ * twice. After a write conflict, an autocommit statement queues for its rows with intents, so a
+ * contended row cannot starve it.
  */
 final class StatementRun<T> {
   private static final int MAX_CONTENDED_ROW_COUNT = 4_096;
@@ -37,7 +38,7 @@ final class StatementRun<T> {
   private Snapshot snapshot;
   private @Nullable RetrySchedule retries;
   private List<IntentSet.Target> contendedRows = List.of();
-  private boolean allowsBlindDeletes;
+  private boolean allowsBlindWrites;
   private boolean optimistic = true;
   private @Nullable BodyAttempt bodyAttempt;
   private @Nullable WriteAttempt writeAttempt;
@@ -58,7 +59,7 @@ final class StatementRun<T> {
         isRepeatableRead()
             ? requireNonNull(state.getRepeatableSnapshot())
             : new Snapshot(state.getGateway());
-    allowsBlindDeletes = kind == StatementKind.AUTOCOMMIT;
+    allowsBlindWrites = kind == StatementKind.AUTOCOMMIT;
   }
 
   Promise<T> execute() {
@@ -88,7 +89,7 @@ final class StatementRun<T> {
     }
     result = null;
     var attempt =
-        new BodyAttempt(state, schema, snapshot, settings.cancellation(), allowsBlindDeletes);
+        new BodyAttempt(state, schema, snapshot, settings.cancellation(), allowsBlindWrites);
     bodyAttempt = attempt;
     Promise<Unit> ready = Promise.done();
     if (!contendedRows.isEmpty()) {
@@ -120,6 +121,10 @@ final class StatementRun<T> {
   }
 
   private Promise<Unit> runWrites(Schema schema, BodyAttempt attempt) {
+    Write.PatchRow patch = attempt.getPatch();
+    if (patch != null) {
+      return getWriteAttempt(schema).commitPatch(patch);
+    }
     StatementWrites writes = attempt.getWrites();
     if (writes.mixesBlindDeletes()) {
       throw new RetryException(Reason.WRITE_CONFLICT);
@@ -203,7 +208,7 @@ final class StatementRun<T> {
     }
     optimistic &= reason != Reason.CHECK_CONFLICT && reason != Reason.ROW_BUSY;
     if (reason == Reason.WRITE_CONFLICT) {
-      allowsBlindDeletes = false;
+      allowsBlindWrites = false;
       contendedRows =
           writeAttempt != null && kind == StatementKind.AUTOCOMMIT
               ? writeAttempt.listReplacedRows(MAX_CONTENDED_ROW_COUNT)

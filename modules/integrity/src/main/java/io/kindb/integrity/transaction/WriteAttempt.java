@@ -16,8 +16,11 @@ import io.kindb.integrity.constraint.ConstraintChecker;
 import io.kindb.integrity.constraint.Edges;
 import io.kindb.integrity.constraint.WriteApplier;
 import io.kindb.integrity.constraint.WriteScope;
+import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.CommitOutcome;
@@ -77,9 +80,23 @@ final class WriteAttempt {
               checker = check;
               return check
                   .checkConstraints()
-                  .then(unit -> kind.commits() ? commit(check) : Promise.of(unit));
+                  .then(
+                      unit ->
+                          kind.commits()
+                              ? commit(check.createCommitRequest(), check.getDeltas())
+                              : Promise.of(unit));
             })
         .recover(this::confirmViolation);
+  }
+
+  /** Commits a statement that consists of {@code patch}, which needs no buffer and no checks. */
+  Promise<Unit> commitPatch(Write.PatchRow patch) {
+    var request = new CommitRequest(FenceTag.forTransaction(scope.schema().getVersion()));
+    request.addCondition(
+        new Condition.RowLive(
+            patch.key(), LockMode.PATCH, Condition.ANY, Condition.ANY, Condition.ANY));
+    request.addWrite(patch);
+    return commit(request, List.of());
   }
 
   boolean isVersionConfirmed() {
@@ -160,9 +177,8 @@ final class WriteAttempt {
         state.getResources().chains());
   }
 
-  private Promise<Unit> commit(ConstraintChecker check) {
+  private Promise<Unit> commit(CommitRequest request, List<RowDelta> deltas) {
     Gateway gateway = state.getGateway();
-    CommitRequest request = check.createCommitRequest();
     return gateway
         .router()
         .awaitAdmission(request)
@@ -174,7 +190,7 @@ final class WriteAttempt {
         .then(
             outcome ->
                 switch (outcome) {
-                  case CommitOutcome.Committed result -> finishCommit(check.getDeltas(), result);
+                  case CommitOutcome.Committed result -> finishCommit(deltas, result);
                   case CommitOutcome.Aborted aborted -> Promise.failed(createRetry(aborted));
                   case CommitOutcome.Unknown _ ->
                       Promise.failed(
@@ -210,6 +226,11 @@ final class WriteAttempt {
     Condition condition = aborted.condition();
     byte[] key =
         condition == null || condition instanceof Condition.NoEntries ? null : condition.key();
+    if (condition != null
+        && condition.mode() == LockMode.PATCH
+        && aborted.reason() != AbortReason.INTENT_CONFLICT) {
+      return new RetryException(Reason.WRITE_CONFLICT);
+    }
     RowChange change = key == null ? null : scope.buffer().findChange(key);
     if (change == null || (change.base() == null && change.kind() == Kind.PUT)) {
       return RetryException.forAbort(aborted.reason(), key);

@@ -3,6 +3,7 @@ package io.kindb.partition.leader;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -198,10 +199,16 @@ final class Participant {
       }
       LockOwner ownIntent = consumedIntents == null ? null : consumedIntents.get(key);
       for (LockOwner conflict : leadership.locks.findConflicts(locks.get(index))) {
-        if (conflict == ownIntent || (ownIntent != null && conflict.isIntent())) {
-          continue; // The other intents on the row are queued behind this attempt's own.
+        if (conflict == ownIntent
+            || (ownIntent != null
+                && (conflict.isIntent() || conflict.hasOnlyLock(LockMode.PATCH)))) {
+          continue; // The other intents and the patches of the row are queued behind this attempt's
+          // intent.
         }
-        if (conflict.isIntent()) {
+        // A patch holds no other lock, so it can queue with the writers of a contended row.
+        boolean queues =
+            attempt.owner.hasOnlyLock(LockMode.PATCH) && conflict.hasOnlyLock(LockMode.UPDATE);
+        if (conflict.isIntent() && !queues) {
           return new PartitionResponse.Aborted(AbortReason.INTENT_CONFLICT, index);
         }
         if (request.participantIds().length > 1 && !conflict.canBeAwaitedBy(request.age())) {

@@ -6,6 +6,8 @@ import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,15 @@ final class PendingMutation {
       rowsByKey.put(condition.key(), value);
     }
     return value;
+  }
+
+  /** Sets the value that the mutation replaces, in place of the one in storage. */
+  void setBeforeImage(byte[] key, byte[] value) {
+    rowsByKey.put(key, value);
+  }
+
+  Promise<Unit> awaitRelease() {
+    return owner.awaitRelease();
   }
 
   /** Reads locked rows together, for later calls of {@link #readRow}. */

@@ -23,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class PrepareEvaluator {
   private final Leadership leadership;
   private final FenceKeeper fence;
+  private final RowPatcher patcher;
 
   PrepareEvaluator(Leadership leadership, FenceKeeper fence) {
     this.leadership = leadership;
     this.fence = fence;
+    patcher = new RowPatcher(leadership);
   }
 
   /** Returns the no vote, or null after filling in {@code pending}. */
@@ -38,6 +40,11 @@ final class PrepareEvaluator {
       boolean behind = refusal instanceof PartitionResponse.PartitionBehind;
       return new PartitionResponse.Aborted(
           behind ? AbortReason.PARTITION_BEHIND : AbortReason.SENDER_BEHIND, -1);
+    }
+    if (request.writes().size() == 1
+        && request.writes().getFirst() instanceof Write.PatchRow patch) {
+      AbortReason reason = patcher.evaluatePatch(patch, schema, pending);
+      return reason == null ? null : new PartitionResponse.Aborted(reason, 0);
     }
     for (int index = 0; index < request.conditions().size(); index++) {
       AbortReason reason = findViolation(request.conditions().get(index), pending);

@@ -1,5 +1,6 @@
 package io.kindb.partition.lock;
 
+import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.Promise;
@@ -67,6 +68,11 @@ public final class LockOwner {
     } else {
       waitListener = listener;
     }
+  }
+
+  /** Returns whether the owner's only lock has {@code mode}. */
+  public boolean hasOnlyLock(LockMode mode) {
+    return locks.size() == 1 && locks.getFirst().mode() == mode;
   }
 
   public boolean isIntent() {

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.catalog.RowPatch;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Tag;
 import java.util.Comparator;
@@ -31,4 +32,10 @@ public sealed interface Write {
   /** An entry of another partition is queued as stale, and removed in the background. */
   @Tag(5)
   record RemoveEntry(byte[] key) implements Write {}
+
+  /**
+   * Updates a row as the leader finds it. It is the only write of a single-partition transaction.
+   */
+  @Tag(6)
+  record PatchRow(byte[] key, RowPatch patch) implements Write {}
 }

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Changes that are applied atomically. {@code writes} never contains a {@code DeleteRow}, and may
- * remove entries of other partitions, which are then queued as stale.
+ * Changes that are applied atomically. {@code writes} never contains a {@code DeleteRow} or {@code
+ * PatchRow}, and may remove entries of other partitions, which are then queued as stale.
  */
 public record Mutation(List<Write> writes, List<Tombstone> tombstones) {
   public static Mutation createEmpty() {

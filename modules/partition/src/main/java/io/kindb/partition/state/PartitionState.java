@@ -144,8 +144,9 @@ public final class PartitionState {
             storage.put(key, RowCodec.createStoredValue(timestamp, payload));
         case Write.PutEntry(byte[] key) -> storage.put(key, ENTRY_VALUE);
         case Write.RemoveRow _, Write.RemoveEntry _ -> removeKey(write.key());
-        case Write.DeleteRow _ ->
-            throw new AssertionError("DeleteRow was replicated without its tombstone");
+        case Write.DeleteRow _, Write.PatchRow _ ->
+            throw new AssertionError(
+                "write=%s was replicated without being evaluated".formatted(write));
       }
     }
     mutation.tombstones().forEach(this::putTombstone);

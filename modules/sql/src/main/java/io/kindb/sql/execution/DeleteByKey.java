@@ -7,8 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Deletes one row by its primary key without reading it. Emits an empty row if it existed. */
 public record DeleteByKey(KeyLookup lookup) implements Operator {
-  private static final List<@Nullable Object[]> ONE_ROW =
-      Collections.singletonList(Frame.EMPTY_ROW);
+  static final List<@Nullable Object[]> ONE_ROW = Collections.singletonList(Frame.EMPTY_ROW);
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {

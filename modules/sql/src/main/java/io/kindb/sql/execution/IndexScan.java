@@ -3,8 +3,11 @@ package io.kindb.sql.execution;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.RowProjection;
+import io.kindb.catalog.ValueCodec;
 import io.kindb.integrity.RowCursor;
 import io.kindb.integrity.ScanRange;
+import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.ComparisonOperator;
@@ -33,6 +36,24 @@ public record IndexScan(
     ScanRange.@Nullable Bound evaluate(Frame frame, @Nullable Object[] row) {
       Object boundValue = value.evaluate(row, frame);
       return boundValue == null ? null : new ScanRange.Bound(boundValue, operator.acceptsOrder(0));
+    }
+
+    /**
+     * Returns the bound as a condition that a partition evaluates, or null if the value is NULL.
+     */
+    RowProjection.@Nullable Condition encodeCondition(Frame frame, @Nullable Object[] row) {
+      Object boundValue = value.evaluate(row, frame);
+      if (boundValue == null) {
+        return null;
+      }
+      var key = new ByteWriter(16);
+      ValueCodec.writeKey(key, column.type().dataType(), boundValue);
+      return new RowProjection.Condition(
+          column.id(),
+          key.toByteArray(),
+          operator.acceptsOrder(-1),
+          operator.acceptsOrder(0),
+          operator.acceptsOrder(1));
     }
 
     String describe() {

@@ -1,10 +1,7 @@
 package io.kindb.sql.execution;
 
 import io.kindb.catalog.RowProjection;
-import io.kindb.catalog.ValueCodec;
 import io.kindb.integrity.ValueCursor;
-import io.kindb.runtime.ByteWriter;
-import io.kindb.sql.expression.ComparisonOperator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -38,18 +35,9 @@ public record ProjectedScan(IndexScan scan, int[] columnIds, List<IndexScan.Boun
   private RowProjection createProjection(Frame frame, @Nullable Object[] row) {
     var encoded = new ArrayList<RowProjection.Condition>();
     for (IndexScan.Bound condition : conditions) {
-      Object value = condition.value().evaluate(row, frame);
-      if (value != null) {
-        var key = new ByteWriter();
-        ValueCodec.writeKey(key, condition.column().type().dataType(), value);
-        ComparisonOperator operator = condition.operator();
-        encoded.add(
-            new RowProjection.Condition(
-                condition.column().id(),
-                key.toByteArray(),
-                operator.acceptsOrder(-1),
-                operator.acceptsOrder(0),
-                operator.acceptsOrder(1)));
+      RowProjection.Condition encodedCondition = condition.encodeCondition(frame, row);
+      if (encodedCondition != null) {
+        encoded.add(encodedCondition);
       }
     }
     return new RowProjection(scan.source().table().getTable().columns(), columnIds, encoded);

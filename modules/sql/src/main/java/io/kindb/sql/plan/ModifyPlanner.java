@@ -20,6 +20,7 @@ final class ModifyPlanner {
   private final TargetTable target;
   private final Scope scope;
   private final Operator matchingRows;
+  private final @Nullable PatchPlanner patchPlanner;
 
   ModifyPlanner(
       Environment environment,
@@ -31,6 +32,10 @@ final class ModifyPlanner {
     FromBinder.Items from =
         fromBinder.bindTarget(target.getSchema(), statement.alias(), otherItems);
     scope = from.scope();
+    patchPlanner =
+        from.tree() instanceof JoinTree.Stored stored
+            ? new PatchPlanner(environment.context(), stored)
+            : null;
     List<BoundExpression> conjuncts = new ClauseBinder(scope, "WHERE").bindConjuncts(where);
     Operator joined =
         new JoinPlanner(
@@ -49,11 +54,12 @@ final class ModifyPlanner {
         .toList();
   }
 
-  WritePlan planUpdate(List<DmlStatement.Assignment> assignments) {
-    return new WritePlan(
+  WritePlan planUpdate(List<DmlStatement.Assignment> assignments, boolean returnsRows) {
+    var update =
         new Update(
-            matchingRows, target.bindConstraints(), target.bindAssignments(assignments, scope)),
-        scope);
+            matchingRows, target.bindConstraints(), target.bindAssignments(assignments, scope));
+    return new WritePlan(
+        returnsRows || patchPlanner == null ? update : patchPlanner.planPatch(update), scope);
   }
 
   /** A delete of one key needs no read, unless it returns the row. */

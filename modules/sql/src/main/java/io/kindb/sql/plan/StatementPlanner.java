@@ -75,7 +75,7 @@ final class StatementPlanner {
               Command.UPDATE,
               statement,
               new ModifyPlanner(environment, update, update.from(), update.where())
-                  .planUpdate(update.assignments()));
+                  .planUpdate(update.assignments(), !update.returning().isEmpty()));
       case DmlStatement.Delete delete ->
           planReturning(
               Command.DELETE,
