@@ -11,7 +11,16 @@ public sealed interface Operation {
 
   record Insert(int row, long tag, List<Integer> parents) implements Write {}
 
-  record SetTag(int row, long tag) implements Write {}
+  /** An insert with ON CONFLICT DO NOTHING, which reports no row if the key is taken. */
+  record InsertIfAbsent(Insert insert) implements Write {
+    @Override
+    public int row() {
+      return insert.row();
+    }
+  }
+
+  /** With {@code setsId}, a row whose referenced key is UNIQUE also gets a new primary key. */
+  record SetTag(int row, long tag, boolean setsId) implements Write {}
 
   record SetReference(int row, long tag, int slot, int parent) implements Write {}
 

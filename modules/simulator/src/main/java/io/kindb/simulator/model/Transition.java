@@ -40,10 +40,16 @@ final class Transition {
   }
 
   private boolean applyOperation(Operation operation, Outcome outcome) {
+    if (outcome instanceof Outcome.DuplicateKey && !(operation instanceof Operation.Insert)) {
+      return false;
+    }
     return switch (operation) {
       case Operation.Insert insert -> applyInsert(insert, outcome);
-      case Operation.SetTag(int row, long tag) ->
-          outcome instanceof Outcome.NoRow ? observeAbsent(row) : setTag(row, tag);
+      case Operation.InsertIfAbsent(Operation.Insert insert) ->
+          outcome instanceof Outcome.NoRow
+              ? !rows.get(insert.row()).equals(RowState.ABSENT)
+              : applyInsert(insert, outcome);
+      case Operation.SetTag update -> applySetTag(update, outcome);
       case Operation.SetReference update -> applySetReference(update, outcome);
       case Operation.Delete(int row) -> applyDelete(row, outcome);
       case Operation.Transaction(List<Operation.Write> writes) -> applyTransaction(writes, outcome);
@@ -84,6 +90,19 @@ final class Transition {
     }
     rows.set(row, RowState.createLive(insert.tag()));
     return slots.allMatch(slot -> setReference(row, slot, insert.parents().get(slot), true));
+  }
+
+  /**
+   * A new primary key checks all references, also one that dangles while its key is being added.
+   */
+  private boolean applySetTag(Operation.SetTag update, Outcome outcome) {
+    int row = update.row();
+    if (outcome instanceof Outcome.ForeignKeyViolation) {
+      return update.setsId()
+          && IntStream.range(0, ModelSchema.COLUMNS_PER_TABLE)
+              .anyMatch(slot -> mayViolate(row, slot, rows.get(row).parents().get(slot)));
+    }
+    return outcome instanceof Outcome.NoRow ? observeAbsent(row) : setTag(row, update.tag());
   }
 
   private boolean applySetReference(Operation.SetReference update, Outcome outcome) {

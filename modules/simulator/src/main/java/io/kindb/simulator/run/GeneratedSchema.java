@@ -69,9 +69,15 @@ record GeneratedSchema(
                   tag,
                   formatKey(parents.get(0), firstKey),
                   formatKey(parents.get(1), firstKey));
-      case Operation.SetTag(int row, long tag) ->
-          "UPDATE t%d SET tag = %d WHERE k = %s"
-              .formatted(model.getTable(row), tag, formatKey(row, firstKey));
+      case Operation.InsertIfAbsent(Operation.Insert insert) ->
+          formatStatement(insert, firstKey) + " ON CONFLICT (k) DO NOTHING";
+      case Operation.SetTag(int row, long tag, boolean setsId) ->
+          "UPDATE t%d SET tag = %d%s WHERE k = %s"
+              .formatted(
+                  model.getTable(row),
+                  tag,
+                  setsId ? ", id = " + tag : "",
+                  formatKey(row, firstKey));
       case Operation.SetReference(int row, long tag, int slot, int parent) ->
           "UPDATE t%d SET tag = %d, r%d = %s WHERE k = %s"
               .formatted(

@@ -17,6 +17,7 @@ final class RowHints {
       case Operation.Insert insert ->
           !presentRows.get(insert.row())
               && insert.parents().stream().allMatch(parent -> isValidParent(insert.row(), parent));
+      case Operation.InsertIfAbsent(Operation.Insert insert) -> isLikelyToApply(insert);
       case Operation.SetReference update ->
           presentRows.get(update.row()) && isValidParent(update.row(), update.parent());
       case Operation.SetTag _, Operation.Delete _ -> presentRows.get(write.row());
@@ -27,7 +28,8 @@ final class RowHints {
     switch (outcome) {
       case Outcome.Applied _ -> presentRows.set(write.row(), !(write instanceof Operation.Delete));
       case Outcome.DuplicateKey _ -> presentRows.set(write.row());
-      case Outcome.NoRow _ -> presentRows.clear(write.row());
+      case Outcome.NoRow _ ->
+          presentRows.set(write.row(), write instanceof Operation.InsertIfAbsent);
       default -> {}
     }
   }

@@ -89,13 +89,25 @@ final class RowWorkload {
                       ? Promise.of(previous)
                       : client
                           .pause(profile.maxStatementPauseMillis())
-                          .then(_ -> runBlockWrite(client, space, appliedWrites)));
+                          .then(
+                              _ ->
+                                  drawVariant()
+                                      ? runUndoneWrite(client, space, appliedWrites)
+                                      : runBlockWrite(client, space, appliedWrites)));
     }
     return lastResult.then(
         result ->
             result.error() == null
                 ? commit(client, space, new Operation.Transaction(appliedWrites))
                 : client.execute("ROLLBACK").map(_ -> Unit.VALUE));
+  }
+
+  private Promise<SqlResult> runUndoneWrite(
+      Client client, RowSpace space, List<Operation.Write> appliedWrites) {
+    return client
+        .execute("SAVEPOINT undone")
+        .then(_ -> runBlockWrite(client, space, new ArrayList<>(appliedWrites)))
+        .then(_ -> client.execute("ROLLBACK TO SAVEPOINT undone"));
   }
 
   /** Until a block has changed a row, its statements must fail as single statements would. */
@@ -173,13 +185,20 @@ final class RowWorkload {
     }
     int choice = random.nextInt(80);
     if (choice < 50) {
-      return new Operation.Insert(
-          row, nextTag++, List.of(drawReference(row, 0), drawReference(row, 1)));
+      var insert =
+          new Operation.Insert(
+              row, nextTag++, List.of(drawReference(row, 0), drawReference(row, 1)));
+      return drawVariant() ? new Operation.InsertIfAbsent(insert) : insert;
     }
     int slot = random.nextInt(ModelSchema.COLUMNS_PER_TABLE);
-    return choice < 75
+    boolean setsId = drawVariant();
+    return choice < 75 && !setsId
         ? new Operation.SetReference(row, nextTag++, slot, drawReference(row, slot))
-        : new Operation.SetTag(row, nextTag++);
+        : new Operation.SetTag(row, nextTag++, setsId);
+  }
+
+  private boolean drawVariant() {
+    return random.nextInt(100) < profile.variantPercent();
   }
 
   /** A column without a constraint is nearly always NULL, so that adding one can succeed. */

@@ -13,6 +13,8 @@ import java.util.random.RandomGenerator;
  * @param maxStatementPauseMillis the longest pause between the statements of a transaction block
  * @param referencePercent the share of non-NULL values in constrained columns
  * @param maxDrawCount how often a write is drawn, until {@link RowHints} expects it to apply
+ * @param variantPercent how often ON CONFLICT, a new primary key or a savepoint is used where it
+ *     fits
  */
 record WorkloadProfile(
     int tableCount,
@@ -24,7 +26,8 @@ record WorkloadProfile(
     int maxStatementPauseMillis,
     int deletePercent,
     int referencePercent,
-    int maxDrawCount) {
+    int maxDrawCount,
+    int variantPercent) {
   private static final List<Action> BROAD_ACTIONS =
       List.of(
           Action.CASCADE,
@@ -49,7 +52,7 @@ record WorkloadProfile(
   /** Many rows and mostly single statements, which builds deep subtrees. */
   static WorkloadProfile drawBroadProfile(RandomGenerator random) {
     return new WorkloadProfile(
-        random.nextInt(2, 6), random.nextInt(3, 6), BROAD_ACTIONS, 2, 200, 8, 0, 20, 60, 1);
+        random.nextInt(2, 6), random.nextInt(3, 6), BROAD_ACTIONS, 2, 200, 8, 0, 20, 60, 1, 0);
   }
 
   /** Few rows, and many transaction blocks that stay open while other clients write. */
@@ -64,7 +67,8 @@ record WorkloadProfile(
         drawElement(random, List.of(0, 10, 40)),
         drawElement(random, List.of(10, 20, 30)),
         drawElement(random, List.of(60, 75, 90)),
-        drawElement(random, List.of(3, 8, 20)));
+        drawElement(random, List.of(3, 8, 20)),
+        drawElement(random, List.of(0, 10, 30)));
   }
 
   Action drawAction(RandomGenerator random) {
