@@ -77,3 +77,9 @@ replication round. PostgreSQL holds the row lock through its commit, so it too m
 Patches share their lock with each other. At first I meant a patch to be refused by any intent, as every other prepare is. But the
 fallback queues with intents, which would refuse the next patches, so one transaction block could switch a hot row to the slow path
 for as long as it stayed hot. A patch holds no other lock, so it queues behind UPDATE intents instead.
+
+## Concurrent loads on a small node
+
+Eight COPY statements of 20,000 rows on 512 MB nodes got 40001 for 60 s. Each grew until the node's write memory ran out, failed,
+and was sent again at once, so an old one had no better chance than a new one. Letting the largest exceed the budget would need up
+to twice the memory. COPY can simply stop reading its socket: above half the budget, only the oldest holder goes on.

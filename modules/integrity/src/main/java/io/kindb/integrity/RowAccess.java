@@ -90,6 +90,13 @@ public interface RowAccess {
    */
   Promise<Unit> beginStreaming();
 
+  /**
+   * Completes when the node has memory for more writes, or after a timeout. A statement that cannot
+   * be run again calls it between batches, so that concurrent ones take turns instead of all
+   * failing.
+   */
+  Promise<Unit> awaitWriteMemory();
+
   /** Ensures that the body is not run again, because it consumes input that cannot be replayed. */
   void disableRetry();
 }

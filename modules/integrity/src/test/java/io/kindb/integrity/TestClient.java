@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 
 /** One session. Between {@link #begin} and {@link #commit}, statements run in that transaction. */
 final class TestClient {
-  private static final RowEvaluator EVALUATOR =
+  static final RowEvaluator EVALUATOR =
       new RowEvaluator() {
         @Override
         public Predicate<Object[]> compileCheck(Table table, CheckConstraint check) {

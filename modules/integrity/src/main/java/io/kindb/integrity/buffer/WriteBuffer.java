@@ -83,6 +83,10 @@ public final class WriteBuffer {
     quota.reserve(rowCount + extraRowCount, byteCount + extraByteCount);
   }
 
+  public boolean isMemoryScarce() {
+    return quota.isMemoryScarce();
+  }
+
   public @Nullable RowChange findChange(byte[] key) {
     return writtenTableIds.contains(Keys.getRelationId(key)) ? latestChanges.get(key) : null;
   }

@@ -2,7 +2,6 @@ package io.kindb.integrity.buffer;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The size limit of one transaction, and its share of the memory that all of a node's transactions
@@ -19,14 +18,12 @@ public final class WriteQuota {
   private static final long HEAP_BYTES_PER_ENCODED_BYTE = 3;
   private static final long RESERVATION_UNIT_BYTES = 64 << 10;
 
-  private final AtomicLong nodeUsageBytes;
-  private final long nodeBudgetBytes;
+  private final WriteMemory memory;
   private long reservedBytes;
   private boolean released;
 
-  public WriteQuota(AtomicLong nodeUsageBytes, long nodeBudgetBytes) {
-    this.nodeUsageBytes = nodeUsageBytes;
-    this.nodeBudgetBytes = nodeBudgetBytes;
+  public WriteQuota(WriteMemory memory) {
+    this.memory = memory;
   }
 
   /** Throws SQLSTATE 54000 if {@code rowCount} exceeds the limit. */
@@ -47,11 +44,10 @@ public final class WriteQuota {
     if (missingBytes < RESERVATION_UNIT_BYTES || released) {
       return;
     }
-    if (heapBytes > nodeBudgetBytes) {
-      throw createLimitError("%d bytes of this node's memory".formatted(nodeBudgetBytes));
+    if (heapBytes > memory.getBudgetBytes()) {
+      throw createLimitError("%d bytes of this node's memory".formatted(memory.getBudgetBytes()));
     }
-    if (nodeUsageBytes.addAndGet(missingBytes) > nodeBudgetBytes) {
-      nodeUsageBytes.addAndGet(-missingBytes);
+    if (!memory.tryReserve(this, missingBytes)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "other transactions are using this node's write buffer memory");
@@ -59,11 +55,16 @@ public final class WriteQuota {
     reservedBytes = heapBytes;
   }
 
+  /** Returns whether the transaction should wait for older ones to end before it grows. */
+  boolean isMemoryScarce() {
+    return reservedBytes > 0 && memory.isScarceFor(this);
+  }
+
   /** A statement that is still unwinding reserves nothing afterwards. */
   void release() {
     released = true;
     if (reservedBytes > 0) {
-      nodeUsageBytes.addAndGet(-reservedBytes);
+      memory.release(this, reservedBytes);
       reservedBytes = 0;
     }
   }

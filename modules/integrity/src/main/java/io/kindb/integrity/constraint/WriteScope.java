@@ -4,11 +4,11 @@ import io.kindb.catalog.Schema;
 import io.kindb.integrity.Cancellation;
 import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.buffer.WriteBuffer;
+import io.kindb.integrity.buffer.WriteMemory;
 import io.kindb.integrity.buffer.WriteQuota;
 import io.kindb.txn.Gateway;
 import io.kindb.txn.read.KeyReader;
 import io.kindb.txn.read.Snapshot;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +32,7 @@ public record WriteScope(
       Cancellation cancellation) {
     return new WriteScope(
         schema,
-        new WriteBuffer(new WriteQuota(new AtomicLong(), 0)),
+        new WriteBuffer(new WriteQuota(new WriteMemory(0))),
         new KeyReader(gateway, schema, snapshot, cancellation::throwIfCancelled),
         errors,
         gateway.loop().getRandom());

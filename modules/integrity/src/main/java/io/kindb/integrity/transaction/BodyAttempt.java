@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a statement's body: its reads at one snapshot, and the writes that it asks for. */
 final class BodyAttempt implements RowAccess {
+  private static final long MEMORY_POLL_MILLIS = 5;
+  private static final long MAX_MEMORY_WAIT_MILLIS = 30_000;
+
   private final TransactionState state;
   private final Schema schema;
   private final Cancellation cancellation;
@@ -39,6 +42,7 @@ final class BodyAttempt implements RowAccess {
   private Write.@Nullable PatchRow patch;
   private boolean schemaUsed;
   private boolean retryDisabled;
+  private long memoryWaitMillis;
 
   BodyAttempt(
       TransactionState state,
@@ -169,6 +173,19 @@ final class BodyAttempt implements RowAccess {
               disableRetry();
               return unit;
             });
+  }
+
+  @Override
+  public Promise<Unit> awaitWriteMemory() {
+    return Promise.repeatWhile(
+        () -> {
+          cancellation.throwIfCancelled();
+          if (memoryWaitMillis >= MAX_MEMORY_WAIT_MILLIS || !state.getBuffer().isMemoryScarce()) {
+            return Promise.of(false);
+          }
+          memoryWaitMillis += MEMORY_POLL_MILLIS;
+          return state.getGateway().loop().sleep(MEMORY_POLL_MILLIS).map(_ -> true);
+        });
   }
 
   @Override

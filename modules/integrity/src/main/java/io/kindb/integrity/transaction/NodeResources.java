@@ -2,22 +2,21 @@ package io.kindb.integrity.transaction;
 
 import io.kindb.integrity.RowEvaluator;
 import io.kindb.integrity.buffer.WriteBuffer;
+import io.kindb.integrity.buffer.WriteMemory;
 import io.kindb.integrity.buffer.WriteQuota;
 import io.kindb.integrity.constraint.ConstraintErrors;
 import io.kindb.txn.sequence.SequenceCache;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** What the transactions of all event loops of a node share. Thread-safe. */
 public final class NodeResources {
   private final ConstraintErrors errors;
   private final SequenceCache sequenceCache = new SequenceCache();
-  private final AtomicLong writeBufferUsageBytes = new AtomicLong();
-  private final long writeBufferBudgetBytes;
+  private final WriteMemory writeMemory;
 
   /** {@code writeBufferBudgetBytes} limits the heap that all large transactions use together. */
   public NodeResources(RowEvaluator evaluator, long writeBufferBudgetBytes) {
     this.errors = new ConstraintErrors(evaluator);
-    this.writeBufferBudgetBytes = writeBufferBudgetBytes;
+    writeMemory = new WriteMemory(writeBufferBudgetBytes);
   }
 
   ConstraintErrors getErrors() {
@@ -29,6 +28,6 @@ public final class NodeResources {
   }
 
   WriteBuffer createWriteBuffer() {
-    return new WriteBuffer(new WriteQuota(writeBufferUsageBytes, writeBufferBudgetBytes));
+    return new WriteBuffer(new WriteQuota(writeMemory));
   }
 }

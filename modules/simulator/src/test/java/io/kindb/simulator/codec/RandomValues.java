@@ -1,5 +1,8 @@
 package io.kindb.simulator.codec;
 
+import io.kindb.partition.state.Mutation;
+import io.kindb.partition.state.PreparedContent;
+import io.kindb.partition.state.RowLock;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
@@ -32,6 +35,14 @@ record RandomValues(RandomGenerator random) {
         Array.set(array, index, generateValue(valueClass.componentType(), depth));
       }
       return array;
+    }
+    if (valueClass == PreparedContent.class) {
+      var content =
+          PreparedContent.of(
+              (Mutation) generateValue(Mutation.class, depth),
+              List.of((RowLock) generateValue(RowLock.class, depth)));
+      // A replica that decodes it keeps the encoded form.
+      return PreparedContent.CODEC.decode(PreparedContent.CODEC.encode(content));
     }
     if (valueClass.isEnum()) {
       return drawElement(valueClass.getEnumConstants());

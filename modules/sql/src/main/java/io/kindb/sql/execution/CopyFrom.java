@@ -34,7 +34,11 @@ public record CopyFrom(
             columns.stream().map(Column::name).toList());
     RowSource lines = new CopyLineSource(frame, input, decoder, fieldValues);
     return lines.mapBatches(
-        batch -> frame.evaluateRows(batch, line -> insertLine(frame, decoder, line)));
+        batch ->
+            frame
+                .getRowAccess()
+                .awaitWriteMemory()
+                .then(_ -> frame.evaluateRows(batch, line -> insertLine(frame, decoder, line))));
   }
 
   private @Nullable Object[] insertLine(Frame frame, CopyDecoder decoder, @Nullable Object[] line) {

@@ -1,0 +1,68 @@
+package io.kindb.integrity;
+
+import static io.kindb.catalog.SqlState.SERIALIZATION_FAILURE;
+import static io.kindb.integrity.Statements.insertRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.integrity.transaction.ClusterDatabase;
+import io.kindb.integrity.transaction.NodeResources;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WriteMemoryTest extends IntegrityTestBase {
+  private static final int BATCH_COUNT = 10;
+  private static final int BATCH_SIZE = 100;
+
+  @Test
+  void loadsThatDoNotFitTogetherTakeTurns() {
+    Database database = startWithSmallBudget();
+    List<Promise<Unit>> loads =
+        IntStream.range(0, 8)
+            .mapToObj(index -> database.executeAutocommit(client.getSettings(), createLoad(index)))
+            .toList();
+    await(Promise.all(loads));
+    assertThat(selectAll("users")).hasSize(8 * BATCH_COUNT * BATCH_SIZE);
+  }
+
+  @Test
+  void loadFailsInTheEndIfIdleTransactionsHoldTheMemory() {
+    Database database = startWithSmallBudget();
+    Transaction idle = database.beginTransaction(IsolationLevel.READ_COMMITTED);
+    await(
+        idle.executeStatement(
+            client.getSettings(), insertRows("users", 3_800, number -> new Integer[] {-number})));
+    client.awaitError(
+        SERIALIZATION_FAILURE, database.executeAutocommit(client.getSettings(), createLoad(0)));
+    idle.rollback();
+    await(database.executeAutocommit(client.getSettings(), createLoad(0)));
+    assertThat(selectAll("users")).hasSize(BATCH_COUNT * BATCH_SIZE);
+  }
+
+  /** The budget holds about 4,000 rows. */
+  private Database startWithSmallBudget() {
+    startCluster(new CatalogBuilder().addTable("users"));
+    return new ClusterDatabase(client.gateway, new NodeResources(TestClient.EVALUATOR, 2 << 20));
+  }
+
+  /** Inserts batches as COPY does, with a pause in which other loads proceed. */
+  private StatementBody<Unit> createLoad(int loadIndex) {
+    return rows -> {
+      Promise<Unit> loaded = Promise.done();
+      for (int batch = 0; batch < BATCH_COUNT; batch++) {
+        int firstId = (loadIndex * BATCH_COUNT + batch) * BATCH_SIZE;
+        loaded =
+            loaded
+                .then(_ -> rows.awaitWriteMemory())
+                .then(
+                    _ ->
+                        insertRows("users", BATCH_SIZE, number -> new Integer[] {firstId + number})
+                            .run(rows))
+                .then(_ -> client.gateway.loop().sleep(1));
+      }
+      return loaded;
+    };
+  }
+}
