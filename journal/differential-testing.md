@@ -50,3 +50,20 @@ in which unrelated DDL made statements fail with 40001:
   timeout was meant for a node that cannot get the catalog, and now restarts with each newer version.
 - About 300 times in 760,000 statements, a read could not obtain its snapshot. In that build every DROP TABLE
   made all earlier snapshots of a partition unreadable. Now it affects only the dropped table.
+
+## The first million
+
+1,010,471 statements at 59d985a left five differences unexplained. Two were defects, both in multi-row key updates:
+
+- `SET id = id - 1` passed ON UPDATE RESTRICT when another row took the old key and a second foreign key's SET NULL
+  rewrote the child. Any child that the statement had written was taken to reference the key's new row. Now only a
+  reference that a later statement sets does.
+- A row that moved to the key of another updated row was overwritten in the write buffer. The uniqueness check would have
+  refused it, but a foreign-key check first took the missing row for a race and retried until the timeout. An earlier run
+  had shown the same symptom, "a partition has not received the current catalog", and I had put it down to the concurrent
+  DDL: the message names only the last retry's reason.
+
+The other three were combinations of documented differences that the rules tested only one at a time: a violation that an
+ON UPDATE CASCADE causes, hidden behind that same key's 23503; SET NULL in a NOT NULL column, hidden behind another key's
+23503; and an upsert whose later tuple frees a UNIQUE value. Each new experiment still requires PostgreSQL to produce
+KinDB's outcome, or to show the removed row's reference.

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
 /** Tests a difference against the rules of {@link Explanation}, by experiments on the reference. */
@@ -17,15 +18,25 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
     if (!difference.statement().isWrite()) {
       return Optional.empty();
     }
-    if (isCascadeBeforeRestrict()) {
+    if (isCascadeBeforeRestrict(difference.reference())) {
       return Optional.of(Explanation.CASCADE_BEFORE_RESTRICT);
     }
     if (isViolationOfOneRow()) {
       return Optional.of(Explanation.SEVERAL_VIOLATIONS);
     }
+    if (isKeyFreedByLaterTuple()) {
+      return Optional.of(Explanation.ROW_OR_TRIGGER_ORDER);
+    }
+    boolean subjectFailed = difference.subject().hasFailed();
+    Optional<Explanation> explanation = runExperiments(subjectFailed);
+    // Dropping a foreign key also drops its actions, which may cause the subject's violation.
+    return explanation.isEmpty() && subjectFailed ? runExperiments(false) : explanation;
+  }
+
+  private Optional<Explanation> runExperiments(boolean dropsConstraints) throws SQLException {
     for (int orderIndex = 0; orderIndex < ORDER_COUNT; orderIndex++) {
       try (Experiment experiment = createExperiment(orderIndex)) {
-        Optional<Explanation> explanation = runExperiment(experiment);
+        Optional<Explanation> explanation = runExperiment(experiment, dropsConstraints);
         if (explanation.isPresent()) {
           return explanation;
         }
@@ -38,7 +49,9 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
     return new Experiment(connection, schema, difference, orderIndex);
   }
 
-  private Optional<Explanation> runExperiment(Experiment experiment) throws SQLException {
+  /** Relaxes each constraint that the reference reports, by dropping or by deferring it. */
+  private Optional<Explanation> runExperiment(Experiment experiment, boolean dropsConstraints)
+      throws SQLException {
     Difference.Effect subject = difference.subject();
     Difference.Effect effect = experiment.runStatement();
     if (effect.matchesEffect(subject)) {
@@ -50,7 +63,7 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
     for (int count = 0;
         count < MAX_RELAXATION_COUNT && effect.outcome() instanceof Outcome.Failure failure;
         count++) {
-      if (!subject.hasFailed()) {
+      if (!dropsConstraints) {
         experiment.deferConstraint(failure.constraint());
       } else if (!experiment.dropViolatedConstraint(failure)) {
         break;
@@ -63,7 +76,30 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
                 : Explanation.CHECK_BEFORE_CASCADE);
       }
     }
-    return Optional.empty();
+    return isCascadeBeforeRestrict(effect)
+        ? Optional.of(Explanation.CASCADE_BEFORE_RESTRICT)
+        : Optional.empty();
+  }
+
+  /** With DO UPDATE, one tuple may take a UNIQUE value that a later tuple's update frees. */
+  private boolean isKeyFreedByLaterTuple() throws SQLException {
+    if (!(difference.statement()
+            instanceof TestStatement.Insert(String target, List<String> tuples, String clauses))
+        || !difference.reference().getStatus().equals(FailureKind.UNIQUE_VIOLATION)
+        || difference.subject().hasFailed()) {
+      return false;
+    }
+    try (Experiment experiment = createExperiment(0)) {
+      var random = new SplittableRandom(0);
+      for (int orderIndex = 0; orderIndex < ORDER_COUNT; orderIndex++) {
+        var reordered =
+            new TestStatement.Insert(target, Experiment.shuffleList(tuples, random), clauses);
+        if (experiment.runStatement(reordered).matchesEffect(difference.subject())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Finds the violations that remain hidden because the first one cannot be dropped by itself. */
@@ -108,10 +144,10 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
         + row.projectColumns(table, key).formatTuple(key);
   }
 
-  private boolean isCascadeBeforeRestrict() throws SQLException {
-    Contents after = difference.reference().contents();
+  private boolean isCascadeBeforeRestrict(Difference.Effect reference) throws SQLException {
+    Contents after = reference.contents();
     if (!(difference.statement() instanceof TestStatement.Delete delete)
-        || difference.reference().hasFailed()
+        || reference.hasFailed()
         || after == null) {
       return false;
     }

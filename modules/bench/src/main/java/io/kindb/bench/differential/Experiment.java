@@ -63,7 +63,7 @@ final class Experiment implements AutoCloseable {
     }
   }
 
-  private static <T> List<T> shuffleList(List<T> elements, RandomGenerator random) {
+  static <T> List<T> shuffleList(List<T> elements, RandomGenerator random) {
     var shuffled = new ArrayList<>(elements);
     Collections.shuffle(shuffled, random);
     return shuffled;

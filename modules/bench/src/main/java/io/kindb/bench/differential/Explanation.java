@@ -4,14 +4,15 @@ package io.kindb.bench.differential;
 public enum Explanation {
   /**
    * Both systems refuse the statement with different SQLSTATEs, and PostgreSQL raises the subject's
-   * SQLSTATE once the constraints that it reported first are dropped, or when the statement is
-   * limited to one of its rows.
+   * SQLSTATE once the constraints that it reported first are dropped or deferred, or when the
+   * statement is limited to one of its rows.
    */
   SEVERAL_VIOLATIONS,
 
   /**
    * PostgreSQL gives exactly the subject's response and rows when the same rows are stored in
-   * another order and the same foreign keys are created in another order.
+   * another order and the same foreign keys are created in another order. An INSERT that it refuses
+   * with 23505 may also list its tuples in another order.
    */
   ROW_OR_TRIGGER_ORDER,
 
@@ -24,7 +25,8 @@ public enum Explanation {
   /**
    * The subject refuses a DELETE because a removed row has a RESTRICT reference, or a SET NULL
    * reference in a NOT NULL column. PostgreSQL accepts it because another cascade of the statement
-   * removes or changes the referencing row first.
+   * removes or changes the referencing row first, at least once the other constraints that it
+   * reports are dropped.
    */
   CASCADE_BEFORE_RESTRICT
 }

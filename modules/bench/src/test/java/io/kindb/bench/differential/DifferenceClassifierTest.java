@@ -52,6 +52,18 @@ class DifferenceClassifierTest {
   }
 
   @Test
+  void upsertMayTakeAKeyThatALaterTupleFrees() throws Exception {
+    String rows = "INSERT INTO a VALUES (1), (2)";
+    var upsert =
+        new TestStatement.Insert(
+            "a", List.of("(1)", "(2)"), " ON CONFLICT (id) DO UPDATE SET id = a.id + 1");
+
+    assertThat(classifyDifference(List.of(), rows, upsert, createSuccess(2, "2", "3")))
+        .contains(Explanation.ROW_OR_TRIGGER_ORDER);
+    assertThat(classifyDifference(List.of(), rows, upsert, createSuccess(2, "1", "3"))).isEmpty();
+  }
+
+  @Test
   void updateMayReportTheViolationOfAnyOfItsRows() throws Exception {
     var foreignKeys = List.of(createForeignKey("b", OWNER, "a", RESTRICT));
     String rows = "INSERT INTO a VALUES (1), (2); INSERT INTO b VALUES (1, 2)";

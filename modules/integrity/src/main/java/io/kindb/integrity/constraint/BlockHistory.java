@@ -111,6 +111,11 @@ final class BlockHistory {
     return change == null ? KeySpan.STORED : listReferences(edge, change).getLast().start();
   }
 
+  /** Returns the statement in which the committed row of {@code change} lost its referenced key. */
+  static int findStoredKeyRelease(Edge edge, RowChange change) {
+    return listHeldKeys(edge, change).getFirst().getEnd();
+  }
+
   /**
    * A reference that is never released is judged by {@link RemovedKeyCheck}, since a cascade may
    * excuse it. A stored reference may dangle until the key is first taken.
@@ -159,6 +164,10 @@ final class BlockHistory {
     return KeySpan.listSpans(change, row -> Edges.computeParentKey(edge, row));
   }
 
+  private static List<KeySpan> listHeldKeys(Edge edge, RowChange change) {
+    return KeySpan.listSpans(change, row -> Edges.computeReferencedKey(edge, row));
+  }
+
   private void forEachEdge(BiConsumer<Edge, List<RowDelta>> visitor) {
     for (List<RowDelta> deltas : deltasByTableId.values()) {
       for (Edge edge : deltas.getFirst().table().getParentEdges()) {
@@ -172,10 +181,7 @@ final class BlockHistory {
   /** Returns the spans of the written parents by key. */
   private Map<byte[], List<KeySpan>> getHolders(Edge edge) {
     return getSpans(
-        holdersByForeignKeyId,
-        edge,
-        edge.getParent(),
-        change -> KeySpan.listSpans(change, row -> Edges.computeReferencedKey(edge, row)));
+        holdersByForeignKeyId, edge, edge.getParent(), change -> listHeldKeys(edge, change));
   }
 
   /** Returns the spans of the references that written children have released, by parent key. */

@@ -202,11 +202,22 @@ final class RemovedKeyCheck {
         !key.edge.getForeignKey().referencesPrimaryKey()
             && key.delta.change().rekeyed()
             && requireNonNull(scope.buffer().findChange(successor.key())).rekeyed();
-    return parentMoved
-        || key.behavior == DeleteBehavior.NO_ACTION
-        || (change != null
-            && change.kind() == Kind.PUT
-            && change.position() >= request.startPosition());
+    if (parentMoved || key.behavior == DeleteBehavior.NO_ACTION) {
+      return true;
+    }
+    if (change == null || change.kind() != Kind.PUT) {
+      return false;
+    }
+    return Edges.isCascadeStep(key.behavior)
+        ? change.position() >= request.startPosition()
+        : isReferencedAfterRemoval(key, change);
+  }
+
+  /** A RESTRICT reference to a key's new row must be set by a later statement than the removal. */
+  private boolean isReferencedAfterRemoval(RemovedKey key, RowChange child) {
+    return request.isCommit()
+        && BlockHistory.findReferenceStart(key.edge, child)
+            > BlockHistory.findStoredKeyRelease(key.edge, key.delta.change());
   }
 
   /** Returns the transaction's row that now has the removed key. */

@@ -125,11 +125,9 @@ public final class WriteApplier {
         () -> {
           var actions = new ArrayList<Action>(0);
           wave.forEach(write -> freeOldKey(write, actions));
-          for (RowWrite write : wave) {
-            if (write instanceof RowWrite.Put put) {
-              putRow(put, actions);
-            }
-          }
+          // Rows that keep their keys go first, so that a row that takes one meets the duplicate.
+          putRows(false, actions);
+          putRows(true, actions);
           return actions.isEmpty() ? Promise.of(false) : planNextWave(actions);
         });
   }
@@ -171,10 +169,18 @@ public final class WriteApplier {
     }
   }
 
-  private void putRow(RowWrite.Put put, List<Action> actions) {
+  private void putRows(boolean takesKey, List<Action> actions) {
+    for (RowWrite write : wave) {
+      if (write instanceof RowWrite.Put put
+          && takesKey == (put.oldRow() == null || put.changesPrimaryKey())) {
+        putRow(put, takesKey, actions);
+      }
+    }
+  }
+
+  private void putRow(RowWrite.Put put, boolean takesKey, List<Action> actions) {
     Row oldRow = put.oldRow();
     Row row = put.row();
-    boolean takesKey = oldRow == null || put.changesPrimaryKey();
     RowChange existing = takesKey ? buffer.findChange(row.key()) : null;
     if (existing != null && existing.row() != null) {
       throw scope.errors().createDuplicateKey(put.table(), null, row);
