@@ -28,6 +28,10 @@ public final class ClusterDatabase implements Database {
 
   @Override
   public <T> Promise<T> executeAutocommit(StatementSettings settings, StatementBody<T> body) {
+    return resources.statementQueue().executeStatement(() -> runAutocommit(settings, body));
+  }
+
+  private <T> Promise<T> runAutocommit(StatementSettings settings, StatementBody<T> body) {
     var state = new TransactionState(resources, IsolationLevel.READ_COMMITTED);
     return new StatementRun<>(state, StatementKind.AUTOCOMMIT, settings, body)
         .execute()
@@ -36,7 +40,7 @@ public final class ClusterDatabase implements Database {
 
   @Override
   public Transaction beginTransaction(IsolationLevel isolationLevel) {
-    return new TransactionBlock(new TransactionState(resources, isolationLevel));
+    return new TransactionBlock(new TransactionState(resources, isolationLevel), resources.statementQueue());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.kindb.integrity.transaction;
 
+import io.kindb.txn.StatementQueue;
 import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.Transaction;
@@ -14,15 +15,17 @@ final class TransactionBlock implements Transaction {
   private record Savepoint(int bufferSize, ConstraintTiming timing) {}
 
   private final TransactionState state;
+  private final StatementQueue statementQueue;
   private final List<Savepoint> savepoints = new ArrayList<>();
 
-  TransactionBlock(TransactionState state) {
+  TransactionBlock(TransactionState state, StatementQueue statementQueue) {
+    this.statementQueue = statementQueue;
     this.state = state;
   }
 
   @Override
   public <T> Promise<T> executeStatement(StatementSettings settings, StatementBody<T> body) {
-    return new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute();
+    return statementQueue.executeStatement(() -> new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute());
   }
 
   @Override
