@@ -23,4 +23,16 @@ public record ReplicationOptions(
     int maxConcurrentSnapshots) {
   public static final ReplicationOptions DEFAULT =
       new ReplicationOptions(8 << 20, 64L << 20, 60_000, 256L << 20, 100, 700, 128 << 10, 4);
+
+  public ReplicationOptions withCheckpointWalBytes(long sizeBytes) {
+    return new ReplicationOptions(
+        segmentSizeBytes,
+        sizeBytes,
+        checkpointIntervalMillis,
+        retainedWalBytes,
+        heartbeatIntervalMillis,
+        failureTimeoutMillis,
+        snapshotChunkBytes,
+        maxConcurrentSnapshots);
+  }
 }

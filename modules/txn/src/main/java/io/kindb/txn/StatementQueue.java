@@ -104,7 +104,10 @@ public final class StatementQueue {
     while (!waiters.isEmpty()
         && nowMillis - lastEmptyMillis >= OVERLOAD_MILLIS
         && nowMillis - waiters.getFirst().arrivalMillis > MAX_OVERLOAD_WAIT_MILLIS) {
-      waiters.remove().admission.fail(new SqlException(SqlState.SERIALIZATION_FAILURE, "the node is overloaded"));
+      waiters
+          .remove()
+          .admission
+          .fail(new SqlException(SqlState.SERIALIZATION_FAILURE, "the node is overloaded"));
     }
   }
 }

@@ -52,7 +52,8 @@ final class StatementQueueTest {
     errors.clear();
     offerLoad(2 * CAPACITY_PER_MILLISECOND, 1_000);
     assertThat(waitTimesMillis).hasSizeGreaterThan(950 * CAPACITY_PER_MILLISECOND);
-    assertThat(waitTimesMillis).allMatch(millis -> millis <= MAX_OVERLOAD_WAIT_MILLIS + STATEMENT_MILLIS);
+    assertThat(waitTimesMillis)
+        .allMatch(millis -> millis <= MAX_OVERLOAD_WAIT_MILLIS + STATEMENT_MILLIS);
     assertThat(errors).containsOnly(SqlState.SERIALIZATION_FAILURE);
 
     simulation.runFor(1_000);

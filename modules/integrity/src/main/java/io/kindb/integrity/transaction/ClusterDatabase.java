@@ -40,7 +40,8 @@ public final class ClusterDatabase implements Database {
 
   @Override
   public Transaction beginTransaction(IsolationLevel isolationLevel) {
-    return new TransactionBlock(new TransactionState(resources, isolationLevel), resources.statementQueue());
+    return new TransactionBlock(
+        new TransactionState(resources, isolationLevel), resources.statementQueue());
   }
 
   @Override

@@ -1,18 +1,23 @@
 package io.kindb.integrity.transaction;
 
-import io.kindb.txn.StatementQueue;
 import io.kindb.integrity.constraint.ChainMonitor;
 import io.kindb.txn.ContendedKeys;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.StatementQueue;
 
 /** What the transactions of one event loop share. */
 record LoopResources(
-    Gateway gateway, NodeResources node, ChainMonitor chains, ContendedKeys contendedKeys, StatementQueue statementQueue) {
+    Gateway gateway,
+    NodeResources node,
+    ChainMonitor chains,
+    ContendedKeys contendedKeys,
+    StatementQueue statementQueue) {
   LoopResources(Gateway gateway, NodeResources node) {
     this(
         gateway,
         node,
         new ChainMonitor(gateway, node.getErrors()),
-        new ContendedKeys(gateway.loop()), new StatementQueue(gateway.loop()));
+        new ContendedKeys(gateway.loop()),
+        new StatementQueue(gateway.loop()));
   }
 }

@@ -1,12 +1,12 @@
 package io.kindb.integrity.transaction;
 
-import io.kindb.txn.StatementQueue;
 import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.Transaction;
 import io.kindb.integrity.constraint.ConstraintTiming;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.txn.StatementQueue;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,7 +25,8 @@ final class TransactionBlock implements Transaction {
 
   @Override
   public <T> Promise<T> executeStatement(StatementSettings settings, StatementBody<T> body) {
-    return statementQueue.executeStatement(() -> new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute());
+    return statementQueue.executeStatement(
+        () -> new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute());
   }
 
   @Override

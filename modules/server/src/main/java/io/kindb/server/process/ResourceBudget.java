@@ -39,6 +39,11 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
     return getHeapBytes() - RESERVED_HEAP_BYTES;
   }
 
+  /** A checkpoint flushes the memtable, so a node with a large one needs fewer checkpoints. */
+  long getCheckpointWalBytes() {
+    return Math.clamp(memoryBytes / 32, 64L << 20, 256L << 20);
+  }
+
   int getSendBufferLimitBytes() {
     return Math.clamp(getHeapBytes() / 16 / loopCount, 8 << 20, 64 << 20);
   }

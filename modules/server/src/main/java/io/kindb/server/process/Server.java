@@ -71,7 +71,9 @@ final class Server implements AutoCloseable {
               runtime,
               storage,
               new NodeOptions(
-                  options.control(), ReplicationOptions.DEFAULT, budget.getBufferHeapBytes()));
+                  options.control(),
+                  ReplicationOptions.DEFAULT.withCheckpointWalBytes(budget.getCheckpointWalBytes()),
+                  budget.getBufferHeapBytes()));
     } catch (RuntimeException exception) {
       runtime.close();
       storage.close();

@@ -23,12 +23,15 @@ final class RocksConfiguration implements AutoCloseable {
   /** The first read after a range deletion costs time linear in the memtable's ranges. */
   private static final int MAX_RANGE_DELETIONS_PER_MEMTABLE = 256;
 
+  /** A seek, and each step of a descending scan, decodes the keys from the last restart point. */
+  private static final int KEYS_PER_RESTART_POINT = 8;
+
   private final Filter filter = new BloomFilter(10);
   private final Cache cache;
   private final Options options;
 
   RocksConfiguration(long memoryBudgetBytes, int backgroundThreadCount) {
-    long memtableBytes = Math.clamp(memoryBudgetBytes / 12, 4 * MIB, 64 * MIB);
+    long memtableBytes = Math.clamp(memoryBudgetBytes / 12, 4 * MIB, 256 * MIB);
     long cacheBytes = Math.max(8 * MIB, memoryBudgetBytes - MEMTABLE_COUNT * memtableBytes);
     cache =
         new HyperClockCache(
@@ -43,7 +46,7 @@ final class RocksConfiguration implements AutoCloseable {
         .useFixedLengthPrefixExtractor(Storage.FILTER_PREFIX_LENGTH)
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(MEMTABLE_COUNT)
-        .setMemtablePrefixBloomSizeRatio(0.05)
+        .setMemtablePrefixBloomSizeRatio(0.03)
         .setMemtableWholeKeyFiltering(true)
         .setMemtableMaxRangeDeletions(MAX_RANGE_DELETIONS_PER_MEMTABLE)
         .setMaxBytesForLevelBase(Math.max(64 * MIB, 4 * memtableBytes))
@@ -80,6 +83,7 @@ final class RocksConfiguration implements AutoCloseable {
     var table =
         new BlockBasedTableConfig()
             .setBlockCache(cache)
+            .setBlockRestartInterval(KEYS_PER_RESTART_POINT)
             .setFilterPolicy(filter)
             .setWholeKeyFiltering(true)
             .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
