@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Promise;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,6 +70,22 @@ class SnapshotReadTest extends PartitionTestBase {
       assertThat(readValue(getParentKey(1), time)).isEqualTo(10L);
       assertThat(partition.call(new PartitionRequest.GetRows(TAG, time, List.of(child.key()))))
           .isEqualTo(new PartitionResponse.SnapshotUnavailable());
+    }
+  }
+
+  @Test
+  void beforeImagesAreOrderedWhicheverReadDecodesThemFirst() {
+    var timestamps = new ArrayList<Long>();
+    for (int value = 0; value < 4; value++) {
+      timestamps.add(commit(insertParent(ALONE, 1, value)));
+      commit(deleteRow(getParentKey(1)));
+      if (value == 1) {
+        assertThat(readValue(getParentKey(1), createSnapshot(timestamps.getLast()))).isEqualTo(1L);
+      }
+    }
+    for (int value : new int[] {3, 0, 2, 1}) {
+      assertThat(readValue(getParentKey(1), createSnapshot(timestamps.get(value))))
+          .isEqualTo((long) value);
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
 /** Merges the removals of entries and finished tombstones of one partition into few log entries. */
 final class CleanupWriter {
   private static final int MAX_BATCH_KEY_COUNT = 256;
-  private static final long LINGER_MILLIS = 200;
+  private static final long LINGER_MILLIS = 100;
 
   private final Leadership leadership;
   private Effect.Cleanup batch = Effect.Cleanup.createEmpty();
@@ -54,7 +54,7 @@ final class CleanupWriter {
               LINGER_MILLIS,
               () -> {
                 flushScheduled = false;
-                flushNow();
+                flushWithNextEntry();
               });
     }
     return batchApplied;
@@ -62,6 +62,13 @@ final class CleanupWriter {
 
   /** Completes when what was added has been applied. */
   Promise<Unit> flushNow() {
+    Promise<Unit> applied = flushWithNextEntry();
+    leadership.flushProposals();
+    return applied;
+  }
+
+  /** Like {@link #flushNow}, but shares the partition's next log entry. */
+  Promise<Unit> flushWithNextEntry() {
     Effect.Cleanup cleanup = batch;
     Promise<Unit> applied = batchApplied;
     batch = Effect.Cleanup.createEmpty();
@@ -70,7 +77,7 @@ final class CleanupWriter {
       applied.complete(Unit.VALUE);
     } else {
       cleanup.keys().sort(Bytes.ORDER);
-      leadership.propose(cleanup, () -> finishCleanup(cleanup, applied));
+      leadership.proposeLazily(cleanup, () -> finishCleanup(cleanup, applied));
     }
     return applied;
   }

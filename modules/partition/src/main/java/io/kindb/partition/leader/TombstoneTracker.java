@@ -179,7 +179,7 @@ final class TombstoneTracker {
       }
       cleanup.addTombstone(tombstone);
       // A client is likely to insert again only the key that it has deleted itself.
-      (tombstone.depth() == 0 ? cleanup.flushNow() : cleanup.flushLater())
+      (tombstone.depth() == 0 ? cleanup.flushWithNextEntry() : cleanup.flushLater())
           .onValue(
               _ -> {
                 tombstonesByRowKey.remove(tombstone.rowKey());
