@@ -7,7 +7,10 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,16 +40,31 @@ final class CounterWorkload {
             .formatted(COUNTER_COUNT - 1));
   }
 
-  /** The read that follows the increment can arrive before the commit's timestamp does. */
+  /** Some increments race with others of the same counter, which must queue for its row. */
   Promise<Unit> runIncrement(Client client) {
     int id = random.nextInt(COUNTER_COUNT);
+    var increments = new ArrayList<>(List.of(runIncrement(id, false, client::execute)));
+    for (int count = random.nextInt(6) == 0 ? random.nextInt(1, 5) : 0; count > 0; count--) {
+      SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
+      increments.add(
+          runIncrement(id, random.nextInt(3) == 0, connection::execute)
+              .andFinally(connection::close));
+    }
+    return Promise.all(increments).map(_ -> Unit.VALUE);
+  }
+
+  /** The read that follows the increment can arrive before the commit's timestamp does. */
+  private Promise<Unit> runIncrement(
+      int id, boolean usesBlock, Function<String, Promise<SqlResult>> executor) {
     maxValues[id]++;
-    return client
-        .execute("UPDATE counters SET value = value + 1 WHERE id = " + id)
+    String update = "UPDATE counters SET value = value + 1 WHERE id = " + id;
+    return executor
+        .apply(usesBlock ? "BEGIN; %s; COMMIT".formatted(update) : update)
         .map(
             result -> {
               if (!result.isTransientFailure()) {
-                minValues[id] += result.requireSuccess().getRowCount();
+                result.requireSuccess();
+                minValues[id]++;
                 startRead(
                     random.nextInt(cluster.getNodeCount()),
                     "%d, %d".formatted(id, random.nextInt(COUNTER_COUNT)));
