@@ -25,5 +25,5 @@ assert.deepEqual(echo.rows, [values]);
 assert.equal((await pool.query('DELETE FROM projects WHERE id = $1', [rows[1].id])).rowCount, 1);
 await assert.rejects(
   pool.query('INSERT INTO tasks (id, project_id) VALUES (0, $1)', [rows[1].id]),
-  { code: '23503', table: 'tasks', constraint: 'tasks_project_id_fkey' });
+  { code: '23503', schema: 'public', table: 'tasks', constraint: 'tasks_project_id_fkey' });
 await pool.end();

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.runtime.NodeAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,15 +61,15 @@ class BackupTest {
       INSERT INTO watchers SELECT id, rank * 1.00 FROM links;
       """;
 
-  @TempDir Path directory;
+  @TempDir private static Path directory;
 
-  private TestCluster cluster;
-  private TestPostgres postgres;
-  private NodeAddress kindb;
-  private Path dumpFile;
+  private static TestCluster cluster;
+  private static TestPostgres postgres;
+  private static NodeAddress kindb;
+  private static Path dumpFile;
 
-  @BeforeEach
-  void startSystems() throws Exception {
+  @BeforeAll
+  static void startSystems() throws Exception {
     cluster = new TestCluster(directory.resolve("kindb"));
     cluster.start();
     kindb = cluster.getAddress(0);
@@ -75,10 +77,22 @@ class BackupTest {
     dumpFile = directory.resolve("dump.sql");
   }
 
-  @AfterEach
-  void stopSystems() throws Exception {
+  @AfterAll
+  static void stopSystems() throws Exception {
     cluster.stop();
     postgres.stop();
+  }
+
+  @AfterEach
+  void dropTables() throws Exception {
+    for (NodeAddress address : List.of(kindb, postgres.address())) {
+      runSql(
+          address,
+          """
+          DROP TABLE IF EXISTS replies, notes, "Odd; ""name", watchers, leaves, links, numbers;
+          DROP SEQUENCE IF EXISTS tickets;
+          """);
+    }
   }
 
   @Test
@@ -100,18 +114,23 @@ class BackupTest {
   }
 
   @Test
-  void appliesCascadeThatIsRunningAtTheSnapshot() throws Exception {
+  void restoresDumpTakenDuringCascadeAndMovesIntoBothSystems() throws Exception {
     runSql(kindb, CHAIN);
+    cluster.runClusterCommand("add-node");
     runSql(kindb, "SET cascade_wait = 0; DELETE FROM links WHERE id = 11");
 
     assertThat(runBackupCommand("dump")).contains("Dumped 3,020 rows").doesNotContain("without 0");
 
     loadDumpWithPsql(postgres.address());
-    assertThat(
-            runSql(
-                postgres.address(),
-                "SELECT (SELECT count(*) FROM links), (SELECT count(*) FROM leaves), count(rank) FROM watchers"))
-        .isEqualTo("10|10|10\n");
+    runSql(kindb, "DROP TABLE watchers, leaves, links");
+    runBackupCommand("restore");
+    for (NodeAddress address : List.of(postgres.address(), kindb)) {
+      assertThat(
+              runSql(
+                  address,
+                  "SELECT (SELECT count(*) FROM links), (SELECT count(*) FROM leaves), count(rank) FROM watchers"))
+          .isEqualTo("10|10|10\n");
+    }
   }
 
   @Test

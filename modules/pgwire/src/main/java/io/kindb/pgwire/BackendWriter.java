@@ -155,6 +155,9 @@ record BackendWriter(OutputBuffer output) {
     report
         .getFields()
         .forEach((field, text) -> writeString(message.writeByte(getFieldCode(field)), text));
+    if (report.getFields().containsKey(SqlException.Field.TABLE)) {
+      writeString(message.writeByte('s'), "public");
+    }
     output.endMessage(message.writeByte(0));
   }
 

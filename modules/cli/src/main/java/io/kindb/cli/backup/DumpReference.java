@@ -1,6 +1,7 @@
 package io.kindb.cli.backup;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -18,6 +19,16 @@ record DumpReference(
     List<Integer> parentColumns,
     List<Integer> nulledColumns,
     boolean validated) {
+
+  private static final Pattern CANONICAL_TYPE =
+      Pattern.compile(
+          "smallint|integer|bigint|uuid|text|character varying.*|date|timestamp.*|bytea");
+
+  /** Returns whether equal keys have equal text, unlike the numeric values 1.0 and 1.00. */
+  boolean hasCanonicalText() {
+    return listParentColumns().stream()
+        .allMatch(column -> CANONICAL_TYPE.matcher(column.type()).matches());
+  }
 
   boolean isCascade() {
     return nulledColumns.isEmpty();

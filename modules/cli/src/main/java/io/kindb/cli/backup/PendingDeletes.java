@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A reference without a parent under a validated foreign key can only be an unfinished cascade
  * step. The search starts at those references and follows the CASCADE edges, all at the snapshot.
- * It holds the keys of doomed parents, so its memory is independent of the size of the database.
+ * It holds the keys of the doomed parents in memory.
  */
 final class PendingDeletes {
   private static final int LOOKUP_BATCH_SIZE = 1_000;
@@ -45,6 +46,7 @@ final class PendingDeletes {
     this.progress = progress;
     foreignKeys =
         references.stream()
+            .sorted(Comparator.comparing(reference -> reference.parent().name()))
             .map(reference -> new RemovedKeys(reference, new HashSet<>(), new ArrayDeque<>()))
             .toList();
   }
@@ -53,9 +55,10 @@ final class PendingDeletes {
       SnapshotReader snapshot, List<DumpReference> references, Progress progress)
       throws SQLException, IOException {
     var deletes = new PendingDeletes(snapshot, references, progress);
+    var finder = new OrphanFinder(snapshot, progress);
     for (RemovedKeys foreignKey : deletes.foreignKeys) {
       if (foreignKey.reference().validated()) {
-        deletes.findAbsentParents(foreignKey);
+        finder.findOrphans(foreignKey.reference(), foreignKey::addKey);
       }
     }
     while (deletes.foreignKeys.stream().anyMatch(key -> !key.unvisited().isEmpty())) {
@@ -91,23 +94,6 @@ final class PendingDeletes {
     return Optional.of(String.join("\t", fields));
   }
 
-  private void findAbsentParents(RemovedKeys foreignKey) throws SQLException, IOException {
-    DumpReference reference = foreignKey.reference();
-    progress.printStep(
-        "Checking %s for cascades from %s", reference.child().name(), reference.parent().name());
-    List<String> columns = reference.formatChildColumns();
-    snapshot.streamLines(
-        "(SELECT %s FROM %s c LEFT JOIN %s p ON %s WHERE %s IS NOT NULL AND p.%s IS NULL)"
-            .formatted(
-                String.join(", ", columns),
-                reference.child().name(),
-                reference.parent().name(),
-                reference.formatJoinCondition(),
-                String.join(" IS NOT NULL AND ", columns),
-                reference.listParentColumns().getFirst().name()),
-        foreignKey::addKey);
-  }
-
   /** Also records each child's own text of the key: 1.0 references 1.00, but is another string. */
   private void visitChildren(RemovedKeys foreignKey) throws SQLException, IOException {
     DumpReference reference = foreignKey.reference();
@@ -116,6 +102,10 @@ final class PendingDeletes {
             .filter(
                 key -> reference.isCascade() && key.reference().parent().equals(reference.child()))
             .toList();
+    if (dependentKeys.isEmpty() && reference.hasCanonicalText()) {
+      foreignKey.unvisited().clear();
+      return;
+    }
     snapshot.streamLines(
         formatChildQuery(foreignKey),
         line -> {
