@@ -97,6 +97,12 @@ public interface RowAccess {
    */
   Promise<Unit> awaitWriteMemory();
 
+  /**
+   * Declares that running the body again has no side effect. Short scans of all partitions then
+   * start without the round that rules out a restart.
+   */
+  void allowUncertainScans();
+
   /** Ensures that the body is not run again, because it consumes input that cannot be replayed. */
   void disableRetry();
 }

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scans, and the snapshot that they read (I6). Item {@code n} starts with rank {@code n % 10}. */
 class SnapshotTest extends IntegrityTestBase {
@@ -135,6 +137,55 @@ class SnapshotTest extends IntegrityTestBase {
     assertThat(selectAll("items")).isEqualTo(initialRows);
     client.execute(setColumn("items", 1, "rank", 5));
     client.awaitError(SqlState.SERIALIZATION_FAILURE, client.startCommit());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNORDERED, 2147483647", "UNORDERED, 1", "DESCENDING, 20"})
+  void uncertainScanSeesAcknowledgedAndConcurrentWritesWhole(Order order, int expectedRowCount) {
+    cluster.getNode(2).jumpClock(5_000);
+    client.execute(updateColumn("items", ALL_IDS, "rank", _ -> 0L));
+    for (int round = 0; round < 20; round++) {
+      Promise<Integer> update =
+          client.start(updateColumn("items", ALL_IDS, "rank", rank -> rank + 1));
+      cluster.simulation.runFor(round);
+      List<String> rows = cluster.addClient().execute(scanUncertainly(order, expectedRowCount));
+      assertThat(rows).hasSize(ITEM_COUNT);
+      assertThat(rows.stream().map(row -> row.substring(row.indexOf(' ') + 1)).distinct())
+          .singleElement()
+          .isIn(round + "]", (round + 1) + "]");
+      await(update);
+    }
+  }
+
+  @Test
+  void uncertainScanTakesOneRoundUnlessTheTableIsLarge() {
+    StatementBody<List<String>> scan = scanUncertainly(Order.UNORDERED, ScanRange.ALL_ROWS);
+    cluster.waitUntilIdle();
+    client.gate.takeRequestNames();
+    assertThat(client.execute(scan)).hasSize(ITEM_COUNT);
+    assertThat(client.gate.takeRequestNames())
+        .hasSize(TestCluster.PARTITION_COUNT)
+        .containsOnly("ScanRows");
+    client.execute(insertRows("items", 9_000, number -> new Integer[] {ITEM_COUNT + number, null}));
+    assertThat(client.execute(scan)).hasSize(ITEM_COUNT + 9_000).doesNotHaveDuplicates();
+  }
+
+  private static StatementBody<List<String>> scanUncertainly(Order order, int expectedRowCount) {
+    StatementBody<List<String>> scan =
+        selectRange(
+            schema ->
+                new ScanRange(
+                    schema.findTable("items"),
+                    null,
+                    new Object[0],
+                    null,
+                    null,
+                    order,
+                    expectedRowCount));
+    return rows -> {
+      rows.allowUncertainScans();
+      return scan.run(rows);
+    };
   }
 
   private static ScanRange createRankRange(

@@ -39,6 +39,15 @@ class SnapshotReadTest extends PartitionTestBase {
   }
 
   @Test
+  void deposedLeaderReportsNoObservedClock() {
+    long inserted = commit(insertParent(ALONE, 1, 10));
+    partition.leadershipConfirmed = false;
+    var time = new ReadTime.Snapshot(inserted - 1, 0);
+    assertThat(partition.call(new PartitionRequest.GetRows(TAG, time, List.of(getParentKey(1)))))
+        .isInstanceOf(PartitionResponse.NotLeader.class);
+  }
+
+  @Test
   void latestReadWaitsForPreparedWriteAndAdvancesPastIt() {
     Prepare insert = insertParent(WITH_OTHERS, 1, 10);
     long commitTimestamp = prepare(insert) + (1L << 40);

@@ -44,6 +44,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   final Promise<Unit> delivery = new Promise<>();
   final PartitionHost host;
 
+  boolean leadershipConfirmed = true;
   private final SimulatedProcess process = simulation.addNode(1).start();
   private final ArrayDeque<byte[]> unappliedCommands = new ArrayDeque<>();
   private StateMachine machine;
@@ -181,7 +182,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
 
   @Override
   public Promise<Boolean> confirmLeadership() {
-    return Promise.of(true);
+    return Promise.of(leadershipConfirmed);
   }
 
   @Override

@@ -53,7 +53,10 @@ final class ReadBatcher {
   }
 
   boolean acceptsRead(PartitionRequest.Read request) {
-    return !suspended && !activity.silent && request.limit() <= MAX_KEYS_PER_READ;
+    // The entries under one key are usually far fewer than the limit.
+    boolean small =
+        request.limit() <= MAX_KEYS_PER_READ || request instanceof PartitionRequest.ScanEntries;
+    return small && !suspended && !activity.silent;
   }
 
   Promise<PartitionResponse> addRead(int partitionId, PartitionRequest.Read request) {

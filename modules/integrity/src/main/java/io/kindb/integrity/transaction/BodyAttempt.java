@@ -189,6 +189,13 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
+  public void allowUncertainScans() {
+    if (state.getRepeatableSnapshot() == null) {
+      keys.allowUncertainScans();
+    }
+  }
+
+  @Override
   public void disableRetry() {
     retryDisabled = true;
   }

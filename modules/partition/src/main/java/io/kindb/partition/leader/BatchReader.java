@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link ReadBatch}, once every leader that has read for it is confirmed. */
 public final class BatchReader {
-  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+  private static final int MAX_RESPONSE_BYTES = 256 << 10;
 
   private final Promise<ReadBatch.Answers> result = new Promise<>();
   private final ReadBatch.Answers answers;
@@ -45,7 +45,7 @@ public final class BatchReader {
     if (leader == null || response == null) {
       return;
     }
-    responseBytes += computeValueBytes(response);
+    responseBytes += computeSizeBytes(response);
     if (!leader.getLeadership().formsMajorityWith(sourceNodeId, item.followedTerm())) {
       pendingCount++;
       leader
@@ -67,17 +67,19 @@ public final class BatchReader {
     }
   }
 
-  private static long computeValueBytes(PartitionResponse response) {
-    List<byte @Nullable []> values =
-        switch (response) {
-          case PartitionResponse.Rows rows -> rows.values();
-          case PartitionResponse.Page page -> page.values();
-          default -> List.of();
-        };
+  private static long computeSizeBytes(PartitionResponse response) {
+    return switch (response) {
+      case PartitionResponse.Rows rows -> sumLengths(rows.values());
+      case PartitionResponse.Page page -> sumLengths(page.keys()) + sumLengths(page.values());
+      default -> 0;
+    };
+  }
+
+  private static long sumLengths(List<? extends byte @Nullable []> arrays) {
     long byteCount = 0;
-    for (int index = 0; index < values.size(); index++) {
-      byte[] value = values.get(index);
-      byteCount += value == null ? 0 : value.length;
+    for (int index = 0; index < arrays.size(); index++) {
+      byte[] array = arrays.get(index);
+      byteCount += array == null ? 0 : array.length;
     }
     return byteCount;
   }

@@ -120,9 +120,11 @@ final class ReadHandler {
     if (view.getRestartTimestamp() == 0) {
       return leadership.confirmResponse(response);
     }
+    // The reader keeps the observed clock, and a deposed leader's may precede acknowledged commits.
     return mayAdvance
         ? attemptRead(tag, view.getRestartTimestamp(), observedClock, true, reader)
-        : Promise.of(new PartitionResponse.Uncertain(view.getRestartTimestamp(), observedClock));
+        : leadership.confirmResponse(
+            new PartitionResponse.Uncertain(view.getRestartTimestamp(), observedClock));
   }
 
   private SnapshotView createView(long timestamp, long observedClock) {

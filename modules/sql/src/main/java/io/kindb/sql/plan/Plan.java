@@ -25,6 +25,11 @@ public record Plan(
     @Nullable CopyFormat copyFormat,
     Operator root,
     List<Slot> slots) {
+  /** Returns whether a run calls a sequence or advisory lock function. */
+  public boolean hasSideEffects() {
+    return !slots.isEmpty() && slots.stream().anyMatch(Slot::hasSideEffects);
+  }
+
   /**
    * Returns whether this plan applies to the supplied schema, which is requested only if needed.
    */

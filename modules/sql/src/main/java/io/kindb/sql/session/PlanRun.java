@@ -85,6 +85,8 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     Plan plan = resolved.cached.plan();
     if (plan.command().isWrite()) {
       state.checkWritable(plan.command().getOperationName());
+    } else if (!plan.hasSideEffects()) {
+      rows.allowUncertainScans();
     }
     cachedPlan = resolved.cached;
     buffer = new ArrayList<>();

@@ -5,6 +5,7 @@ import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -46,8 +47,25 @@ final class RocksSession implements StorageSession {
 
   @Override
   public List<byte @Nullable []> getAll(List<byte[]> keys) {
+    var values = new ArrayList<byte @Nullable []>(keys.size());
+    var missedKeys = new ArrayList<byte[]>();
+    for (byte[] key : keys) {
+      byte[] value = cache.findValue(key);
+      values.add(value);
+      if (value == null) {
+        missedKeys.add(key);
+      }
+    }
+    Iterator<byte @Nullable []> storedValues = readStoredValues(missedKeys).iterator();
+    values.replaceAll(value -> value != null ? value : storedValues.next());
+    return values;
+  }
+
+  private List<byte @Nullable []> readStoredValues(List<byte[]> keys) {
     if (keys.size() < MIN_MULTI_GET_KEY_COUNT) {
-      return StorageSession.super.getAll(keys);
+      var values = new ArrayList<byte @Nullable []>(keys.size());
+      keys.forEach(key -> values.add(readStoredValue(key)));
+      return values;
     }
     keys.forEach(batches::submitPrefix);
     try {

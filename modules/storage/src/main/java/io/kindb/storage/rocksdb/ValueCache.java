@@ -7,8 +7,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One session's recently read values and short scans. A hit touches a few cache lines; RocksDB,
- * even from its block cache, touches dozens.
+ * One session's recently read or written values and short scans. A hit touches a few cache lines;
+ * RocksDB, even from its block cache, touches dozens.
  *
  * <p>A scan lies within a <i>scope</i>: a filter prefix, or one relation of one group. Its result
  * is valid while it is newer than the scope's marker, which every write in the scope removes.
@@ -17,6 +17,7 @@ final class ValueCache implements AutoCloseable {
   /** A group id and a relation id. */
   static final int RELATION_PREFIX_LENGTH = 6;
 
+  private static final int MAX_UNREAD_VALUE_BYTES = 1 << 10;
   private static final long NO_ITEMS = Long.MAX_VALUE;
   private static final byte[] EMPTY = {};
 
@@ -38,6 +39,7 @@ final class ValueCache implements AutoCloseable {
   }
 
   byte @Nullable [] findValue(byte[] key) {
+    openGroup(key);
     int hash = computeHash(VALUE, key, key.length);
     long position = ring.findPosition(hash);
     byte[] value = position < getStartPosition(key) ? null : ring.readValue(position, key);
@@ -47,8 +49,8 @@ final class ValueCache implements AutoCloseable {
     return value;
   }
 
+  /** Adds a value that {@link #findValue} has just missed. */
   void addValue(byte[] key, byte[] value) {
-    openGroup(key);
     ring.putItem(computeHash(VALUE, key, key.length), key, value, value.length);
   }
 
@@ -75,13 +77,18 @@ final class ValueCache implements AutoCloseable {
     ring.putItem(computeHash(SCAN, scanKey, scanKey.length), scanKey, result, resultLength);
   }
 
-  /** Updates a cached key, or removes it if {@code value} is null. Other keys are not added. */
+  /**
+   * Updates a cached key, or removes it if {@code value} is null. A small new value is added too,
+   * since recent rows are the likeliest to be read.
+   */
   void replaceValue(byte[] key, byte @Nullable [] value) {
     if (getStartPosition(key) == NO_ITEMS) {
       return;
     }
     int hash = computeHash(VALUE, key, key.length);
-    if (ring.removeHash(hash) && value != null) {
+    boolean wasCached = ring.removeHash(hash);
+    if (value != null
+        && (wasCached || (value.length > 0 && value.length <= MAX_UNREAD_VALUE_BYTES))) {
       ring.putItem(hash, key, value, value.length);
     }
     removeMarker(key, RELATION_PREFIX_LENGTH);

@@ -10,6 +10,9 @@ public sealed interface KeyCursor permits PartitionCursor, MergingCursor, Parall
   /** The most keys that one request reads. */
   int MAX_PAGE_SIZE = 1_024;
 
+  /** A fetch of more keys from all partitions needs a certain snapshot. */
+  int MAX_UNCERTAIN_KEY_COUNT = 256;
+
   /** Yields about {@code expectedCount} further keys, or an empty list at the end. */
   Promise<List<KeyValue>> fetchKeys(int expectedCount);
 

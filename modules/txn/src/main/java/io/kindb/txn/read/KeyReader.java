@@ -43,6 +43,7 @@ public final class KeyReader {
   private final Runnable cancellationCheck;
   private boolean versionConfirmed;
   private boolean restarted;
+  private boolean uncertainScansAllowed;
 
   /** {@code cancellationCheck} runs before each request, and throws to prevent it. */
   public KeyReader(
@@ -114,6 +115,25 @@ public final class KeyReader {
                 });
     snapshot.setPendingTimestamp(observation);
     return observation;
+  }
+
+  /** Lets short scans of all partitions save a round, at the risk of a restart. */
+  public void allowUncertainScans() {
+    uncertainScansAllowed = true;
+  }
+
+  /** Returns whether a short scan of many partitions may go ahead without a certain snapshot. */
+  boolean beginUncertainScan() {
+    if (!uncertainScansAllowed
+        || snapshot == null
+        || snapshot.isCertain()
+        || snapshot.isCertaintyRequired()) {
+      return false;
+    }
+    if (!snapshot.hasTimestamp() && snapshot.getPendingTimestamp() == null && !restarted) {
+      snapshot.useLocalClock();
+    }
+    return true;
   }
 
   /** Makes the snapshot certain and pins it at once. */

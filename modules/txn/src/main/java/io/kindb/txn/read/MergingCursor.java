@@ -16,7 +16,7 @@ import java.util.PriorityQueue;
  */
 final class MergingCursor implements KeyCursor {
   private static final int MAX_BUFFERED_KEYS = 65_536;
-  private static final int MIN_PAGE_SIZE = 4;
+  private static final int MIN_PAGE_SIZE = 3;
 
   private record Source(PartitionCursor cursor, Deque<KeyValue> buffer) {}
 
@@ -35,13 +35,20 @@ final class MergingCursor implements KeyCursor {
   @Override
   public Promise<List<KeyValue>> fetchKeys(int expectedCount) {
     int keyCount = Math.clamp(expectedCount, 1, MAX_BUFFERED_KEYS / 4);
+    if (!refillNeeded) {
+      return Promise.of(takeKeys(keyCount));
+    }
     Promise<Unit> filled =
-        refillNeeded ? reader.requireCertainty().then(_ -> refill(keyCount)) : Promise.done();
+        keyCount <= MAX_UNCERTAIN_KEY_COUNT && reader.beginUncertainScan()
+            ? refill(keyCount)
+            : reader.requireCertainty().then(_ -> refill(keyCount));
     return filled.map(_ -> takeKeys(keyCount));
   }
 
   private Promise<Unit> refill(int keyCount) {
-    int pageSize = Math.clamp(2L * keyCount / sources.size(), MIN_PAGE_SIZE, MAX_PAGE_SIZE);
+    int pageSize =
+        Math.clamp(
+            2L * keyCount / sources.size(), Math.min(keyCount, MIN_PAGE_SIZE), MAX_PAGE_SIZE);
     List<Source> lowSources =
         sources.stream()
             .filter(source -> source.cursor.hasMore() && source.buffer.size() < pageSize)

@@ -16,11 +16,13 @@ final class ParallelCursor implements KeyCursor {
   /** Projected rows are small, and are decoded one page at a time. */
   private static final int MAX_PROJECTED_KEYS_PER_ROUND = 65_536;
 
+  private static final int SMALL_RANGE_KEY_COUNT = 8_192;
   private static final int MIN_PAGE_SIZE = 8;
 
   private final KeyReader reader;
   private final int maxKeysPerRound;
   private final Deque<PartitionCursor> unfinishedCursors;
+  private int roundCount;
 
   ParallelCursor(KeyReader reader, List<PartitionCursor> cursors, boolean projected) {
     this.reader = reader;
@@ -31,20 +33,37 @@ final class ParallelCursor implements KeyCursor {
   @Override
   public Promise<List<KeyValue>> fetchKeys(int expectedCount) {
     var keys = new ArrayList<KeyValue>();
-    return reader
-        .requireCertainty()
-        .then(
-            _ ->
-                Promise.repeatWhile(
-                    () ->
-                        readRound(Math.min(expectedCount, maxKeysPerRound), keys)
-                            .map(_ -> keys.isEmpty() && !unfinishedCursors.isEmpty())))
+    return Promise.repeatWhile(
+            () ->
+                unfinishedCursors.isEmpty()
+                    ? Promise.of(false)
+                    : readNextRound(expectedCount, keys).map(_ -> keys.isEmpty()))
         .map(_ -> keys);
   }
 
-  private Promise<Unit> readRound(int keyCount, List<KeyValue> keys) {
+  /**
+   * A limited scan starts with a few partitions. An unlimited one first tries to read the whole
+   * range in one round of small pages, and restarts the statement if the range is larger.
+   */
+  private Promise<Unit> readNextRound(int expectedCount, List<KeyValue> keys) {
+    boolean first = roundCount++ == 0;
+    if (expectedCount <= MAX_UNCERTAIN_KEY_COUNT && reader.beginUncertainScan()) {
+      int partitionCount = Math.min(PARTITIONS_PER_ROUND, 1 << Math.min(2 * roundCount, 16));
+      return readRound(partitionCount, expectedCount, keys);
+    }
+    int cursorCount = unfinishedCursors.size();
+    if (first && reader.beginUncertainScan()) {
+      return readRound(cursorCount, Math.min(SMALL_RANGE_KEY_COUNT, expectedCount), keys)
+          .then(_ -> unfinishedCursors.isEmpty() ? Promise.done() : reader.requireCertainty());
+    }
+    return reader
+        .requireCertainty()
+        .then(_ -> readRound(PARTITIONS_PER_ROUND, Math.min(expectedCount, maxKeysPerRound), keys));
+  }
+
+  private Promise<Unit> readRound(int partitionCount, int keyCount, List<KeyValue> keys) {
     var cursors = new ArrayList<PartitionCursor>();
-    while (cursors.size() < PARTITIONS_PER_ROUND && !unfinishedCursors.isEmpty()) {
+    while (cursors.size() < partitionCount && !unfinishedCursors.isEmpty()) {
       cursors.add(unfinishedCursors.removeFirst());
     }
     return Parallel.map(
