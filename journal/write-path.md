@@ -38,6 +38,15 @@ buffer. The cause is in the driver: it appends `RETURNING *`, and when a returne
 Three-copy PostgreSQL took 3.9 and 4.1 s for that batch on the same busy machine, against 0.07 s without generated keys.
 Naming the key column, as in `prepareStatement(sql, new String[] {"id"})`, keeps the batch together.
 
+The batch without generated keys showed a real gap: 3.0 s here. Its statements form a transaction, and each read its key and its
+parents before the next one began.
+
+| Option | Verdict |
+|---|---|
+| Check only at Sync or COMMIT | Not built. The error would arrive after the failing statement had been reported as complete |
+| Check in the background, hold back the responses, and rewind input and output after a failure | Not built. It needs marks in three layers |
+| Look ahead in the input, run the executions as one statement, and keep their results; after a failure, forget that | Chosen. The protocol code still handles each message in turn |
+
 ## Inserts without before-images
 
 A `count(*)` failed with 40001 after 30 s while COPY loaded another table. Each inserted row took a null before-image of about

@@ -211,6 +211,37 @@ class ClientCompatibilityTest {
   }
 
   @Test
+  void reportsKeysAndFailingEntryOfLargeJdbcBatch() throws Exception {
+    cluster.execute(SCHEMA);
+    try (Connection connection = cluster.connect(0);
+        PreparedStatement insert =
+            connection.prepareStatement(
+                "INSERT INTO projects (name) VALUES (?)", new String[] {"id"})) {
+      connection.setAutoCommit(false);
+      for (int index = 0; index < 600; index++) {
+        insert.setString(1, "p" + index);
+        insert.addBatch();
+      }
+      assertThat(insert.executeBatch()).hasSize(600).containsOnly(1);
+      List<String> ids = readColumn(insert.getGeneratedKeys(), "id");
+      connection.commit();
+      assertThat(
+              cluster
+                  .queryNumbers(1, "SELECT id FROM projects ORDER BY substr(name, 2)::integer")
+                  .stream()
+                  .map(String::valueOf))
+          .containsExactlyElementsOf(ids);
+
+      for (int index = 0; index < 100; index++) {
+        insert.setString(1, index == 70 ? "p5" : "q" + index);
+        insert.addBatch();
+      }
+      assertThatThrownBy(insert::executeBatch)
+          .hasMessageContainingAll("Batch entry 70 ", "(name)=(p5)");
+    }
+  }
+
+  @Test
   void createsValidatesAndUsesHibernateSchema() throws Exception {
     try (HikariDataSource pool = createPool();
         SessionFactory sessions =

@@ -41,7 +41,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.input = input;
     endpoint = new SessionEndpoint(channel, writer, input);
     session = openSession.apply(endpoint);
-    processor = new QueryProcessor(session, endpoint, writer);
+    processor = new QueryProcessor(session, endpoint, writer, input);
   }
 
   @Override

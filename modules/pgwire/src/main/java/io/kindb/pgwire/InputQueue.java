@@ -2,6 +2,8 @@ package io.kindb.pgwire;
 
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,39 @@ final class InputQueue {
       channel.config().setAutoRead(true);
     }
     return null;
+  }
+
+  /**
+   * Returns {@code first}, which has just been removed, and the Binds that follow it, as far as
+   * each binds the same statement to the unnamed portal and is executed at once.
+   */
+  List<FrontendMessage.Bind> listExecutedBinds(FrontendMessage.Bind first, int maxCount) {
+    var binds = new ArrayList<FrontendMessage.Bind>();
+    FrontendMessage.Bind unexecuted = first.portalName().isEmpty() ? first : null;
+    for (FrontendMessage message : messages) {
+      if (unexecuted != null
+          && message instanceof FrontendMessage.Execute execute
+          && execute.portalName().isEmpty()) {
+        binds.add(unexecuted);
+        unexecuted = null;
+      } else if (unexecuted == null
+          && !binds.isEmpty()
+          && binds.size() < maxCount
+          && message instanceof FrontendMessage.Bind bind
+          && bind.portalName().isEmpty()
+          && bind.statementName().equals(first.statementName())) {
+        unexecuted = bind;
+      } else if (!(message instanceof FrontendMessage.Describe describe
+          && describe.isPortal()
+          && describe.name().isEmpty())) {
+        break;
+      }
+    }
+    return binds;
+  }
+
+  int getMessageCount() {
+    return messages.size();
   }
 
   boolean isSyncNext() {

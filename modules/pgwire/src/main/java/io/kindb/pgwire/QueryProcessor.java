@@ -12,6 +12,7 @@ import io.kindb.sql.session.TransactionStatus;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.sql.type.Utf8;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,14 +28,25 @@ final class QueryProcessor {
   private static final Logger LOG = LoggerFactory.getLogger(QueryProcessor.class);
   private static final Promise<Unit> DONE = Promise.done();
 
+  private static final int MAX_GROUP_SIZE = 256;
+
+  /** A group's first Bind is followed at least by an Execute, a Bind and an Execute. */
+  private static final int MIN_GROUP_MESSAGE_COUNT = 3;
+
   private final Session session;
   private final SessionEndpoint endpoint;
   private final BackendWriter writer;
+  private final InputQueue input;
   private boolean skipsUntilSync;
   private boolean isReady = true;
   private boolean needsFlush;
 
-  QueryProcessor(Session session, SessionEndpoint endpoint, BackendWriter writer) {
+  /** The queued Binds that have been announced to the session. */
+  private int announcedBindCount;
+
+  QueryProcessor(
+      Session session, SessionEndpoint endpoint, BackendWriter writer, InputQueue input) {
+    this.input = input;
     this.session = session;
     this.endpoint = endpoint;
     this.writer = writer;
@@ -55,6 +67,7 @@ final class QueryProcessor {
   void finishMessage(FrontendMessage message, @Nullable RuntimeException failure) {
     endpoint.reset();
     if (failure != null) {
+      announcedBindCount = 0;
       session.abortTransaction();
       writer.writeError(convertFailure(failure));
       skipsUntilSync = !endsBatch(message);
@@ -100,11 +113,7 @@ final class QueryProcessor {
       }
       case FrontendMessage.Parse(String name, String sql, int[] typeOids) ->
           session.prepare(name, sql, typeOids).then(_ -> acknowledge(EmptyMessage.PARSE_COMPLETE));
-      case FrontendMessage.Bind bind -> {
-        session.bind(
-            bind.portalName(), bind.statementName(), decodeParameters(bind), bind.resultFormats());
-        yield acknowledge(EmptyMessage.BIND_COMPLETE);
-      }
+      case FrontendMessage.Bind bind -> startBind(bind);
       case FrontendMessage.Describe describe -> describeObject(describe);
       case FrontendMessage.Execute(String portalName, int rowLimit) -> {
         endpoint.expectPortalResults(
@@ -129,6 +138,39 @@ final class QueryProcessor {
           FrontendMessage.FramingError _ ->
           throw new IllegalArgumentException("not a query message: " + message);
     };
+  }
+
+  private Promise<Unit> startBind(FrontendMessage.Bind bind) {
+    @Nullable Object[] parameters = decodeParameters(bind);
+    if (announcedBindCount > 0) {
+      announcedBindCount--;
+    } else if (input.getMessageCount() >= MIN_GROUP_MESSAGE_COUNT
+        && session.isInsert(bind.statementName())) {
+      return announceBinds(bind).then(_ -> bindPortal(bind, parameters));
+    }
+    return bindPortal(bind, parameters);
+  }
+
+  private Promise<Unit> bindPortal(FrontendMessage.Bind bind, @Nullable Object[] parameters) {
+    session.bind(bind.portalName(), bind.statementName(), parameters, bind.resultFormats());
+    return acknowledge(EmptyMessage.BIND_COMPLETE);
+  }
+
+  /** Lets the session run a batch of executions together. */
+  private Promise<Unit> announceBinds(FrontendMessage.Bind first) {
+    var parameterRows = new ArrayList<@Nullable Object[]>();
+    for (FrontendMessage.Bind bind : input.listExecutedBinds(first, MAX_GROUP_SIZE)) {
+      try {
+        parameterRows.add(decodeParameters(bind));
+      } catch (SqlException _) {
+        break; // That Bind reports the error when its turn comes.
+      }
+    }
+    if (parameterRows.size() < 2) {
+      return DONE;
+    }
+    announcedBindCount = parameterRows.size() - 1;
+    return session.executeAhead(first.statementName(), parameterRows);
   }
 
   private @Nullable Object[] decodeParameters(FrontendMessage.Bind bind) {

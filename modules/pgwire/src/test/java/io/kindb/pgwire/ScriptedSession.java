@@ -169,4 +169,14 @@ final class ScriptedSession implements Session {
                       return chunk.length > 0;
                     }));
   }
+
+  @Override
+  public boolean isInsert(String statementName) {
+    return false;
+  }
+
+  @Override
+  public Promise<Unit> executeAhead(String statementName, List<Object[]> parameterRows) {
+    throw new AssertionError("statementName=" + statementName + " is no INSERT");
+  }
 }

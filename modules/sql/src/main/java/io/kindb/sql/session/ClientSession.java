@@ -26,6 +26,7 @@ final class ClientSession implements Session {
   private final TransactionBlock block;
   private final NamedObjects objects = new NamedObjects();
   private final SessionCommands commands;
+  private final InsertGroup insertGroup;
 
   /** That of the operation in progress, or null between operations. */
   private @Nullable Interruption runningInterruption;
@@ -37,6 +38,7 @@ final class ClientSession implements Session {
     this.state = state;
     block = state.getBlock();
     commands = new SessionCommands(state, objects);
+    insertGroup = new InsertGroup(engine.getServices(), state);
   }
 
   @Override
@@ -124,7 +126,12 @@ final class ClientSession implements Session {
           case SessionStatement command ->
               commands.execute(command, interruption.getCancellation());
           case DdlStatement ddl -> executeDdl(ddl, interruption);
-          default -> new PlanRun(engine.getServices(), state, interruption, resolver).start();
+          default -> {
+            Promise<StatementResult> earlierResult = insertGroup.pollResult();
+            yield earlierResult != null
+                ? earlierResult
+                : new PlanRun(engine.getServices(), state, interruption, resolver).start();
+          }
         };
     return result.map(started -> new ResultSender(state, started));
   }
@@ -204,6 +211,23 @@ final class ClientSession implements Session {
           objects.addPortal(portalName, new Portal(statement, parameters, resultFormats));
           return Unit.VALUE;
         });
+  }
+
+  @Override
+  public boolean isInsert(String statementName) {
+    return abortOnFailure(() -> InsertGroup.isCandidate(objects.getStatement(statementName)));
+  }
+
+  @Override
+  public Promise<Unit> executeAhead(String statementName, List<@Nullable Object[]> parameterRows) {
+    var interruption = new Interruption();
+    return block.getStatus() == TransactionStatus.FAILED
+        ? Promise.done()
+        : runOperation(
+            interruption,
+            () ->
+                insertGroup.executeAll(
+                    objects.getStatement(statementName), parameterRows, interruption));
   }
 
   @Override
@@ -318,6 +342,7 @@ final class ClientSession implements Session {
 
   @Override
   public void abortTransaction() {
+    insertGroup.discardResults();
     objects.closePortals();
     block.abort();
   }

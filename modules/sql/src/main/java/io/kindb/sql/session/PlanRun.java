@@ -65,10 +65,15 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   /** Yields the result once the statement has finished or has begun to stream. */
   Promise<StatementResult> start() {
-    finished =
+    return awaitResult(
         state
             .getBlock()
-            .executeStatement(state.createStatementSettings(interruption.getCancellation()), this);
+            .executeStatement(state.createStatementSettings(interruption.getCancellation()), this));
+  }
+
+  /** As {@link #start}, for a body that runs as part of {@code statement}. */
+  Promise<StatementResult> awaitResult(Promise<Unit> statement) {
+    finished = statement;
     finished.onComplete(
         (_, failure) -> {
           if (failure != null) {

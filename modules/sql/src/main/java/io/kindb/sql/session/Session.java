@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,16 @@ public interface Session {
       String statementName,
       @Nullable Object[] parameters,
       short[] resultFormats);
+
+  /** Returns whether {@link #executeAhead} may apply to the prepared statement. */
+  boolean isInsert(String statementName);
+
+  /**
+   * Announces that the next operations bind the statement to each of {@code parameterRows} and
+   * execute it. The session may run those executions now, together, and keep their results. That
+   * changes no response, and fails only if it is cancelled.
+   */
+  Promise<Unit> executeAhead(String statementName, List<@Nullable Object[]> parameterRows);
 
   PortalDescription describePortal(String portalName);
 

@@ -1,0 +1,93 @@
+package io.kindb.simulator.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Executions that are announced ahead give the responses of executions that are not. */
+class InsertGroupTest {
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 4);
+  private final Simulation simulation = cluster.getSimulation();
+  private final RecordingClient client =
+      new RecordingClient(simulation, cluster.getSessionFactory(0));
+
+  @BeforeEach
+  void createTables() {
+    client.executeQuery(
+        "CREATE TABLE parents (id bigint PRIMARY KEY, next_id bigint REFERENCES parents)");
+    client.executeQuery(
+        "CREATE TABLE children (id bigserial PRIMARY KEY, parent_id bigint UNIQUE REFERENCES parents)");
+    client.executeQuery("INSERT INTO parents SELECT generate_series(1, 3)");
+    client.clearResults("");
+  }
+
+  @Test
+  void groupRunsAheadAndReturnsEachResultOnce() {
+    announce("INSERT INTO children (parent_id) VALUES ($1) RETURNING id, parent_id", 3, 1, 2);
+    for (long parentId : new long[] {3, 1, 2}) {
+      client.session.bind("", "", new Object[] {parentId}, new short[0]);
+      assertThat(client.session.execute("", 0, false).isDone())
+          .as("done without a round trip")
+          .isTrue();
+    }
+    simulation.await(client.session.sync());
+    List<List<String>> returnedRows = List.copyOf(client.rows);
+    assertThat(client.commandTags).containsExactly("INSERT 0 1", "INSERT 0 1", "INSERT 0 1");
+    assertThat(returnedRows).extracting(List::getLast).containsExactly("3", "1", "2");
+    assertThat(client.executeQuery("SELECT * FROM children ORDER BY id")).isEqualTo(returnedRows);
+  }
+
+  @Test
+  void errorBelongsToTheFirstInvalidExecution() {
+    announce("INSERT INTO children (parent_id) VALUES ($1)", 1, 9, 1);
+    client.executePrepared("", false, 1L);
+    assertExecutionFails(SqlState.FOREIGN_KEY_VIOLATION, 9);
+    assertThat(client.executeQuery("SELECT * FROM children")).isEmpty();
+  }
+
+  @Test
+  void rowCannotReferenceLaterExecution() {
+    announce("INSERT INTO parents VALUES ($1, 5)", 4, 5);
+    assertExecutionFails(SqlState.FOREIGN_KEY_VIOLATION, 4);
+  }
+
+  @Test
+  void subquerySeesEarlierExecution() {
+    announce(
+        "INSERT INTO children VALUES ($1, (SELECT count(*) + 1 FROM children)) RETURNING parent_id",
+        7,
+        8);
+    client.executePrepared("", false, 7L);
+    client.executePrepared("", true, 8L);
+    assertThat(client.rows).containsExactly(List.of("1"), List.of("2"));
+  }
+
+  @Test
+  void abortDiscardsRemainingResults() {
+    announce("INSERT INTO children (parent_id) VALUES ($1)", 1, 2);
+    client.executePrepared("", false, 1L);
+    client.session.abortTransaction();
+    assertThat(client.executeQuery("SELECT count(*) FROM children")).containsExactly(List.of("0"));
+  }
+
+  private void announce(String sql, long... values) {
+    client.prepare("", sql);
+    simulation.await(
+        client.session.executeAhead(
+            "", LongStream.of(values).mapToObj(value -> new Object[] {value}).toList()));
+  }
+
+  private void assertExecutionFails(SqlState expected, long value) {
+    assertThatThrownBy(() -> client.executePrepared("", false, value))
+        .isInstanceOfSatisfying(
+            SqlException.class, error -> assertThat(error.getSqlState()).isEqualTo(expected));
+  }
+}

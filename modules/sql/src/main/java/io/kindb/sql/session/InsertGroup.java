@@ -1,0 +1,113 @@
+package io.kindb.sql.session;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.RowAccess;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.DmlStatement;
+import io.kindb.sql.execution.ExecutionServices;
+import io.kindb.sql.execution.Insert;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Project;
+import io.kindb.sql.execution.SequenceCall;
+import io.kindb.sql.execution.Values;
+import io.kindb.sql.plan.Plan;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs pipelined executions of one INSERT as a single statement of the transaction, so that they
+ * share the round trip of the constraint checks. Rows that are valid together are valid one by one,
+ * unless they can reference each other. If the group fails, it has changed nothing, and the
+ * executions run separately, which gives each error to the right one.
+ */
+final class InsertGroup {
+  private final ExecutionServices services;
+  private final SessionState state;
+
+  /** The results of the executions that have run but have not been requested yet. */
+  private final ArrayDeque<Promise<StatementResult>> results = new ArrayDeque<>(0);
+
+  InsertGroup(ExecutionServices services, SessionState state) {
+    this.services = services;
+    this.state = state;
+  }
+
+  static boolean isCandidate(PreparedStatement statement) {
+    return statement.findStatement() instanceof DmlStatement.Insert insert
+        && insert.onConflict() == null;
+  }
+
+  Promise<Unit> executeAll(
+      PreparedStatement statement,
+      List<@Nullable Object[]> parameterRows,
+      Interruption interruption) {
+    List<PlanRun> runs =
+        parameterRows.stream()
+            .map(
+                parameters ->
+                    new PlanRun(
+                        services,
+                        state,
+                        interruption,
+                        schema -> new PlanRun.ResolvedPlan(statement.getPlan(schema), parameters)))
+            .toList();
+    state.getBlock().beginImplicit();
+    return state
+        .getBlock()
+        .executeStatement(
+            state.createStatementSettings(interruption.getCancellation()),
+            rows -> runBodies(statement, runs, rows))
+        .handle(
+            succeeded -> {
+              if (succeeded) {
+                runs.forEach(run -> results.add(run.awaitResult(Promise.done())));
+              }
+              return Promise.done();
+            },
+            failure ->
+                failure instanceof SqlException error
+                        && error.getSqlState() != SqlState.QUERY_CANCELED
+                    ? Promise.done()
+                    : Promise.failed(failure));
+  }
+
+  /** Returns the result of the next execution, or null if it has not run. */
+  @Nullable Promise<StatementResult> pollResult() {
+    return results.poll();
+  }
+
+  void discardResults() {
+    results.clear();
+  }
+
+  /** Yields false if the statement does not qualify. */
+  private static Promise<Boolean> runBodies(
+      PreparedStatement statement, List<PlanRun> runs, RowAccess rows) {
+    if (!isIndependent(statement.getPlan(rows::getSchema).plan())) {
+      return Promise.of(false);
+    }
+    Iterator<PlanRun> remaining = runs.iterator();
+    return Promise.repeatWhile(() -> remaining.next().run(rows).map(_ -> remaining.hasNext()))
+        .map(_ -> true);
+  }
+
+  /** Returns whether an execution reads no rows, and has no effect but its inserts and nextval. */
+  private static boolean isIndependent(Plan plan) {
+    Operator root = plan.root() instanceof Project returning ? returning.input() : plan.root();
+    if (!(root instanceof Insert insert) || !(insert.input() instanceof Values)) {
+      return false;
+    }
+    TableSchema table = insert.constraints().table();
+    return table.getParentEdges().stream()
+            .noneMatch(edge -> edge.getParent().getId() == table.getId())
+        && plan.slots().stream()
+            .allMatch(
+                slot ->
+                    slot instanceof SequenceCall call && call.kind() == SequenceCall.Kind.NEXTVAL);
+  }
+}
