@@ -2,6 +2,7 @@ package io.kindb.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.UncheckedIOException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.kindb.bench.jdbc.Database;
@@ -49,7 +50,7 @@ abstract class BenchSubcommand implements Callable<Integer> {
     Result result;
     try {
       result = runWorkload(connectionOptions.createDatabase());
-    } catch (SQLException e) {
+    } catch (SQLException | UncheckedIOException e) {
       getCommandLine().getErr().println("error: " + e.getMessage());
       return CommandLine.ExitCode.SOFTWARE;
     }

@@ -84,11 +84,11 @@ final class GiantCommand extends BenchSubcommand {
   @Override
   Result runWorkload(Database database) throws SQLException, InterruptedException {
     printProgress("Reading the data set into the model");
-    try (var mix = new Mix(database, trafficOptions.createSettings())) {
+    try (var mix = trafficOptions.createMix(database)) {
       var pool = new SessionPool(database, LOAD_CONNECTION_COUNT);
-      var giant = new GiantWorkspace(pool, mix.getDataset(), mix.getViolations());
+      var giant = new GiantWorkspace(pool, mix.getDataset(), mix.getViolations(), shape, descendantCount, 0);
       printProgress("Loading %,d descendants", descendantCount);
-      giant.loadRows(shape, descendantCount);
+      giant.loadRows();
       printProgress("Deleting their root");
       GiantWorkspace.DeleteTimes times;
       Interval interval = null;
@@ -104,7 +104,7 @@ final class GiantCommand extends BenchSubcommand {
       giant.verifyDeleted();
       MixReport otherTenants = interval == null ? null : interval.createReport();
       return new GiantResult(
-          mix.getDataset(), shape, descendantCount, times, otherTenants, mix.verifyContents());
+          mix.getDataset(), shape, descendantCount, times, otherTenants, trafficOptions.finishRun(mix));
     }
   }
 }

@@ -32,9 +32,13 @@ import picocli.CommandLine.Option;
 final class MixCommand extends BenchSubcommand {
   @Option(
       names = "--rate",
+      split = ",",
+      paramLabel = "RATE",
+      defaultValue = "5000",
       converter = Converters.PositiveInteger.class,
-      description = "Requests per second of all generators together; 4%% of them are deletes.")
-  int rate = 5000;
+      description = "Requests per second of all generators together; 4%% of them are deletes."
+ + " Each rate is one trial.")
+  List<Integer> rates = List.of();
 
   @Option(
       names = "--duration",
@@ -95,16 +99,15 @@ final class MixCommand extends BenchSubcommand {
   @Override
   Result runWorkload(Database database) throws SQLException, InterruptedException {
     printProgress("Reading the data set into the model");
-    try (var mix = new Mix(database, trafficOptions.createSettings())) {
+    try (var mix = trafficOptions.createMix(database)) {
       long initialRowCount = mix.countRows();
       if (mix.getViolations().getCount() > 0) {
         var failure = Verification.createFrom(initialRowCount, mix.getViolations());
         return new MixResult(mix.getDataset(), initialRowCount, List.of(), null, failure);
       }
-      List<MixReport> trials =
-          search ? searchRate(mix) : phases ? runPhases(mix) : List.of(runTrial(mix, rate));
-      printProgress("Comparing the database with the model");
-      Verification verification = mix.verifyContents();
+      List<MixReport> trials = search ? searchRate(mix) : phases ? runPhases(mix) : runTrials(mix);
+      printProgress("Finishing the run");
+      Verification verification = trafficOptions.finishRun(mix);
       MixReport sustained =
           trials.stream()
               .filter(trial -> trial.meetsLimits() && verification.hasPassed())
@@ -114,7 +117,16 @@ final class MixCommand extends BenchSubcommand {
     }
   }
 
+  private List<MixReport> runTrials(Mix mix) throws SQLException, InterruptedException {
+    var trials = new ArrayList<MixReport>();
+    for (int rate : rates) {
+      trials.add(runTrial(mix, rate));
+    }
+    return trials;
+  }
+
   private List<MixReport> searchRate(Mix mix) throws SQLException, InterruptedException {
+    int rate = rates.getFirst();
     printProgress("Warming up at %,d requests/s", rate);
     mix.measureRate(rate, trafficOptions.getWarmup(), Duration.ofSeconds(durationSeconds));
     var trials = new ArrayList<MixReport>();
@@ -128,7 +140,7 @@ final class MixCommand extends BenchSubcommand {
 
   private List<MixReport> runPhases(Mix mix) throws SQLException, InterruptedException {
     var intervals = new ArrayList<Interval>();
-    try (Traffic traffic = mix.startTraffic(rate)) {
+    try (Traffic traffic = mix.startTraffic(rates.getFirst())) {
       Thread.sleep(trafficOptions.getWarmup());
       printProgress("Waiting for the first phase");
       new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))

@@ -1,5 +1,14 @@
 package io.kindb.bench;
 
+import org.jspecify.annotations.Nullable;
+import java.sql.SQLException;
+import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import io.kindb.bench.mix.Verification;
+import io.kindb.bench.mix.ModelSource;
+import io.kindb.bench.mix.Mix;
+import io.kindb.bench.jdbc.Database;
 import io.kindb.bench.mix.MixSettings;
 import io.kindb.bench.schema.Share;
 import java.time.Duration;
@@ -41,8 +50,46 @@ final class TrafficOptions {
       description = "Local server processes whose CPU time, with their children's, is reported.")
   List<Long> serverPids = List.of();
 
-  MixSettings createSettings() {
-    return new MixSettings(share, connectionCount, seed, serverPids);
+  @Option(
+      names = "--model-file",
+      paramLabel = "FILE",
+      description = "Read the model from this file if it exists, and save it there at the end.")
+  @Nullable Path modelFile;
+
+  @Option(
+      names = "--unmodified",
+      description = "The data set is as it was loaded: generate the model instead of scanning.")
+  boolean unmodified;
+
+  @Option(names = "--skip-scan", description = "Do not compare the tables with the model at the end.")
+  boolean skipScan;
+
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Write each second's latency histograms to this CSV file.")
+  @Nullable Path timelineFile;
+
+  Mix createMix(Database database) throws SQLException, InterruptedException {
+    return new Mix(
+        database,
+        new MixSettings(share, connectionCount, seed, serverPids),
+        new ModelSource(modelFile, unmodified));
+  }
+
+  /** Writes the requested files, and returns the verdict on the run. */
+  Verification finishRun(Mix mix) throws SQLException, InterruptedException {
+    try {
+      if (modelFile != null) {
+        mix.writeModel(modelFile);
+      }
+      if (timelineFile != null) {
+        mix.getTimeline().writeCsv(timelineFile);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return skipScan ? Verification.createFrom(0, mix.getViolations()) : mix.verifyContents();
   }
 
   Duration getWarmup() {

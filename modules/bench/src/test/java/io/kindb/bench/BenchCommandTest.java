@@ -2,6 +2,10 @@ package io.kindb.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kindb.bench.schema.Dataset;
@@ -101,6 +105,40 @@ class BenchCommandTest {
       })
   void invalidOptionsAreUsageErrors(String arguments) {
     assertThat(execute(arguments).exitStatus()).isEqualTo(CommandLine.ExitCode.USAGE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Layout.class)
+  void giantSeriesDeletesWhatAnEarlierRunLoaded(Layout layout) throws Exception {
+    POSTGRES.loadDataset(layout, false);
+    String command = "giant-series --descendants 300 --count 2 --period 0 --phase ";
+
+    assertThat(runForJson(command + "load").at("/deletes")).isEmpty();
+    assertThat(runForJson(command + "delete").at("/deletes")).hasSize(2);
+    assertThat(execute(command + "delete").errors()).contains("is not loaded");
+  }
+
+  @Test
+  void modelFileCarriesTheModelToTheNextRun(@TempDir Path directory) throws Exception {
+    POSTGRES.loadDataset(Layout.SCATTERED, false);
+    Path timeline = directory.resolve("timeline.csv");
+    String command =
+        "mix --rate 500 --duration 1 --warmup 0 --connections 4 --unmodified --model-file "
+            + directory.resolve("model");
+
+    JsonNode first = runForJson(command + " --skip-scan --timeline " + timeline);
+    JsonNode second = runForJson(command + " --seed 2");
+
+    assertThat(first.at("/verification/row_count").asLong()).isZero();
+    assertThat(second.at("/verification/row_count").asLong()).isPositive();
+    assertThat(
+            Files.readAllLines(timeline).stream()
+                .skip(1)
+                .filter(line -> !line.contains("cascade"))
+                .mapToLong(line -> Long.parseLong(line.substring(line.lastIndexOf(',') + 1)))
+                .sum())
+        .isGreaterThanOrEqualTo(first.at("/trials/0/all_requests/count").asLong());
+    assertThat(execute(command + " --share 1/2").errors()).contains("expected Share");
   }
 
   private static JsonNode runForJson(String arguments) throws IOException {

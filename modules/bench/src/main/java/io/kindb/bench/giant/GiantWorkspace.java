@@ -2,6 +2,11 @@ package io.kindb.bench.giant;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.stream.Gatherers;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import io.kindb.bench.jdbc.Session;
 import io.kindb.bench.jdbc.SessionPool;
 import io.kindb.bench.load.Loader;
@@ -27,10 +32,9 @@ import java.util.concurrent.atomic.LongAdder;
 public final class GiantWorkspace {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(10);
-  private static final WorkspaceKey KEY =
-      new WorkspaceKey(WorkspaceKey.GIANT_INDEX, WorkspaceGenerator.ROOT_ID);
+  private static final int KEYS_PER_QUERY = 10_000;
   private static final Row WORKSPACE =
-      new Row(Table.WORKSPACES, KEY.rootId(), Row.NONE, Row.NONE, 0);
+      new Row(Table.WORKSPACES, WorkspaceGenerator.ROOT_ID, Row.NONE, Row.NONE, 0);
 
   /** How the descendants are arranged. */
   public enum Shape {
@@ -48,41 +52,57 @@ public final class GiantWorkspace {
   }
 
   /** Times from the first send of the DELETE. */
-  public record DeleteTimes(double acknowledgementMs, double completionMs) {}
+  public record DeleteTimes(long startUnixMs, double acknowledgementMs, double completionMs) {}
 
   private final SessionPool pool;
   private final Dataset dataset;
   private final ViolationLog violations;
   private final Map<Table, TableMapping> mappings;
-  private Row root = WORKSPACE;
-  private int survivingRowCount;
+  private final WorkspaceKey key;
+  private final RowStore rows;
+  private final int survivingRowCount;
 
-  public GiantWorkspace(SessionPool pool, Dataset dataset, ViolationLog violations) {
+  /**
+   * @param number distinguishes giant workspaces that exist at the same time, from 0
+   */
+  public GiantWorkspace(
+      SessionPool pool, Dataset dataset, ViolationLog violations, Shape shape, int descendantCount, int number) {
     this.violations = violations;
     this.pool = pool;
     this.dataset = dataset;
     this.mappings = dataset.createMappings();
-  }
-
-  /** Loads the workspace, replacing any that an interrupted run left. */
-  public void loadRows(Shape shape, int descendantCount) throws SQLException, InterruptedException {
-    deleteRow(WORKSPACE);
-    RowStore rows =
+    this.key = new WorkspaceKey(WorkspaceKey.GIANT_INDEX + number, WORKSPACE.id());
+    this.rows =
         switch (shape) {
           case TREE -> WorkspaceGenerator.generateTree(dataset, descendantCount);
           case DIRECT -> WorkspaceGenerator.generateDirectChildren(dataset, descendantCount);
         };
-    survivingRowCount = rows.getRowCount() - descendantCount - 1;
-    root = rows.getRow(survivingRowCount);
+    this.survivingRowCount = rows.getRowCount() - descendantCount - 1;
+  }
+
+  /** Loads the workspace, replacing any that an interrupted run left. */
+  public void loadRows() throws SQLException, InterruptedException {
+    deleteRow(WORKSPACE);
     var loader = new Loader(pool, dataset);
-    loader.loadWorkspace(KEY, rows);
+    loader.loadWorkspace(key, rows);
     loader.analyzeTables();
     verifyRowCount(rows.getRowCount());
   }
 
+  /** Fails unless the root that {@link #deleteRoot} deletes exists. */
+  public void verifyRootExists() throws SQLException {
+    Row root = rows.getRow(survivingRowCount);
+    String query = requireNonNull(mappings.get(root.table())).buildCount(key, IntList.of(root.id()));
+    try (var session = new Session(pool.database(), 0)) {
+      if (session.queryLong(query) == 0) {
+        throw new SQLException("the giant workspace " + key + " is not loaded");
+      }
+    }
+  }
+
   /** Deletes the root of the descendants and waits until its cascade is complete. */
   public DeleteTimes deleteRoot() throws SQLException, InterruptedException {
-    return deleteRow(root);
+    return deleteRow(rows.getRow(survivingRowCount));
   }
 
   private DeleteTimes deleteRow(Row row) throws SQLException, InterruptedException {
@@ -90,19 +110,20 @@ public final class GiantWorkspace {
     RowStatement delete = mapping.getStatements().buildDelete();
     try (var session = new Session(pool.database(), 0)) {
       session.runWithRetry(_ -> session.getConnection());
+      long startUnixMs = System.currentTimeMillis();
       long startNanos = System.nanoTime();
       boolean complete =
           session.runWithRetry(
               _ -> {
-                PreparedStatement statement = delete.bindRow(session, KEY, row);
+                PreparedStatement statement = delete.bindRow(session, key, row);
                 return statement.executeUpdate() == 1 && statement.getWarnings() == null;
               });
       long acknowledgementNanos = System.nanoTime();
       if (!complete) {
-        waitForCascade(session, mapping.formatId(KEY, row));
+        waitForCascade(session, mapping.formatId(key, row));
       }
       long completionNanos = complete ? acknowledgementNanos : System.nanoTime();
-      return new DeleteTimes(
+      return new DeleteTimes(startUnixMs,
           (acknowledgementNanos - startNanos) / 1e6, (completionNanos - startNanos) / 1e6);
     }
   }
@@ -126,16 +147,24 @@ public final class GiantWorkspace {
     deleteRow(WORKSPACE);
   }
 
-  /** Counts the workspace's rows by scanning every table, and reports an unexpected total. */
+  /** Counts the workspace's rows by their primary keys, and reports an unexpected total. */
   private void verifyRowCount(long expectedCount) throws SQLException, InterruptedException {
     var rowCount = new LongAdder();
     List<String> queries =
-        mappings.values().stream().map(mapping -> mapping.buildCount(KEY)).toList();
+        mappings.values().stream().flatMap(this::buildCountQueries).toList();
     pool.runTasks(
         queries.size(), (session, index) -> rowCount.add(session.queryLong(queries.get(index))));
     if (rowCount.sum() != expectedCount) {
       violations.recordViolation(
           "the giant workspace has %d rows, expected %d".formatted(rowCount.sum(), expectedCount));
     }
+  }
+
+  private Stream<String> buildCountQueries(TableMapping mapping) {
+    return IntStream.range(0, rows.getRowCount())
+        .filter(index -> rows.getTable(index) == mapping.getTable())
+        .mapToObj(rows::getId)
+        .gather(Gatherers.windowFixed(KEYS_PER_QUERY))
+        .map(ids -> mapping.buildCount(key, new IntArrayList(ids)));
   }
 }

@@ -22,6 +22,7 @@ public final class Interval {
   private static final int SIGNIFICANT_DIGITS = 2;
 
   private final double offeredRate;
+  private final Timeline timeline;
   private final CpuSample start;
   private final @Nullable Interval previous;
   private final Histogram[] latenciesByType = new Histogram[RequestType.values().length];
@@ -43,7 +44,8 @@ public final class Interval {
     UNSENT_REQUESTS
   }
 
-  Interval(double offeredRate, CpuSample start, @Nullable Interval previous) {
+  Interval(double offeredRate, Timeline timeline, CpuSample start, @Nullable Interval previous) {
+    this.timeline = timeline;
     this.offeredRate = offeredRate;
     this.start = start;
     this.previous = previous;
@@ -67,11 +69,11 @@ public final class Interval {
   }
 
   void recordResponse(RequestType type, long scheduledNanos) {
-    recordElapsedTime(latenciesByType[type.ordinal()], scheduledNanos);
+    recordElapsedTime(latenciesByType[type.ordinal()], type.getLabel(), scheduledNanos);
   }
 
   void recordCascadeCompletion(long scheduledNanos) {
-    recordElapsedTime(cascadeTimes, scheduledNanos);
+    recordElapsedTime(cascadeTimes, "cascade", scheduledNanos);
   }
 
   void addToCounter(Counter counter, long amount) {
@@ -80,9 +82,10 @@ public final class Interval {
     }
   }
 
-  private static void recordElapsedTime(Histogram histogram, long startNanos) {
-    histogram.recordValue(
-        Math.clamp((System.nanoTime() - startNanos) / 1000, 0, MAX_LATENCY_MICROS));
+  private void recordElapsedTime(Histogram histogram, String label, long startNanos) {
+    long micros = Math.clamp((System.nanoTime() - startNanos) / 1000, 0, MAX_LATENCY_MICROS);
+    histogram.recordValue(micros);
+    timeline.recordLatency(label, startNanos, micros);
   }
 
   /** Summarizes the interval. Its traffic must have been closed. */

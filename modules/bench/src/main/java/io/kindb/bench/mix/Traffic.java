@@ -16,6 +16,7 @@ public final class Traffic implements AutoCloseable {
 
   private final double offeredRate;
   private final List<Long> serverPids;
+  private final Timeline timeline;
   private final CascadeMonitor monitor;
   private final ViolationLog violations;
   private final List<Thread> threads = new ArrayList<>();
@@ -26,13 +27,15 @@ public final class Traffic implements AutoCloseable {
       List<Worker> workers,
       double offeredRate,
       List<Long> serverPids,
+      Timeline timeline,
       Database database,
       ViolationLog violations) {
     this.offeredRate = offeredRate;
     this.serverPids = serverPids;
+    this.timeline = timeline;
     this.violations = violations;
     this.monitor = new CascadeMonitor(database, violations);
-    this.interval = new Interval(offeredRate, CpuSample.takeSample(serverPids), null);
+    this.interval = new Interval(offeredRate, timeline, CpuSample.takeSample(serverPids), null);
     var schedule = new Schedule(offeredRate);
     Thread.Builder builder = Thread.ofPlatform().daemon().name("mix-worker-", 0);
     builder.uncaughtExceptionHandler((_, error) -> reportDefect(error));
@@ -44,7 +47,7 @@ public final class Traffic implements AutoCloseable {
     CpuSample sample = CpuSample.takeSample(serverPids);
     Interval previous = interval;
     previous.recordEnd(sample);
-    interval = new Interval(offeredRate, sample, previous);
+    interval = new Interval(offeredRate, timeline, sample, previous);
     return interval;
   }
 

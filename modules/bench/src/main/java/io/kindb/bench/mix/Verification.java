@@ -7,7 +7,7 @@ import java.util.Locale;
 /**
  * The verdict on a run.
  *
- * @param rowCount the rows that the final check read
+ * @param rowCount the rows that the final check read; 0 if it was skipped
  * @param violations the descriptions of the first violations
  */
 public record Verification(long rowCount, long violationCount, List<String> violations) {
@@ -20,6 +20,9 @@ public record Verification(long rowCount, long violationCount, List<String> viol
   }
 
   public String formatText() {
+    if (hasPassed() && rowCount == 0) {
+      return "No wrong answer. The tables were not compared with the model." + System.lineSeparator();
+    }
     if (hasPassed()) {
       return String.format(
           Locale.ROOT,

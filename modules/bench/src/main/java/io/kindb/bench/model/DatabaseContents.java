@@ -1,5 +1,6 @@
 package io.kindb.bench.model;
 
+import io.kindb.bench.schema.IdRange;
 import io.kindb.bench.jdbc.Database;
 import io.kindb.bench.jdbc.Session;
 import io.kindb.bench.jdbc.SessionPool;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 /** All rows of one generator's share, as read from the database while it is quiet. */
 public final class DatabaseContents {
   private static final int FETCH_SIZE = 20_000;
+  private static final int MAX_SESSION_COUNT = 16;
 
   private final Dataset dataset;
   private final Share share;
@@ -42,9 +44,16 @@ public final class DatabaseContents {
       throws SQLException, InterruptedException {
     var contents = new DatabaseContents(dataset, share, violations);
     List<TableMapping> mappings = List.copyOf(dataset.createMappings().values());
-    new SessionPool(database, mappings.size())
+    List<IdRange> ranges = IdRange.splitTables(dataset);
+    int sessionCount = Math.clamp(database.hosts().size(), mappings.size(), MAX_SESSION_COUNT);
+    new SessionPool(database, sessionCount)
         .runTasks(
-            mappings.size(), (session, index) -> contents.readTable(session, mappings.get(index)));
+            mappings.size() * ranges.size(),
+            (session, index) ->
+                contents.readRange(
+                    session,
+                    mappings.get(index % mappings.size()),
+                    ranges.get(index / mappings.size())));
     IntStream.range(0, contents.workspaces.length)
         .parallel()
         .forEach(
@@ -84,26 +93,30 @@ public final class DatabaseContents {
     }
   }
 
-  private void readTable(Session session, TableMapping mapping) throws SQLException {
+  private void readRange(Session session, TableMapping mapping, IdRange range) throws SQLException {
+    long initialRetryCount = session.getRetryCount();
     session.runWithRetry(
         _ -> {
-          discardRows(mapping.getTable());
+          if (session.getRetryCount() > initialRetryCount) {
+            discardRows(mapping.getTable(), range);
+          }
           // The driver fetches in pages only inside a transaction.
-          return session.runTransaction(connection -> scanTable(connection, mapping));
+          return session.runTransaction(connection -> scanRange(connection, mapping, range));
         });
   }
 
-  /** Removes the rows that an interrupted scan of {@code table} added. */
-  private void discardRows(Table table) {
+  /** Removes the rows that an interrupted scan of {@code range} of {@code table} added. */
+  private void discardRows(Table table, IdRange range) {
     for (RowStore rows : workspaces) {
       synchronized (rows) {
-        rows.removeMatchingRows(index -> rows.getTable(index) == table);
+        rows.removeMatchingRows(
+            index -> rows.getTable(index) == table && range.containsId(rows.getId(index)));
       }
     }
   }
 
-  private boolean scanTable(Connection connection, TableMapping mapping) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(mapping.buildScan(share))) {
+  private boolean scanRange(Connection connection, TableMapping mapping, IdRange range) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(mapping.buildScan(share, range))) {
       statement.setFetchSize(FETCH_SIZE);
       try (ResultSet result = statement.executeQuery()) {
         while (result.next()) {
@@ -120,7 +133,7 @@ public final class DatabaseContents {
 
   private void addRow(TableMapping.LocatedRow located) {
     int workspaceIndex = located.workspaceIndex();
-    if (workspaceIndex == WorkspaceKey.GIANT_INDEX || !share.containsWorkspace(workspaceIndex)) {
+    if (workspaceIndex >= WorkspaceKey.GIANT_INDEX || !share.containsWorkspace(workspaceIndex)) {
       return;
     }
     if (workspaceIndex < 0 || workspaceIndex >= dataset.workspaceCount()) {

@@ -1,5 +1,9 @@
 package io.kindb.bench.model;
 
+import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.io.DataOutput;
+import java.io.DataInput;
 import io.kindb.bench.schema.Row;
 import io.kindb.bench.schema.Table;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -28,6 +32,23 @@ public final class RowStore {
 
   private int[] values = EMPTY;
   private int rowCount;
+
+  static RowStore readFrom(DataInput input) throws IOException {
+    var rows = new RowStore();
+    rows.rowCount = input.readInt();
+    rows.values = new int[rows.rowCount * STRIDE];
+    var bytes = new byte[rows.values.length * Integer.BYTES];
+    input.readFully(bytes);
+    ByteBuffer.wrap(bytes).asIntBuffer().get(rows.values);
+    return rows;
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    var bytes = new byte[rowCount * STRIDE * Integer.BYTES];
+    ByteBuffer.wrap(bytes).asIntBuffer().put(values, 0, rowCount * STRIDE);
+    output.writeInt(rowCount);
+    output.write(bytes);
+  }
 
   public int getRowCount() {
     return rowCount;

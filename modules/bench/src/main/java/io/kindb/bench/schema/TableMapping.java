@@ -1,5 +1,7 @@
 package io.kindb.bench.schema;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.StringJoiner;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
@@ -42,23 +44,31 @@ public final class TableMapping {
     return new TableStatements(definition);
   }
 
-  /** Returns a query for the rows of {@code share}. It may return other workspace rows too. */
-  public String buildScan(Share share) {
-    String select = getStatements().buildSelect();
-    if (share.count() == 1 || idColumn == 0) {
-      return select;
+  /** Returns a query for {@code range} of {@code share}. It may return other workspace rows too. */
+  public String buildScan(Share share, IdRange range) {
+    var conditions = new StringJoiner(" AND ", " WHERE ", "").setEmptyValue("");
+    if (!range.equals(IdRange.ALL)) {
+      conditions.add(range.buildCondition());
     }
-    return "%s WHERE %s %% %d = %d"
-        .formatted(select, WorkspaceKey.INDEX_EXPRESSION, share.count(), share.index());
+    if (share.count() > 1 && idColumn != 0) {
+      conditions.add(
+          "%s %% %d = %d".formatted(WorkspaceKey.INDEX_EXPRESSION, share.count(), share.index()));
+    }
+    return getStatements().buildSelect() + conditions;
   }
 
-  /** Returns a query that counts the rows of one workspace without using a foreign-key index. */
-  public String buildCount(WorkspaceKey key) {
-    String condition =
-        idColumn == 0
-            ? "id = '" + key.toUuid() + "'"
-            : WorkspaceKey.INDEX_EXPRESSION + " = " + key.index();
-    return "SELECT count(*) FROM " + table.getSqlName() + " WHERE " + condition;
+  /** Returns a query that counts which of one workspace's rows exist, by their primary keys. */
+  public String buildCount(WorkspaceKey key, IntList localIds) {
+    var conditions = new StringJoiner(" AND ");
+    if (uuidColumn != 0) {
+      conditions.add(definition.getColumnName(Field.WORKSPACE_UUID) + " = '" + key.toUuid() + "'");
+    }
+    if (idColumn != 0) {
+      var ids = new StringJoiner(",", "id = ANY ('{", "}'::bigint[])");
+      localIds.intStream().forEach(id -> ids.add(Long.toString(key.toDatabaseId(id))));
+      conditions.add(ids.toString());
+    }
+    return "SELECT count(*) FROM " + table.getSqlName() + " WHERE " + conditions;
   }
 
   /** Returns the text of the last primary-key column of {@code row}, which identifies it. */

@@ -13,8 +13,8 @@ import java.util.UUID;
  * @param rootId the local id of the workspace row
  */
 public record WorkspaceKey(int index, int rootId) {
-  /** The index of the workspace that {@code bench giant} creates, outside every data set. */
-  public static final int GIANT_INDEX = Integer.MAX_VALUE;
+  /** The workspaces that {@code bench giant} creates start at this index, above every data set. */
+  public static final int GIANT_INDEX = 1 << 30;
 
   /** An SQL expression for the workspace index of a row with a bigint id. */
   public static final String INDEX_EXPRESSION = "id % 4294967296";
