@@ -4,6 +4,9 @@ import static io.kindb.integrity.Statements.insertRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.kindb.integrity.audit.ClusterAuditor;
+import io.kindb.integrity.audit.Auditor;
+import io.kindb.integrity.audit.AuditWorker;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -67,6 +70,28 @@ class AuditorTest {
         .containsExactly(
             tuple(Finding.Kind.DUPLICATE_KEY, "(id)=(2)"),
             tuple(Finding.Kind.MISSING_INDEX_ENTRY, "(id)=(12)"));
+  }
+
+  @Test
+  void slicesFindWhatOneAuditorFindsEvenIfTheirNodeFails() {
+    for (int id = 12; id < 40; id++) {
+      plantRow("projects", id % 2 == 0, id, id % 3);
+    }
+    plantRow("workspaces", true, 7, 5);
+    AuditReport expected = client.audit();
+    AuditWorker.serveSlices(
+        client.gateway.loop(), new Auditor(client.gateway, TestClient.EVALUATOR));
+    var auditor = new ClusterAuditor(client.gateway);
+
+    assertThat(cluster.simulation.await(auditor.audit()))
+        .usingRecursiveComparison()
+        .ignoringCollectionOrder()
+        .isEqualTo(expected);
+
+    cluster.getNode(3).crash();
+    assertThat(cluster.simulation.await(auditor.audit()).findings())
+        .containsExactlyInAnyOrderElementsOf(expected.findings())
+        .hasSizeGreaterThan(20);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.kindb.integrity;
 
+import io.kindb.integrity.audit.Auditor;
+import io.kindb.integrity.audit.AuditWorker;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.integrity.cascade.CascadeDriver;
@@ -70,6 +72,7 @@ final class TestCluster {
     var followedTerms = new FollowedTerms();
     Gateway gateway =
         Gateway.create(cascadeGate.wrapLoop(loop), process, new FixedView(schemas), followedTerms);
+    AuditWorker.serveSlices(loop, new Auditor(gateway, TestClient.EVALUATOR));
     var services =
         new PartitionHost.Services(
             _ -> {}, new ParticipantRecovery(gateway), new CascadeDriver(gateway), followedTerms);

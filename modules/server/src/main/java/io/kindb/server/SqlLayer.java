@@ -1,8 +1,9 @@
 package io.kindb.server;
 
+import io.kindb.integrity.audit.ClusterAuditor;
+import io.kindb.integrity.audit.AuditWorker;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
-import io.kindb.integrity.Cancellation;
 import io.kindb.integrity.RowEvaluator;
 import io.kindb.integrity.audit.Auditor;
 import io.kindb.integrity.cascade.CascadeLister;
@@ -58,11 +59,12 @@ final class SqlLayer {
             runtime::getWallClockMicros,
             new ClusterDatabase(gateway, resources),
             new MemoryPool(statementLimitBytes));
+    AuditWorker.serveSlices(loop, new Auditor(gateway, rowEvaluator));
     var sources =
         new SystemSources(
             control.getInspector(loop),
             () -> CascadeLister.listCascades(gateway),
-            () -> new Auditor(gateway, rowEvaluator).audit(new Cancellation()),
+            new ClusterAuditor(gateway)::audit,
             sequence -> SequenceCounter.readCounter(gateway, sequence),
             SqlEngine.listSettingNames());
     return new SqlEngine(

@@ -14,9 +14,18 @@ final class AuditTally {
   int uncheckedReplicaCount;
 
   void addFinding(Finding finding) {
-    if (++findingCount <= MAX_LISTED_FINDINGS) {
+    findingCount++;
+    if (findings.size() < MAX_LISTED_FINDINGS) {
       findings.add(finding);
     }
+  }
+
+  void addReport(AuditReport report) {
+    report.findings().forEach(this::addFinding);
+    findingCount += report.findingCount() - report.findings().size();
+    rowCount += report.rowCount();
+    referenceCount += report.referenceCount();
+    uncheckedReplicaCount += report.uncheckedReplicaCount();
   }
 
   AuditReport createReport(int partitionCount) {

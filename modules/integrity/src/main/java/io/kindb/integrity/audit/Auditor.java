@@ -1,5 +1,7 @@
 package io.kindb.integrity.audit;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.Cancellation;
@@ -15,7 +17,7 @@ import io.kindb.txn.RetrySchedule;
 import io.kindb.txn.read.Snapshot;
 import java.util.Iterator;
 
-/** Audits the whole database while it serves traffic. One event loop owns each instance. */
+/** Audits partitions while they serve traffic. One event loop owns each instance. */
 public final class Auditor {
   private static final int MAX_ATTEMPT_COUNT = 10;
 
@@ -29,15 +31,21 @@ public final class Auditor {
 
   /** Fails with SQLSTATE 40001 if a partition is unavailable or no snapshot lasts long enough. */
   public Promise<AuditReport> audit(Cancellation cancellation) {
-    return Promise.start(() -> runAttempts(cancellation, MAX_ATTEMPT_COUNT));
+    int partitionCount = gateway.getLatestSchema().getPartitionCount();
+    return auditPartitions(IntStream.rangeClosed(1, partitionCount).boxed().toList(), cancellation);
   }
 
-  private Promise<AuditReport> runAttempts(Cancellation cancellation, int remainingCount) {
+  /** Audits the rows, the UNIQUE entries and the replicas of some partitions. */
+  Promise<AuditReport> auditPartitions(List<Integer> partitionIds, Cancellation cancellation) {
+    return Promise.start(() -> runAttempts(partitionIds, cancellation, MAX_ATTEMPT_COUNT));
+  }
+
+  private Promise<AuditReport> runAttempts(List<Integer> partitionIds, Cancellation cancellation, int remainingCount) {
     Schema schema = gateway.getLatestSchema();
     var tally = new AuditTally();
-    return checkTables(schema, cancellation, tally)
-        .then(_ -> new ReplicaAudit(gateway, cancellation, tally).run(schema.getPartitionCount()))
-        .map(_ -> tally.createReport(schema.getPartitionCount()))
+    return checkTables(schema, partitionIds, cancellation, tally)
+        .then(_ -> new ReplicaAudit(gateway, cancellation, tally).run(partitionIds))
+        .map(_ -> tally.createReport(partitionIds.size()))
         .recover(
             failure -> {
               if (!(failure instanceof RetryException retry)) {
@@ -47,13 +55,14 @@ public final class Auditor {
                   ? Promise.failed(retry.toSqlException())
                   : new RetrySchedule(gateway)
                       .awaitRetry(retry, schema.getVersion())
-                      .then(_ -> runAttempts(cancellation, remainingCount - 1));
+                      .then(_ -> runAttempts(partitionIds, cancellation, remainingCount - 1));
             });
   }
 
-  private Promise<Unit> checkTables(Schema schema, Cancellation cancellation, AuditTally tally) {
+  private Promise<Unit> checkTables(Schema schema, List<Integer> partitionIds, Cancellation cancellation, AuditTally tally) {
     var snapshot = new Snapshot(gateway);
     WriteScope scope = WriteScope.createReadOnly(gateway, schema, snapshot, errors, cancellation);
+    scope.keys().restrictScans(partitionIds);
     var orphanSearch =
         new OrphanSearch(
             scope, WriteScope.createReadOnly(gateway, schema, null, errors, cancellation));

@@ -1,5 +1,6 @@
 package io.kindb.integrity.audit;
 
+import java.util.Iterator;
 import io.kindb.integrity.Cancellation;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -18,8 +19,8 @@ import java.util.TreeMap;
 
 /** Compares the replicas of each partition by a hash of their whole state at one log index. */
 final class ReplicaAudit {
-  /** Each partition in progress occupies a worker thread on every replica. */
-  private static final int CONCURRENT_PARTITION_COUNT = 16;
+  /** Each partition in progress occupies a worker thread on every replica, in every slice. */
+  private static final int CONCURRENT_PARTITION_COUNT = 2;
 
   /** A replica that is behind or moving at one log index is usually present at a later one. */
   private static final int MAX_ATTEMPT_COUNT = 4;
@@ -32,7 +33,6 @@ final class ReplicaAudit {
   private final Cancellation cancellation;
   private final AuditTally tally;
   private final Set<Integer> unreachableNodeIds = new HashSet<>();
-  private int lastPartitionId;
 
   ReplicaAudit(Gateway gateway, Cancellation cancellation, AuditTally tally) {
     this.gateway = gateway;
@@ -40,14 +40,15 @@ final class ReplicaAudit {
     this.tally = tally;
   }
 
-  Promise<Unit> run(int partitionCount) {
+  Promise<Unit> run(List<Integer> partitionIds) {
+    Iterator<Integer> remainingIds = partitionIds.iterator();
     var workers = new ArrayList<Promise<Unit>>();
     while (workers.size() < CONCURRENT_PARTITION_COUNT) {
       workers.add(
           Promise.repeatWhile(
               () ->
-                  lastPartitionId < partitionCount
-                      ? checkPartition(++lastPartitionId, MAX_ATTEMPT_COUNT).map(_ -> true)
+                  remainingIds.hasNext()
+                      ? checkPartition(remainingIds.next(), MAX_ATTEMPT_COUNT).map(_ -> true)
                       : Promise.of(false)));
     }
     return Promise.all(workers).map(_ -> Unit.VALUE);

@@ -21,8 +21,8 @@ public sealed interface KeyCursor permits PartitionCursor, MergingCursor, Parall
     if (range.getPartitionId() != KeyCodec.ANY_PARTITION) {
       return new PartitionCursor(reader, range);
     }
-    var cursors = new ArrayList<PartitionCursor>(reader.getPartitionCount());
-    for (int partitionId = 1; partitionId <= reader.getPartitionCount(); partitionId++) {
+    var cursors = new ArrayList<PartitionCursor>();
+    for (int partitionId : reader.listScannedPartitionIds()) {
       cursors.add(new PartitionCursor(reader, range.withPartition(partitionId)));
     }
     return ordered

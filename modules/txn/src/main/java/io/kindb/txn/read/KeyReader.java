@@ -41,6 +41,7 @@ public final class KeyReader {
   private final int partitionCount;
   private final @Nullable Snapshot snapshot;
   private final Runnable cancellationCheck;
+  private @Nullable List<Integer> scannedPartitionIds;
   private boolean versionConfirmed;
   private boolean restarted;
   private boolean uncertainScansAllowed;
@@ -164,8 +165,15 @@ public final class KeyReader {
         .map(PartitionResponse.Page.class::cast);
   }
 
-  int getPartitionCount() {
-    return partitionCount;
+  /** Makes later scans of all partitions read only {@code partitionIds}. */
+  public void restrictScans(List<Integer> partitionIds) {
+    scannedPartitionIds = partitionIds;
+  }
+
+  List<Integer> listScannedPartitionIds() {
+    return scannedPartitionIds != null
+        ? scannedPartitionIds
+        : IntStream.rangeClosed(1, partitionCount).boxed().toList();
   }
 
   private static Unit storeRows(KeyBatch batch, PartitionResponse.Rows response, StoredRow[] rows) {
