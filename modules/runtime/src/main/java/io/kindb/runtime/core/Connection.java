@@ -86,7 +86,7 @@ public final class Connection {
     }
     if (previousSize == 0) {
       frame.writeLong(0);
-      messenger.getLoop().executeAtFlush(flushTask);
+      messenger.getFramePacer().requestFlush(flushTask);
     }
     int validSize = previousSize;
     try {

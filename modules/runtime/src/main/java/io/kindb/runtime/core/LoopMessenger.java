@@ -35,6 +35,7 @@ public final class LoopMessenger implements Messenger {
   private final NodeContext context;
   private final PendingCalls pendingCalls;
   private final HandOffQueue handOffQueue;
+  private final FramePacer framePacer;
   private final ConnectionPool connectionPool = new ConnectionPool(this);
   private final Int2ObjectOpenHashMap<Subscription<?>> subscriptionsById =
       new Int2ObjectOpenHashMap<>();
@@ -45,6 +46,7 @@ public final class LoopMessenger implements Messenger {
     this.loop = loop;
     this.context = context;
     this.pendingCalls = new PendingCalls(loop);
+    this.framePacer = new FramePacer(loop, context.getMaxFramesPerSecond());
     this.handOffQueue = new HandOffQueue(loop);
   }
 
@@ -114,6 +116,10 @@ public final class LoopMessenger implements Messenger {
 
   AbstractEventLoop getLoop() {
     return loop;
+  }
+
+  FramePacer getFramePacer() {
+    return framePacer;
   }
 
   NodeContext getContext() {

@@ -9,6 +9,11 @@ public interface NodeContext extends NodeRuntime {
 
   Transport getTransport();
 
+  /** Returns the limit on the frames that each loop sends per second, or 0 for none. */
+  default int getMaxFramesPerSecond() {
+    return 0;
+  }
+
   /** Returns the messenger of the loop that owns {@code shard}. */
   default LoopMessenger getMessenger(int shard) {
     return ((AbstractEventLoop) getEventLoop(shard)).getLoopMessenger();

@@ -31,6 +31,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
 
   private final @Nullable Disk disk;
   private final Consumer<Throwable> fatalErrorHandler;
+  private final int maxFramesPerSecond;
   private final AddressBook addressBook;
   private final HybridClock clock;
   private final LoopGroup group;
@@ -49,6 +50,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   public NettyRuntime(RuntimeOptions options, @Nullable Disk disk) {
     this.disk = disk;
     this.fatalErrorHandler = options.fatalErrorHandler();
+    this.maxFramesPerSecond = Math.ceilDiv(options.maxFramesPerSecond(), options.loopCount());
     this.addressBook = new AddressBook(options.advertisedAddress());
     this.clock =
         disk == null
@@ -63,6 +65,11 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
       createdLoops.add(new NettyLoop(index, random.split(), this, group));
     }
     this.loops = List.copyOf(createdLoops);
+  }
+
+  @Override
+  public int getMaxFramesPerSecond() {
+    return maxFramesPerSecond;
   }
 
   /** Starts the loops. */
