@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
       LoadCommand.class,
       MixCommand.class,
       GiantCommand.class,
- GiantSeriesCommand.class,
+      GiantSeriesCommand.class,
       HistoryCommand.class,
       DifferentialCommand.class
     })

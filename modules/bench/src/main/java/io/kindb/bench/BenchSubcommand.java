@@ -2,12 +2,12 @@ package io.kindb.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.UncheckedIOException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.kindb.bench.jdbc.Database;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.util.Locale;
 import java.util.concurrent.Callable;

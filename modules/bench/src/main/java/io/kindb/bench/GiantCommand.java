@@ -4,7 +4,6 @@ import io.kindb.bench.giant.GiantWorkspace;
 import io.kindb.bench.jdbc.Database;
 import io.kindb.bench.jdbc.SessionPool;
 import io.kindb.bench.mix.Interval;
-import io.kindb.bench.mix.Mix;
 import io.kindb.bench.mix.MixReport;
 import io.kindb.bench.mix.Traffic;
 import io.kindb.bench.mix.Verification;
@@ -86,7 +85,9 @@ final class GiantCommand extends BenchSubcommand {
     printProgress("Reading the data set into the model");
     try (var mix = trafficOptions.createMix(database)) {
       var pool = new SessionPool(database, LOAD_CONNECTION_COUNT);
-      var giant = new GiantWorkspace(pool, mix.getDataset(), mix.getViolations(), shape, descendantCount, 0);
+      var giant =
+          new GiantWorkspace(
+              pool, mix.getDataset(), mix.getViolations(), shape, descendantCount, 0);
       printProgress("Loading %,d descendants", descendantCount);
       giant.loadRows();
       printProgress("Deleting their root");
@@ -104,7 +105,12 @@ final class GiantCommand extends BenchSubcommand {
       giant.verifyDeleted();
       MixReport otherTenants = interval == null ? null : interval.createReport();
       return new GiantResult(
-          mix.getDataset(), shape, descendantCount, times, otherTenants, trafficOptions.finishRun(mix));
+          mix.getDataset(),
+          shape,
+          descendantCount,
+          times,
+          otherTenants,
+          trafficOptions.finishRun(mix));
     }
   }
 }

@@ -36,8 +36,9 @@ final class MixCommand extends BenchSubcommand {
       paramLabel = "RATE",
       defaultValue = "5000",
       converter = Converters.PositiveInteger.class,
-      description = "Requests per second of all generators together; 4%% of them are deletes."
- + " Each rate is one trial.")
+      description =
+          "Requests per second of all generators together; 4%% of them are deletes."
+              + " Each rate is one trial.")
   List<Integer> rates = List.of();
 
   @Option(

@@ -1,18 +1,18 @@
 package io.kindb.bench;
 
-import org.jspecify.annotations.Nullable;
-import java.sql.SQLException;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import io.kindb.bench.mix.Verification;
-import io.kindb.bench.mix.ModelSource;
-import io.kindb.bench.mix.Mix;
 import io.kindb.bench.jdbc.Database;
+import io.kindb.bench.mix.Mix;
 import io.kindb.bench.mix.MixSettings;
+import io.kindb.bench.mix.ModelSource;
+import io.kindb.bench.mix.Verification;
 import io.kindb.bench.schema.Share;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -61,7 +61,9 @@ final class TrafficOptions {
       description = "The data set is as it was loaded: generate the model instead of scanning.")
   boolean unmodified;
 
-  @Option(names = "--skip-scan", description = "Do not compare the tables with the model at the end.")
+  @Option(
+      names = "--skip-scan",
+      description = "Do not compare the tables with the model at the end.")
   boolean skipScan;
 
   @Option(

@@ -4,14 +4,14 @@ import static io.kindb.integrity.Statements.insertRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.kindb.integrity.audit.ClusterAuditor;
-import io.kindb.integrity.audit.Auditor;
-import io.kindb.integrity.audit.AuditWorker;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.audit.AuditReport;
+import io.kindb.integrity.audit.AuditWorker;
+import io.kindb.integrity.audit.Auditor;
+import io.kindb.integrity.audit.ClusterAuditor;
 import io.kindb.integrity.audit.Finding;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;

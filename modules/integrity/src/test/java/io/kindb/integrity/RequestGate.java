@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Service;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -65,9 +66,22 @@ final class RequestGate {
   }
 
   private Promise<?> call(EventLoop loop, Object[] arguments) {
-    return arguments[3] instanceof ReadBatch batch
-        ? callBatch(loop, arguments, batch)
-        : callAlone(loop, arguments, (PartitionRequest.Envelope) arguments[3]);
+    return switch (arguments[3]) {
+      case ReadBatch batch -> callBatch(loop, arguments, batch);
+      case PartitionRequest.Envelope envelope -> callAlone(loop, arguments, envelope);
+      default -> callUnrecorded(loop, arguments);
+    };
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Promise<?> callUnrecorded(EventLoop loop, Object[] arguments) {
+    return loop.getMessenger()
+        .call(
+            (Service<Object, ?>) arguments[0],
+            (int) arguments[1],
+            (int) arguments[2],
+            arguments[3],
+            (long) arguments[4]);
   }
 
   /** A batch with a read that is to be held gets no answers, so its reads are sent again alone. */

@@ -1,9 +1,9 @@
 package io.kindb.integrity;
 
-import io.kindb.integrity.audit.Auditor;
-import io.kindb.integrity.audit.AuditWorker;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.integrity.audit.AuditWorker;
+import io.kindb.integrity.audit.Auditor;
 import io.kindb.integrity.cascade.CascadeDriver;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;

@@ -1,11 +1,11 @@
 package io.kindb.server;
 
-import io.kindb.integrity.audit.ClusterAuditor;
-import io.kindb.integrity.audit.AuditWorker;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
 import io.kindb.integrity.RowEvaluator;
+import io.kindb.integrity.audit.AuditWorker;
 import io.kindb.integrity.audit.Auditor;
+import io.kindb.integrity.audit.ClusterAuditor;
 import io.kindb.integrity.cascade.CascadeLister;
 import io.kindb.integrity.transaction.ClusterDatabase;
 import io.kindb.integrity.transaction.NodeResources;

@@ -2,11 +2,6 @@ package io.kindb.bench.giant;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.stream.Gatherers;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import io.kindb.bench.jdbc.Session;
 import io.kindb.bench.jdbc.SessionPool;
 import io.kindb.bench.load.Loader;
@@ -20,6 +15,8 @@ import io.kindb.bench.schema.RowStatement;
 import io.kindb.bench.schema.Table;
 import io.kindb.bench.schema.TableMapping;
 import io.kindb.bench.schema.WorkspaceKey;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -27,6 +24,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One workspace outside the data set, which the traffic mix neither uses nor checks. */
 public final class GiantWorkspace {
@@ -66,7 +66,12 @@ public final class GiantWorkspace {
    * @param number distinguishes giant workspaces that exist at the same time, from 0
    */
   public GiantWorkspace(
-      SessionPool pool, Dataset dataset, ViolationLog violations, Shape shape, int descendantCount, int number) {
+      SessionPool pool,
+      Dataset dataset,
+      ViolationLog violations,
+      Shape shape,
+      int descendantCount,
+      int number) {
     this.violations = violations;
     this.pool = pool;
     this.dataset = dataset;
@@ -92,7 +97,8 @@ public final class GiantWorkspace {
   /** Fails unless the root that {@link #deleteRoot} deletes exists. */
   public void verifyRootExists() throws SQLException {
     Row root = rows.getRow(survivingRowCount);
-    String query = requireNonNull(mappings.get(root.table())).buildCount(key, IntList.of(root.id()));
+    String query =
+        requireNonNull(mappings.get(root.table())).buildCount(key, IntList.of(root.id()));
     try (var session = new Session(pool.database(), 0)) {
       if (session.queryLong(query) == 0) {
         throw new SQLException("the giant workspace " + key + " is not loaded");
@@ -123,8 +129,10 @@ public final class GiantWorkspace {
         waitForCascade(session, mapping.formatId(key, row));
       }
       long completionNanos = complete ? acknowledgementNanos : System.nanoTime();
-      return new DeleteTimes(startUnixMs,
-          (acknowledgementNanos - startNanos) / 1e6, (completionNanos - startNanos) / 1e6);
+      return new DeleteTimes(
+          startUnixMs,
+          (acknowledgementNanos - startNanos) / 1e6,
+          (completionNanos - startNanos) / 1e6);
     }
   }
 
@@ -150,8 +158,7 @@ public final class GiantWorkspace {
   /** Counts the workspace's rows by their primary keys, and reports an unexpected total. */
   private void verifyRowCount(long expectedCount) throws SQLException, InterruptedException {
     var rowCount = new LongAdder();
-    List<String> queries =
-        mappings.values().stream().flatMap(this::buildCountQueries).toList();
+    List<String> queries = mappings.values().stream().flatMap(this::buildCountQueries).toList();
     pool.runTasks(
         queries.size(), (session, index) -> rowCount.add(session.queryLong(queries.get(index))));
     if (rowCount.sum() != expectedCount) {

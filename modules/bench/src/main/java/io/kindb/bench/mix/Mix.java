@@ -1,27 +1,27 @@
 package io.kindb.bench.mix;
 
-import io.kindb.bench.jdbc.ParallelTasks;
-import java.util.stream.IntStream;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import io.kindb.bench.schema.Share;
-import io.kindb.bench.model.RowStore;
-import io.kindb.bench.model.ModelFile;
-import io.kindb.bench.load.WorkspaceGenerator;
 import io.kindb.bench.jdbc.Database;
+import io.kindb.bench.jdbc.ParallelTasks;
 import io.kindb.bench.jdbc.Session;
+import io.kindb.bench.load.WorkspaceGenerator;
 import io.kindb.bench.model.DatabaseContents;
 import io.kindb.bench.model.Model;
+import io.kindb.bench.model.ModelFile;
+import io.kindb.bench.model.RowStore;
 import io.kindb.bench.model.ViolationLog;
 import io.kindb.bench.schema.Dataset;
+import io.kindb.bench.schema.Share;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * A generator for one share of a loaded data set: its model and its connections. Nothing else may
@@ -49,7 +49,8 @@ public final class Mix implements AutoCloseable {
   }
 
   /** Builds the model from {@code source}. */
-  public Mix(Database database, MixSettings settings, ModelSource source) throws SQLException, InterruptedException {
+  public Mix(Database database, MixSettings settings, ModelSource source)
+      throws SQLException, InterruptedException {
     this.database = database;
     this.dataset = Dataset.readFrom(database);
     this.settings = settings;
@@ -60,7 +61,8 @@ public final class Mix implements AutoCloseable {
     this.distribution = new WorkspaceDistribution(dataset, settings.share());
   }
 
-  private List<RowStore> readInitialRows(ModelSource source) throws SQLException, InterruptedException {
+  private List<RowStore> readInitialRows(ModelSource source)
+      throws SQLException, InterruptedException {
     Share share = settings.share();
     Path file = source.file();
     if (file != null && Files.exists(file)) {
@@ -75,7 +77,8 @@ public final class Mix implements AutoCloseable {
     }
     return IntStream.range(0, share.countWorkspaces(dataset))
         .parallel()
-        .mapToObj(offset -> WorkspaceGenerator.generateWorkspace(dataset, share.toWorkspaceIndex(offset)))
+        .mapToObj(
+            offset -> WorkspaceGenerator.generateWorkspace(dataset, share.toWorkspaceIndex(offset)))
         .toList();
   }
 

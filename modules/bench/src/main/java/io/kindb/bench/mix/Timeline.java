@@ -46,7 +46,8 @@ public final class Timeline {
             .thenComparingInt(Cell::bucket);
     try (BufferedWriter output = Files.newBufferedWriter(path)) {
       output.write("unix_second,type,upper_bound_ms,count\n");
-      for (var entry : counts.entrySet().stream().sorted(Map.Entry.comparingByKey(order)).toList()) {
+      for (var entry :
+          counts.entrySet().stream().sorted(Map.Entry.comparingByKey(order)).toList()) {
         Cell cell = entry.getKey();
         output.write(
             String.format(

@@ -21,7 +21,8 @@ public record Verification(long rowCount, long violationCount, List<String> viol
 
   public String formatText() {
     if (hasPassed() && rowCount == 0) {
-      return "No wrong answer. The tables were not compared with the model." + System.lineSeparator();
+      return "No wrong answer. The tables were not compared with the model."
+          + System.lineSeparator();
     }
     if (hasPassed()) {
       return String.format(

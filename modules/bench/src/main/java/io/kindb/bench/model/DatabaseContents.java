@@ -1,10 +1,10 @@
 package io.kindb.bench.model;
 
-import io.kindb.bench.schema.IdRange;
 import io.kindb.bench.jdbc.Database;
 import io.kindb.bench.jdbc.Session;
 import io.kindb.bench.jdbc.SessionPool;
 import io.kindb.bench.schema.Dataset;
+import io.kindb.bench.schema.IdRange;
 import io.kindb.bench.schema.MalformedRowException;
 import io.kindb.bench.schema.Row;
 import io.kindb.bench.schema.Share;
@@ -115,8 +115,10 @@ public final class DatabaseContents {
     }
   }
 
-  private boolean scanRange(Connection connection, TableMapping mapping, IdRange range) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(mapping.buildScan(share, range))) {
+  private boolean scanRange(Connection connection, TableMapping mapping, IdRange range)
+      throws SQLException {
+    try (PreparedStatement statement =
+        connection.prepareStatement(mapping.buildScan(share, range))) {
       statement.setFetchSize(FETCH_SIZE);
       try (ResultSet result = statement.executeQuery()) {
         while (result.next()) {

@@ -22,7 +22,8 @@ public record ModelFile(Path path, Dataset dataset, Share share) {
         new DataInputStream(new BufferedInputStream(Files.newInputStream(path), BUFFER_SIZE))) {
       String header = input.readUTF();
       if (!header.equals(formatHeader())) {
-        throw new IOException("%s describes %s, expected %s".formatted(path, header, formatHeader()));
+        throw new IOException(
+            "%s describes %s, expected %s".formatted(path, header, formatHeader()));
       }
       var workspaces = new ArrayList<RowStore>();
       while (workspaces.size() < share.countWorkspaces(dataset)) {

@@ -1,12 +1,12 @@
 package io.kindb.bench.model;
 
-import java.nio.ByteBuffer;
-import java.io.IOException;
-import java.io.DataOutput;
-import java.io.DataInput;
 import io.kindb.bench.schema.Row;
 import io.kindb.bench.schema.Table;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

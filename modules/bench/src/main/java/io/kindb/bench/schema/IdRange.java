@@ -13,8 +13,8 @@ public record IdRange(int first, int last) {
   private static final int MAX_SPLIT_ID = 200_000;
 
   /**
-   * Returns ranges that cover all ids. They widen geometrically, as workspace sizes are Pareto. Only
-   * the scattered layout is split, because only there is the id the first key column.
+   * Returns ranges that cover all ids. They widen geometrically, as workspace sizes are Pareto.
+   * Only the scattered layout is split, because only there is the id the first key column.
    */
   public static List<IdRange> splitTables(Dataset dataset) {
     if (dataset.layout() != Layout.SCATTERED

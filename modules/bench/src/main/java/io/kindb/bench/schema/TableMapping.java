@@ -1,10 +1,10 @@
 package io.kindb.bench.schema;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.StringJoiner;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.UUID;
 
 /** Converts the rows of one table to COPY text and from query results. Immutable. */

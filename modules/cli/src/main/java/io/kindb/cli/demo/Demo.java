@@ -83,7 +83,14 @@ public final class Demo {
         var session = new Session(database, 0)) {
       narrator.printStep(
           "Loading one giant workspace with %,d descendants", settings.descendantCount());
-      var giant = new GiantWorkspace(pool, dataset, mix.getViolations(), GiantWorkspace.Shape.TREE, settings.descendantCount(), 0);
+      var giant =
+          new GiantWorkspace(
+              pool,
+              dataset,
+              mix.getViolations(),
+              GiantWorkspace.Shape.TREE,
+              settings.descendantCount(),
+              0);
       giant.loadRows();
       narrator.printStep(
           "Serving %,d requests/s over JDBC, and checking each answer", settings.rate());

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Audits slices of partitions for a {@link ClusterAuditor}, which repeats its request until the
- * slice is finished. A slice that nobody asks about is cancelled. One event loop owns each instance.
+ * slice is finished. A slice that nobody asks about is cancelled. One event loop owns each
+ * instance.
  */
 public final class AuditWorker {
   /** The longest time for which a request is held open. */

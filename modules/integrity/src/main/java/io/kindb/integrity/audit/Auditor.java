@@ -1,7 +1,5 @@
 package io.kindb.integrity.audit;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.Cancellation;
@@ -16,6 +14,8 @@ import io.kindb.txn.RetryException;
 import io.kindb.txn.RetrySchedule;
 import io.kindb.txn.read.Snapshot;
 import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Audits partitions while they serve traffic. One event loop owns each instance. */
 public final class Auditor {
@@ -40,7 +40,8 @@ public final class Auditor {
     return Promise.start(() -> runAttempts(partitionIds, cancellation, MAX_ATTEMPT_COUNT));
   }
 
-  private Promise<AuditReport> runAttempts(List<Integer> partitionIds, Cancellation cancellation, int remainingCount) {
+  private Promise<AuditReport> runAttempts(
+      List<Integer> partitionIds, Cancellation cancellation, int remainingCount) {
     Schema schema = gateway.getLatestSchema();
     var tally = new AuditTally();
     return checkTables(schema, partitionIds, cancellation, tally)
@@ -59,7 +60,8 @@ public final class Auditor {
             });
   }
 
-  private Promise<Unit> checkTables(Schema schema, List<Integer> partitionIds, Cancellation cancellation, AuditTally tally) {
+  private Promise<Unit> checkTables(
+      Schema schema, List<Integer> partitionIds, Cancellation cancellation, AuditTally tally) {
     var snapshot = new Snapshot(gateway);
     WriteScope scope = WriteScope.createReadOnly(gateway, schema, snapshot, errors, cancellation);
     scope.keys().restrictScans(partitionIds);

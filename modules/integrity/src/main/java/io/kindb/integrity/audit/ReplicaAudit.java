@@ -1,6 +1,5 @@
 package io.kindb.integrity.audit;
 
-import java.util.Iterator;
 import io.kindb.integrity.Cancellation;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -12,6 +11,7 @@ import io.kindb.txn.Parallel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

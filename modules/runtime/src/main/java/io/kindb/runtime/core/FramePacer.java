@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the frames that one loop sends per second. Below the limit a frame leaves at the end of its
- * turn. Above it connections queue, and their frames collect further messages while they wait.
+ * Limits the frames that one loop sends per second. Below the limit a frame leaves at the end of
+ * its turn. Above it connections queue, and their frames collect further messages while they wait.
  */
 final class FramePacer {
   /** An idle loop can send this much of its allowance at once. */

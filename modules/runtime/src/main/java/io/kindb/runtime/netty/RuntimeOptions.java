@@ -20,7 +20,12 @@ public record RuntimeOptions(
     int maxFramesPerSecond,
     Consumer<Throwable> fatalErrorHandler) {
   /** Creates options without a limit on frames. */
-  public RuntimeOptions(NodeAddress advertisedAddress, int loopCount, PeerSecurity security, int sendBufferLimitBytes, Consumer<Throwable> fatalErrorHandler) {
+  public RuntimeOptions(
+      NodeAddress advertisedAddress,
+      int loopCount,
+      PeerSecurity security,
+      int sendBufferLimitBytes,
+      Consumer<Throwable> fatalErrorHandler) {
     this(advertisedAddress, loopCount, security, sendBufferLimitBytes, 0, fatalErrorHandler);
   }
 }

@@ -199,7 +199,7 @@ class NettyRuntimeTest {
                 loopCount,
                 PeerSecurity.createWithoutCertificate(secret),
                 1 << 20,
- maxFramesPerSecond,
+                maxFramesPerSecond,
                 fatalErrors::add),
             disk);
     resources.addAll(List.of(disk, runtime));

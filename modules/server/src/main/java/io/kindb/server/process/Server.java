@@ -55,7 +55,7 @@ final class Server implements AutoCloseable {
             new PeerSecurity(
                 options.credentials().clusterSecret()::getAcceptedValues, options.tlsContext()),
             budget.getSendBufferLimitBytes(),
- budget.maxPacketRate(),
+            budget.maxPacketRate(),
             fatalErrorHandler);
     runtime = new NettyRuntime(runtimeOptions, directory.getDisk());
     try {
