@@ -16,11 +16,19 @@ import java.util.List;
  * reclaimed.
  */
 public final class Checkpointer {
+  private static final double MIN_LIMIT_FRACTION = 0.5;
+
   private final NodeServices node;
   private final EventLoop loop;
   private final List<LoopHost> hosts;
   private long checkpointPosition;
   private long checkpointMillis;
+
+  /**
+   * The random fraction of both limits at which the next checkpoint starts. The replicas of a group
+   * log the same bytes, and would otherwise all flush at once.
+   */
+  private double limitFraction;
 
   public Checkpointer(NodeServices node, List<LoopHost> hosts, long checkpointPosition) {
     this.node = node;
@@ -31,6 +39,7 @@ public final class Checkpointer {
 
   public void start() {
     checkpointMillis = loop.getMonotonicMillis();
+    limitFraction = loop.getRandom().nextDouble(MIN_LIMIT_FRACTION, 1);
     scheduleCheck();
   }
 
@@ -45,8 +54,10 @@ public final class Checkpointer {
       replayBytes += host.getSlots().services.snapshotLoader.getLoadedBytes();
     }
     boolean isIntervalOver =
-        loop.getMonotonicMillis() - checkpointMillis >= node.options().checkpointIntervalMillis();
-    if (replayBytes >= node.options().checkpointWalBytes() || (replayBytes > 0 && isIntervalOver)) {
+        loop.getMonotonicMillis() - checkpointMillis
+            >= limitFraction * node.options().checkpointIntervalMillis();
+    if (replayBytes >= limitFraction * node.options().checkpointWalBytes()
+        || (replayBytes > 0 && isIntervalOver)) {
       runCheckpoint(position).onValue(_ -> start());
     } else {
       scheduleCheck();

@@ -1,5 +1,7 @@
 package io.kindb.storage.rocksdb;
 
+import static io.kindb.storage.Storage.getGroupId;
+
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.Storage;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -128,10 +130,6 @@ final class ValueCache implements AutoCloseable {
     }
     startPositionsByGroupId[groupId] =
         Math.min(startPositionsByGroupId[groupId], ring.getEndPosition());
-  }
-
-  private static int getGroupId(byte[] key) {
-    return (key.length > 0 ? (key[0] & 0xFF) << 8 : 0) | (key.length > 1 ? key[1] & 0xFF : 0);
   }
 
   private static int computeHash(int kind, byte[] key, int length) {
