@@ -18,8 +18,10 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
     if (!difference.statement().isWrite()) {
       return Optional.empty();
     }
-    if (isCascadeBeforeRestrict(difference.reference())) {
-      return Optional.of(Explanation.CASCADE_BEFORE_RESTRICT);
+    try (Experiment experiment = createExperiment(0)) {
+      if (isCascadeBeforeRestrict(experiment, difference.reference())) {
+        return Optional.of(Explanation.CASCADE_BEFORE_RESTRICT);
+      }
     }
     if (isViolationOfOneRow()) {
       return Optional.of(Explanation.SEVERAL_VIOLATIONS);
@@ -76,7 +78,7 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
                 : Explanation.CHECK_BEFORE_CASCADE);
       }
     }
-    return isCascadeBeforeRestrict(effect)
+    return isCascadeBeforeRestrict(experiment, effect)
         ? Optional.of(Explanation.CASCADE_BEFORE_RESTRICT)
         : Optional.empty();
   }
@@ -144,17 +146,15 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
         + row.projectColumns(table, key).formatTuple(key);
   }
 
-  private boolean isCascadeBeforeRestrict(Difference.Effect reference) throws SQLException {
+  private boolean isCascadeBeforeRestrict(Experiment experiment, Difference.Effect reference)
+      throws SQLException {
     Contents after = reference.contents();
     if (!(difference.statement() instanceof TestStatement.Delete delete)
         || reference.hasFailed()
         || after == null) {
       return false;
     }
-    List<ResultRow> targetRows;
-    try (Experiment experiment = createExperiment(0)) {
-      targetRows = experiment.selectRows(delete.table(), delete.condition());
-    }
+    List<ResultRow> targetRows = experiment.selectRows(delete.table(), delete.condition());
     return schema.foreignKeys().stream()
         .filter(
             key ->

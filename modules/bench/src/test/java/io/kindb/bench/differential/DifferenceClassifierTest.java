@@ -103,6 +103,27 @@ class DifferenceClassifierTest {
         .isEmpty();
   }
 
+  @Test
+  void setNullMayRefuseBehindAnotherViolationButNoActionMayNot() throws Exception {
+    Function<String, List<ForeignKeySpec>> createKeys =
+        action ->
+            List.of(
+                createForeignKey("b", OWNER, "a", CASCADE),
+                createForeignKey("b", LINK, "a", RESTRICT),
+                createForeignKey("c", OWNER, "a", CASCADE),
+                createForeignKey("c", ID, "b", action));
+    String rows = CHAIN_ROWS + "; INSERT INTO b VALUES (2, NULL, 1)";
+
+    assertThat(
+            classifyDifference(
+                createKeys.apply("SET NULL"), rows, DELETE_ROOT, createFailure("23502")))
+        .contains(Explanation.CASCADE_BEFORE_RESTRICT);
+    assertThat(
+            classifyDifference(
+                createKeys.apply(NO_ACTION), rows, DELETE_ROOT, createFailure("23502")))
+        .isEmpty();
+  }
+
   private static List<ForeignKeySpec> createDiamond(String action) {
     return List.of(
         createForeignKey("b", OWNER, "a", CASCADE),
