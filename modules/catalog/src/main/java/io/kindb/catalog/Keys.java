@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import java.util.Arrays;
+import java.util.Comparator;
 
 /**
  * The layout of storage keys.
@@ -29,7 +30,23 @@ public final class Keys {
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
+  private static final int PARTITION_ID_LENGTH = 2;
+
+  /** Orders keys by relation and columns, whatever their partitions. */
+  public static final Comparator<byte[]> LOGICAL_ORDER =
+      (first, second) ->
+          Arrays.compareUnsigned(
+              first, PARTITION_ID_LENGTH, first.length, second, PARTITION_ID_LENGTH, second.length);
+
   private Keys() {}
+
+  /** Returns a copy of {@code key} with another partition id. */
+  public static byte[] replacePartition(byte[] key, int partitionId) {
+    byte[] copy = key.clone();
+    copy[0] = (byte) (partitionId >>> Byte.SIZE);
+    copy[1] = (byte) partitionId;
+    return copy;
+  }
 
   /** Returns a hash for tables in memory. It is never stored. */
   public static int computeHash(byte[] key) {

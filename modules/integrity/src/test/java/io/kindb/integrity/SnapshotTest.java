@@ -10,6 +10,7 @@ import static io.kindb.integrity.Statements.updateColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.Index;
+import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
@@ -168,6 +169,32 @@ class SnapshotTest extends IntegrityTestBase {
         .containsOnly("ScanRows");
     client.execute(insertRows("items", 9_000, number -> new Integer[] {ITEM_COUNT + number, null}));
     assertThat(client.execute(scan)).hasSize(ITEM_COUNT + 9_000).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ASCENDING, 1", "DESCENDING, 7", "ASCENDING, 39", "DESCENDING, 200"})
+  void orderedScanContinuesAfterTheKeysThatTheNodesMerged(Order order, int expectedRowCount) {
+    List<String> ascendingRows = selectAll("items");
+    assertThat(client.execute(scanUncertainly(order, expectedRowCount)))
+        .isEqualTo(order == Order.ASCENDING ? ascendingRows : ascendingRows.reversed());
+  }
+
+  @Test
+  void orderedScanWithSmallLimitSendsNoRequestToASinglePartition() {
+    cluster.waitUntilIdle();
+    client.gate.takeRequestNames();
+    StatementBody<List<Row>> firstRows =
+        rows -> {
+          rows.allowUncertainScans();
+          TableSchema table = rows.getSchema().findTable("items");
+          return rows.scanRows(
+                  new ScanRange(table, null, new Object[0], null, null, Order.DESCENDING, 3))
+              .fetchRows();
+        };
+    assertThat(client.execute(firstRows))
+        .extracting(row -> row.values()[0])
+        .containsExactly(40L, 39L, 38L);
+    assertThat(client.gate.takeRequestNames()).isEmpty();
   }
 
   private static StatementBody<List<String>> scanUncertainly(Order order, int expectedRowCount) {

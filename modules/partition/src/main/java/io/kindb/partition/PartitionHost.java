@@ -11,6 +11,7 @@ import io.kindb.partition.leader.StaleEntryCollector;
 import io.kindb.partition.leader.StaleEntryQueue;
 import io.kindb.partition.leader.StepScheduler;
 import io.kindb.partition.leader.TransactionResolver;
+import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -100,12 +101,9 @@ public final class PartitionHost implements StateMachine.Factory {
             new LongAdder());
     startTimestamp = runtime.getClock().nextTimestamp();
     followedTerms = services.followedTerms;
-    int loopCount = runtime.getEventLoops().size();
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
-    loop.getMessenger()
-        .serve(
-            ReadBatch.SERVICE,
-            (nodeId, batch) -> BatchReader.answerBatch(nodeId, batch, loopCount, this::findLeader));
+    loop.getMessenger().serve(ReadBatch.SERVICE, this::handleBatch);
+    loop.getMessenger().serve(MergedScan.SERVICE, this::handleMergedScan);
     loop.getMessenger()
         .addDisconnectListener(nodeId -> visitLeaders(leader -> leader.handleNodeLoss(nodeId)));
     loop.schedule(TICK_MILLIS, this::handleTick);
@@ -178,6 +176,21 @@ public final class PartitionHost implements StateMachine.Factory {
               replica == null ? Network.NO_NODE : replica.getLeaderNodeId()));
     }
     return leader.handleRequest(sourceNodeId, request);
+  }
+
+  private Promise<ReadBatch.Answers> handleBatch(int sourceNodeId, ReadBatch batch) {
+    int loopCount = context.runtime().getEventLoops().size();
+    return BatchReader.answerBatch(sourceNodeId, batch, loopCount, this::findLeader);
+  }
+
+  private Promise<MergedScan.Answer> handleMergedScan(int sourceNodeId, MergedScan request) {
+    return handleBatch(sourceNodeId, request.createBatch())
+        .map(
+            answers ->
+                new MergedScan.Answer(
+                    answers.loopCount(),
+                    MergedScan.mergePages(
+                        answers.responses(), request.scan().descending(), request.limit())));
   }
 
   private @Nullable PartitionLeader findLeader(int partitionId) {

@@ -3,19 +3,24 @@ package io.kindb.txn;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.FollowedTerms;
+import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,9 +86,8 @@ public final class PartitionRouter {
 
   /** As {@link #sendOrRefuse}. A small read shares a call with the other reads of this turn. */
   public Promise<PartitionResponse> sendRead(int partitionId, PartitionRequest.Read request) {
-    PartitionRoute route = getRoute(partitionId);
-    int nodeId = route.getLeaderNodeId();
-    if (nodeId != Network.NO_NODE && !route.isLeaderMissing()) {
+    int nodeId = findBatchNodeId(partitionId);
+    if (nodeId != Network.NO_NODE) {
       ReadBatcher batcher = getBatcher(nodeId);
       if (batcher.acceptsRead(request)) {
         requestCount++;
@@ -91,6 +95,37 @@ public final class PartitionRouter {
       }
     }
     return sendOrRefuse(partitionId, request);
+  }
+
+  /**
+   * Yields the first {@code limit} keys that {@code scan} has in all partitions, or fewer. Yields
+   * nothing if a partition cannot answer at once; the caller then asks each by itself.
+   */
+  public Promise<Optional<PartitionResponse.Page>> sendMergedScan(
+      PartitionRequest.Scan scan, int limit, int partitionCount) {
+    var partitionsByNodeId = new Int2ObjectLinkedOpenHashMap<IntList>();
+    for (int partitionId = 1; partitionId <= partitionCount; partitionId++) {
+      int nodeId = findBatchNodeId(partitionId);
+      if (nodeId == Network.NO_NODE || !getBatcher(nodeId).isAvailable()) {
+        return Promise.of(Optional.empty());
+      }
+      partitionsByNodeId.computeIfAbsent(nodeId, _ -> new IntArrayList()).add(partitionId);
+    }
+    requestCount += partitionCount;
+    var pages = new ArrayList<Promise<Optional<PartitionResponse.Page>>>();
+    partitionsByNodeId.forEach(
+        (nodeId, partitionIds) ->
+            pages.addAll(getBatcher(nodeId).sendMergedScans(scan, limit, partitionIds)));
+    return Promise.all(pages)
+        .map(
+            answers ->
+                answers.contains(Optional.empty())
+                    ? Optional.empty()
+                    : Optional.ofNullable(
+                        MergedScan.mergePages(
+                            answers.stream().map(Optional::orElseThrow).toList(),
+                            scan.descending(),
+                            limit)));
   }
 
   /** Converts the failure of a request that changed no data into the client's error. */
@@ -141,6 +176,12 @@ public final class PartitionRouter {
       routes[partitionId] = route;
     }
     return route;
+  }
+
+  /** Returns the presumed leader's node, or {@link Network#NO_NODE} while it is being sought. */
+  private int findBatchNodeId(int partitionId) {
+    PartitionRoute route = getRoute(partitionId);
+    return route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
   }
 
   private ReadBatcher getBatcher(int nodeId) {

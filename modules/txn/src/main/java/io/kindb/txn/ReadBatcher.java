@@ -1,13 +1,18 @@
 package io.kindb.txn;
 
 import io.kindb.partition.FollowedTerms;
+import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +61,37 @@ final class ReadBatcher {
     // The entries under one key are usually far fewer than the limit.
     boolean small =
         request.limit() <= MAX_KEYS_PER_READ || request instanceof PartitionRequest.ScanEntries;
-    return small && !suspended && !activity.silent;
+    return small && isAvailable();
+  }
+
+  boolean isAvailable() {
+    return !suspended && !activity.silent;
+  }
+
+  /** Yields the merged page of each loop that leads some of {@code partitionIds}, or nothing. */
+  List<Promise<Optional<PartitionResponse.Page>>> sendMergedScans(
+      PartitionRequest.Scan scan, int limit, IntList partitionIds) {
+    var groups = new IntArrayList[loopCount];
+    Arrays.setAll(groups, _ -> new IntArrayList());
+    partitionIds.forEach(partitionId -> groups[partitionId % groups.length].add(partitionId));
+    var pages = new ArrayList<Promise<Optional<PartitionResponse.Page>>>(groups.length);
+    for (IntArrayList group : groups) {
+      if (!group.isEmpty()) {
+        long[] terms = new long[group.size()];
+        Arrays.setAll(terms, index -> followedTerms.getTerm(group.getInt(index)));
+        var request = new MergedScan(scan, limit, group.toIntArray(), terms);
+        pages.add(
+            loop.getMessenger()
+                .call(MergedScan.SERVICE, nodeId, group.getInt(0), request, CALL_TIMEOUT_MILLIS)
+                .handle(
+                    answer -> Promise.of(acceptPage(request, answer)),
+                    _ -> {
+                      suspend();
+                      return Promise.of(Optional.empty());
+                    }));
+      }
+    }
+    return pages;
   }
 
   Promise<PartitionResponse> addRead(int partitionId, PartitionRequest.Read request) {
@@ -100,16 +135,14 @@ final class ReadBatcher {
 
   private void handleAnswers(Batch batch, ReadBatch.@Nullable Answers answers) {
     if (answers != null) {
-      activity.recordResponse(loop.getMonotonicMillis());
-      loopCount = answers.loopCount();
-    } else if (!suspended) {
-      suspended = true;
-      loop.schedule(SUSPENSION_MILLIS, () -> suspended = false);
+      recordAnswer(answers.loopCount());
+    } else {
+      suspend();
     }
     for (int index = 0; index < batch.items.size(); index++) {
       ReadBatch.Item item = batch.items.get(index);
       PartitionResponse response = answers == null ? null : answers.responses().get(index);
-      if (response != null && isTermUnchanged(item)) {
+      if (response != null && isTermUnchanged(item.partitionId(), item.followedTerm())) {
         batch.results.get(index).complete(response);
       } else {
         fallback.apply(item).forwardTo(batch.results.get(index));
@@ -121,8 +154,30 @@ final class ReadBatcher {
    * The answer has raised this node's clock. So a replica that has not voted since then confirms
    * the leader, and passes the read's timestamp on to any successor.
    */
-  private boolean isTermUnchanged(ReadBatch.Item item) {
-    return item.followedTerm() == 0
-        || item.followedTerm() == followedTerms.getTerm(item.partitionId());
+  private boolean isTermUnchanged(int partitionId, long followedTerm) {
+    return followedTerm == 0 || followedTerm == followedTerms.getTerm(partitionId);
+  }
+
+  private Optional<PartitionResponse.Page> acceptPage(
+      MergedScan request, MergedScan.Answer answer) {
+    recordAnswer(answer.loopCount());
+    for (int index = 0; index < request.partitionIds().length; index++) {
+      if (!isTermUnchanged(request.partitionIds()[index], request.followedTerms()[index])) {
+        return Optional.empty();
+      }
+    }
+    return Optional.ofNullable(answer.page());
+  }
+
+  private void recordAnswer(int nodeLoopCount) {
+    activity.recordResponse(loop.getMonotonicMillis());
+    loopCount = nodeLoopCount;
+  }
+
+  private void suspend() {
+    if (!suspended) {
+      suspended = true;
+      loop.schedule(SUSPENSION_MILLIS, () -> suspended = false);
+    }
   }
 }

@@ -32,9 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class WriteBuffer {
   private final WriteQuota quota;
   private final List<RowChange> log = new ArrayList<>();
-  private final NavigableMap<byte[], RowChange> latestChanges =
-      new TreeMap<>(KeyRange.LOGICAL_ORDER);
-  private final NavigableMap<byte[], Row> rowsByEntry = new TreeMap<>(KeyRange.LOGICAL_ORDER);
+  private final NavigableMap<byte[], RowChange> latestChanges = new TreeMap<>(Keys.LOGICAL_ORDER);
+  private final NavigableMap<byte[], Row> rowsByEntry = new TreeMap<>(Keys.LOGICAL_ORDER);
   private final SortedMap<Integer, List<IndexSchema>> searchedIndexesByTableId = new TreeMap<>();
   private final SortedMap<Integer, Integer> tombstoneCountsByTableId = new TreeMap<>();
 
@@ -192,7 +191,7 @@ public final class WriteBuffer {
       addSearchedIndex(table, index);
       return new TreeMap<>(rowsByEntry.subMap(range.startKey(), range.endKey()));
     }
-    var rows = new TreeMap<byte[], Row>(KeyRange.LOGICAL_ORDER);
+    var rows = new TreeMap<byte[], Row>(Keys.LOGICAL_ORDER);
     for (RowChange change : latestChanges.subMap(range.startKey(), range.endKey()).values()) {
       if (change.row() != null) {
         rows.put(change.key(), change.row());

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
@@ -30,6 +31,14 @@ public sealed interface PartitionRequest {
     int limit();
   }
 
+  /** A read of a range of keys, which yields {@code Page}. */
+  sealed interface Scan extends Read {
+    boolean descending();
+
+    /** Returns the same scan in another partition. */
+    Scan withPartition(int partitionId);
+  }
+
   /** Reads rows by key. With no keys, it only confirms the catalog version. Yields {@code Rows}. */
   @Tag(1)
   record GetRows(FenceTag tag, ReadTime time, List<byte[]> keys) implements Read {
@@ -46,7 +55,18 @@ public sealed interface PartitionRequest {
   @Tag(2)
   record ScanRows(
       FenceTag tag, ReadTime time, byte[] startKey, byte[] endKey, boolean descending, int limit)
-      implements Read {}
+      implements Scan {
+    @Override
+    public Scan withPartition(int partitionId) {
+      return new ScanRows(
+          tag,
+          time,
+          Keys.replacePartition(startKey, partitionId),
+          Keys.replacePartition(endKey, partitionId),
+          descending,
+          limit);
+    }
+  }
 
   /**
    * Reads the rows that {@code scan} does. Yields a {@code Page} of at most one item: the last key
@@ -85,7 +105,19 @@ public sealed interface PartitionRequest {
       boolean descending,
       int limit,
       int rowTableId)
-      implements Read {}
+      implements Scan {
+    @Override
+    public Scan withPartition(int partitionId) {
+      return new ScanEntries(
+          tag,
+          time,
+          Keys.replacePartition(startKey, partitionId),
+          Keys.replacePartition(endKey, partitionId),
+          descending,
+          limit,
+          rowTableId);
+    }
+  }
 
   /**
    * Keeps the state at {@code timestamp}, which must follow every commit that the reader needs,

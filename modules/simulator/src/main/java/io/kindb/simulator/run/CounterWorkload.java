@@ -67,7 +67,9 @@ final class CounterWorkload {
                 minValues[id]++;
                 startRead(
                     random.nextInt(cluster.getNodeCount()),
-                    "%d, %d".formatted(id, random.nextInt(COUNTER_COUNT)));
+                    random.nextInt(4) == 0
+                        ? "ORDER BY id LIMIT " + (id + 1)
+                        : "WHERE id IN (%d, %d)".formatted(id, random.nextInt(COUNTER_COUNT)));
               } else if (!result.isOutcomeUnknown()) {
                 maxValues[id]--;
               }
@@ -80,15 +82,15 @@ final class CounterWorkload {
    */
   void startReads(int nodeIndex) {
     for (int id = 0; id < COUNTER_COUNT; id++) {
-      startRead(nodeIndex, Integer.toString(id));
+      startRead(nodeIndex, "WHERE id IN (%d)".formatted(id));
     }
   }
 
-  private void startRead(int nodeIndex, String ids) {
+  private void startRead(int nodeIndex, String clauses) {
     long[] initialMinValues = minValues.clone();
     SimulatedConnection connection = cluster.connect(nodeIndex);
     connection
-        .execute("SELECT id, value FROM counters WHERE id IN (%s)".formatted(ids))
+        .execute("SELECT id, value FROM counters " + clauses)
         .onValue(
             result -> {
               connection.close();

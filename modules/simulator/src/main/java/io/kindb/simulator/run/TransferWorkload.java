@@ -42,7 +42,11 @@ final class TransferWorkload {
             .mapToObj(Integer::toString)
             .collect(Collectors.joining(", "));
     return switch (random.nextInt(6)) {
-      case 0 -> checkTotal(client, "SELECT balance FROM accounts");
+      case 0 ->
+          checkTotal(
+              client,
+              "SELECT balance FROM accounts"
+                  + (source % 2 == 0 ? "" : " ORDER BY id DESC LIMIT 100"));
       case 1 ->
           checkTotal(client, "SELECT balance FROM accounts WHERE id IN (%s)".formatted(allIds));
       case 2 ->

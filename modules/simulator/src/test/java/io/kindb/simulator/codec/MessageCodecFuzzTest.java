@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.image.ImageUpdate;
+import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -42,6 +43,8 @@ class MessageCodecFuzzTest {
         new Format<>(RaftMessage.class, RaftMessageCodec.INSTANCE),
         new Format<>(SnapshotRequest.class),
         new Format<>(PartitionRequest.Envelope.class),
+        new Format<>(MergedScan.class),
+        new Format<>(MergedScan.Answer.class),
         new Format<>(ReadBatch.class),
         new Format<>(ReadBatch.Answers.class),
         new Format<>(PartitionResponse.class),

@@ -2,11 +2,11 @@ package io.kindb.txn.read;
 
 import io.kindb.catalog.KeyCodec;
 import io.kindb.runtime.Promise;
-import java.util.ArrayList;
 import java.util.List;
 
 /** A scan in progress. Its memory does not depend on the size of the range. */
-public sealed interface KeyCursor permits PartitionCursor, MergingCursor, ParallelCursor {
+public sealed interface KeyCursor
+    permits PartitionCursor, FirstKeysCursor, MergingCursor, ParallelCursor {
   /** The most keys that one request reads. */
   int MAX_PAGE_SIZE = 1_024;
 
@@ -21,12 +21,9 @@ public sealed interface KeyCursor permits PartitionCursor, MergingCursor, Parall
     if (range.getPartitionId() != KeyCodec.ANY_PARTITION) {
       return new PartitionCursor(reader, range);
     }
-    var cursors = new ArrayList<PartitionCursor>();
-    for (int partitionId : reader.listScannedPartitionIds()) {
-      cursors.add(new PartitionCursor(reader, range.withPartition(partitionId)));
-    }
     return ordered
-        ? new MergingCursor(reader, cursors, range.getScanOrder())
-        : new ParallelCursor(reader, cursors, range.projection() != null);
+        ? new FirstKeysCursor(reader, range)
+        : new ParallelCursor(
+            reader, PartitionCursor.openAll(reader, range), range.projection() != null);
   }
 }

@@ -7,7 +7,6 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Bytes;
-import java.util.Arrays;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +23,6 @@ public record KeyRange(
     boolean descending,
     int rowTableId,
     @Nullable RowProjection projection) {
-  private static final int PARTITION_ID_LENGTH = 2;
-
-  /** Orders keys by relation and columns, whatever their partitions. */
-  public static final Comparator<byte[]> LOGICAL_ORDER =
-      (first, second) ->
-          Arrays.compareUnsigned(
-              first, PARTITION_ID_LENGTH, first.length, second, PARTITION_ID_LENGTH, second.length);
-
   public KeyRange(byte[] startKey, byte[] endKey, boolean descending, int rowTableId) {
     this(startKey, endKey, descending, rowTableId, null);
   }
@@ -50,14 +41,14 @@ public record KeyRange(
   }
 
   public boolean isEmpty() {
-    return LOGICAL_ORDER.compare(startKey, endKey) >= 0;
+    return Keys.LOGICAL_ORDER.compare(startKey, endKey) >= 0;
   }
 
   /** Returns the same columns in one partition, or in {@link KeyCodec#ANY_PARTITION}. */
   public KeyRange withPartition(int partitionId) {
     return new KeyRange(
-        replacePartition(startKey, partitionId),
-        replacePartition(endKey, partitionId),
+        Keys.replacePartition(startKey, partitionId),
+        Keys.replacePartition(endKey, partitionId),
         descending,
         rowTableId,
         projection);
@@ -76,22 +67,21 @@ public record KeyRange(
 
   /** Returns the order in which a scan meets the keys. */
   public Comparator<byte[]> getScanOrder() {
-    return descending ? LOGICAL_ORDER.reversed() : LOGICAL_ORDER;
+    return descending ? Keys.LOGICAL_ORDER.reversed() : Keys.LOGICAL_ORDER;
   }
 
   PartitionRequest.Read createRequest(FenceTag tag, ReadTime time, int limit) {
-    if (rowTableId != 0) {
-      return new PartitionRequest.ScanEntries(
-          tag, time, startKey, endKey, descending, limit, rowTableId);
-    }
-    var scan = new PartitionRequest.ScanRows(tag, time, startKey, endKey, descending, limit);
-    return projection == null ? scan : new PartitionRequest.ProjectRows(scan, projection);
+    PartitionRequest.Scan scan = createScan(tag, time, limit);
+    return projection != null && scan instanceof PartitionRequest.ScanRows rows
+        ? new PartitionRequest.ProjectRows(rows, projection)
+        : scan;
   }
 
-  private static byte[] replacePartition(byte[] key, int partitionId) {
-    byte[] copy = key.clone();
-    copy[0] = (byte) (partitionId >>> Byte.SIZE);
-    copy[1] = (byte) partitionId;
-    return copy;
+  /** Returns the request without the projection. */
+  PartitionRequest.Scan createScan(FenceTag tag, ReadTime time, int limit) {
+    return rowTableId != 0
+        ? new PartitionRequest.ScanEntries(
+            tag, time, startKey, endKey, descending, limit, rowTableId)
+        : new PartitionRequest.ScanRows(tag, time, startKey, endKey, descending, limit);
   }
 }

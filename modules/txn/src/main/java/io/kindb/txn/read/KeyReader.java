@@ -20,6 +20,7 @@ import io.kindb.txn.RetryException.Reason;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -163,6 +164,33 @@ public final class KeyReader {
   public Promise<PartitionResponse.Page> readPage(KeyRange range, int limit) {
     return read(range.getPartitionId(), true, time -> range.createRequest(tag, time, limit))
         .map(PartitionResponse.Page.class::cast);
+  }
+
+  /**
+   * Reads up to {@code limit} first keys of a range that spans all partitions. Yields nothing if
+   * that needs a wait, a restart or a certain snapshot.
+   */
+  Promise<Optional<PartitionResponse.Page>> readFirstKeys(KeyRange range, int limit) {
+    if (scannedPartitionIds != null
+        || !beginUncertainScan()
+        || snapshot == null
+        || !snapshot.hasTimestamp()
+        || restarted) {
+      return Promise.of(Optional.empty());
+    }
+    cancellationCheck.run();
+    int pageSize = MergingCursor.computePageSize(limit, partitionCount);
+    return gateway
+        .router()
+        .sendMergedScan(
+            range.createScan(tag, snapshot.getUnobservedReadTime(), pageSize),
+            limit,
+            partitionCount)
+        .map(
+            page -> {
+              versionConfirmed |= page.isPresent();
+              return page;
+            });
   }
 
   /** Makes later scans of all partitions read only {@code partitionIds}. */

@@ -25,11 +25,23 @@ final class MergingCursor implements KeyCursor {
   private final PriorityQueue<Source> nonEmptySources;
   private boolean refillNeeded = true;
 
-  MergingCursor(KeyReader reader, List<PartitionCursor> cursors, Comparator<byte[]> order) {
+  MergingCursor(KeyReader reader, KeyRange range) {
+    Comparator<byte[]> order = range.getScanOrder();
     this.reader = reader;
-    sources = cursors.stream().map(cursor -> new Source(cursor, new ArrayDeque<>(0))).toList();
+    sources =
+        PartitionCursor.openAll(reader, range).stream()
+            .map(cursor -> new Source(cursor, new ArrayDeque<>(0)))
+            .toList();
     nonEmptySources =
         new PriorityQueue<>(Comparator.comparing(source -> source.buffer.getFirst().key(), order));
+  }
+
+  /**
+   * Returns a size at which the pages of all partitions usually hold the first {@code keyCount}.
+   */
+  static int computePageSize(int keyCount, int partitionCount) {
+    return Math.clamp(
+        2L * keyCount / partitionCount, Math.min(keyCount, MIN_PAGE_SIZE), MAX_PAGE_SIZE);
   }
 
   @Override
@@ -46,9 +58,7 @@ final class MergingCursor implements KeyCursor {
   }
 
   private Promise<Unit> refill(int keyCount) {
-    int pageSize =
-        Math.clamp(
-            2L * keyCount / sources.size(), Math.min(keyCount, MIN_PAGE_SIZE), MAX_PAGE_SIZE);
+    int pageSize = computePageSize(keyCount, sources.size());
     List<Source> lowSources =
         sources.stream()
             .filter(source -> source.cursor.hasMore() && source.buffer.size() < pageSize)

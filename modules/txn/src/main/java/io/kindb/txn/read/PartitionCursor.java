@@ -14,6 +14,13 @@ final class PartitionCursor implements KeyCursor {
     remainder = range.isEmpty() ? null : range;
   }
 
+  /** Opens {@code range} in each partition that {@code reader} scans. */
+  static List<PartitionCursor> openAll(KeyReader reader, KeyRange range) {
+    return reader.listScannedPartitionIds().stream()
+        .map(partitionId -> new PartitionCursor(reader, range.withPartition(partitionId)))
+        .toList();
+  }
+
   boolean hasMore() {
     return remainder != null;
   }

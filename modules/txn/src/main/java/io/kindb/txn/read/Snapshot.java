@@ -77,6 +77,11 @@ public final class Snapshot {
     return new ReadTime.Snapshot(timestamp, observedClock);
   }
 
+  /** Returns the read time for any partition, whether or not its clock has been observed. */
+  ReadTime getUnobservedReadTime() {
+    return new ReadTime.Snapshot(timestamp, 0);
+  }
+
   void useLocalClock() {
     timestamp = gateway.clock().nextTimestamp();
   }

@@ -1,0 +1,80 @@
+package io.kindb.partition.protocol;
+
+import io.kindb.catalog.Keys;
+import io.kindb.partition.protocol.PartitionResponse.Page;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Service;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the first keys of one range in all the partitions that one event loop is presumed to lead,
+ * and yields them merged. It is a {@link ReadBatch} in short form, with the same rules.
+ *
+ * @param scan the request for each partition, apart from the partition id in its keys
+ * @param limit the most keys in the answer
+ * @param followedTerms for each partition, as in {@link ReadBatch.Item}
+ */
+public record MergedScan(
+    PartitionRequest.Scan scan, int limit, int[] partitionIds, long[] followedTerms) {
+  /** The service that carries merged scans. Its shard is the id of one of the partitions. */
+  public static final Service<MergedScan, Answer> SERVICE =
+      new Service<>(22, RecordCodec.create(MergedScan.class), RecordCodec.create(Answer.class));
+
+  /** {@code page} is null unless every partition has answered with a page. */
+  public record Answer(int loopCount, @Nullable Page page) {}
+
+  private record Item(byte[] key, byte @Nullable [] value) {}
+
+  public ReadBatch createBatch() {
+    var items = new ArrayList<ReadBatch.Item>(partitionIds.length);
+    for (int index = 0; index < partitionIds.length; index++) {
+      int partitionId = partitionIds[index];
+      items.add(
+          new ReadBatch.Item(partitionId, followedTerms[index], scan.withPartition(partitionId)));
+    }
+    return new ReadBatch(items);
+  }
+
+  /**
+   * Merges pages of different partitions into one of at most {@code limit} keys, which ends where
+   * the first unfinished page does. Returns null unless all {@code responses} are pages.
+   */
+  public static @Nullable Page mergePages(
+      List<? extends @Nullable PartitionResponse> responses, boolean descending, int limit) {
+    Comparator<byte[]> order = descending ? Keys.LOGICAL_ORDER.reversed() : Keys.LOGICAL_ORDER;
+    var pages = new ArrayList<Page>(responses.size());
+    byte[] lastKey = null;
+    for (PartitionResponse response : responses) {
+      if (!(response instanceof Page page)) {
+        return null;
+      }
+      pages.add(page);
+      if (page.hasMore()
+          && (lastKey == null || order.compare(page.keys().getLast(), lastKey) < 0)) {
+        lastKey = page.keys().getLast();
+      }
+    }
+    var items = new ArrayList<Item>();
+    for (Page page : pages) {
+      for (int index = 0; index < page.keys().size(); index++) {
+        byte[] key = page.keys().get(index);
+        if (lastKey != null && order.compare(key, lastKey) > 0) {
+          break;
+        }
+        items.add(new Item(key, page.values().get(index)));
+      }
+    }
+    items.sort(Comparator.comparing(Item::key, order));
+    var keys = new ArrayList<byte[]>();
+    var values = new ArrayList<byte @Nullable []>();
+    for (Item item : items.subList(0, Math.min(limit, items.size()))) {
+      keys.add(item.key);
+      values.add(item.value);
+    }
+    return new Page(
+        pages.getFirst().timestamp(), 0, keys, values, lastKey != null || limit < items.size());
+  }
+}
