@@ -17,7 +17,7 @@ final class ImageCache {
   private static final int MAX_PEER_ADDRESS_COUNT = 8;
 
   /** Limits the writes during a burst of changes. The first change is written at once. */
-  private static final long WRITE_INTERVAL_MILLIS = 100;
+  private static final long WRITE_INTERVAL_MILLIS = 1_000;
 
   /** Addresses through which the node can join again after the rest of its store is discarded. */
   record PeerList(List<NodeAddress> addresses) {}

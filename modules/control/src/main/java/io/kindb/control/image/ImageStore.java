@@ -10,6 +10,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -145,10 +146,17 @@ public final class ImageStore {
         network.setPeerAddress(member.nodeId(), member.descriptor().address());
       }
     }
-    current =
-        new Current(
-            image,
-            topology.assignments().stream().map(ImageStore::toNodeIdArray).toArray(int[][]::new));
+    var nodeIdsByGroup = new int[topology.assignments().size()][];
+    Arrays.setAll(
+        nodeIdsByGroup,
+        groupId -> {
+          Assignment assignment = topology.assignments().get(groupId);
+          return previous != null
+                  && assignment.equals(previous.image().topology().assignments().get(groupId))
+              ? previous.nodeIdsByGroup()[groupId]
+              : toNodeIdArray(assignment);
+        });
+    current = new Current(image, nodeIdsByGroup);
   }
 
   private static int[] toNodeIdArray(Assignment assignment) {

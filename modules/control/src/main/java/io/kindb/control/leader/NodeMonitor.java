@@ -5,10 +5,12 @@ import io.kindb.control.image.Member;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.image.Topology;
 import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.runtime.NodeAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /** Tracks heartbeats, and derives the members' states from them. */
 final class NodeMonitor {
@@ -44,11 +46,19 @@ final class NodeMonitor {
 
   /** Adds to {@code change} the members that have died, returned, moved or become removable. */
   void collectChanges(Topology topology, ImageDelta.TopologyChange change) {
+    Map<NodeAddress, List<Member>> membersByAddress =
+        topology.members().values().stream()
+            .collect(Collectors.groupingBy(member -> member.descriptor().address()));
     for (Member member : topology.members().values()) {
-      Member updated = computeMember(member, topology);
+      List<Member> successors =
+          membersByAddress.getOrDefault(member.descriptor().address(), List.of()).stream()
+              .filter(other -> other.nodeId() > member.nodeId())
+              .toList();
+      Member updated = computeMember(member, successors, topology);
       if (!updated.equals(member)) {
         change.members().add(updated);
-      } else if (isUnneeded(member, topology) && topology.countAssignments(member.nodeId()) == 0) {
+      } else if (isUnneeded(member, successors)
+          && topology.countAssignments(member.nodeId()) == 0) {
         change.removedNodeIds().add(member.nodeId());
         forgetNode(member.nodeId());
       }
@@ -56,13 +66,12 @@ final class NodeMonitor {
   }
 
   /** Silence is counted from the start of this leadership, so an election makes no node dead. */
-  private Member computeMember(Member member, Topology topology) {
+  private Member computeMember(Member member, List<Member> successors, Topology topology) {
     Heartbeat heartbeat = heartbeats.get(member.nodeId());
     long silenceMillis =
         clock.getAsLong() - (heartbeat == null ? startMillis : heartbeat.timeMillis());
     // A late heartbeat must not keep a member active whose address a newer one has taken.
-    boolean isAddressTaken =
-        streamSuccessors(member, topology).anyMatch(other -> isLive(other.nodeId()));
+    boolean isAddressTaken = successors.stream().anyMatch(other -> isLive(other.nodeId()));
     long timeoutMillis =
         isAddressTaken
             ? LIVENESS_TIMEOUT_MILLIS
@@ -79,16 +88,11 @@ final class NodeMonitor {
   }
 
   /** A dead node stays a member, so that it can return, unless a newer one has its address. */
-  private static boolean isUnneeded(Member member, Topology topology) {
+  private static boolean isUnneeded(Member member, List<Member> successors) {
     return switch (member.state()) {
       case ACTIVE -> false;
       case LEAVING -> true;
-      case DEAD -> streamSuccessors(member, topology).findAny().isPresent();
+      case DEAD -> !successors.isEmpty();
     };
-  }
-
-  private static Stream<Member> streamSuccessors(Member member, Topology topology) {
-    return topology.members().tailMap(member.nodeId() + 1).values().stream()
-        .filter(other -> other.descriptor().address().equals(member.descriptor().address()));
   }
 }

@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
   private static final long JOIN_TIMEOUT_MILLIS = 5_000;
-  private static final long JOIN_INTERVAL_MILLIS = 100;
+  private static final long MIN_JOIN_INTERVAL_MILLIS = 100;
+  private static final long MAX_JOIN_INTERVAL_MILLIS = 1_000;
   private static final int MAX_KNOWN_ADDRESS_COUNT = 4_096;
 
   private final NodeRuntime runtime;
@@ -48,6 +49,8 @@ public final class Membership {
   private @Nullable StoreIdentity identity;
   private Promise<Unit> identityWrite = Promise.done();
   private boolean installingImage;
+  private long joinIntervalMillis = MIN_JOIN_INTERVAL_MILLIS;
+  private int joinAttemptCount;
 
   /**
    * Reads the identity file. Blocks on the disk.
@@ -113,18 +116,29 @@ public final class Membership {
     return joined;
   }
 
-  /** Also asks the founder, which may be in no join list. */
+  /**
+   * Asks one address at a time, and less often as time passes: all new nodes ask the same few, and
+   * each admission is a whole image. Also asks the founder, which may be in no join list.
+   */
   private void requestAdmission() {
     if (isMember()) {
       return;
     }
-    loop.schedule(JOIN_INTERVAL_MILLIS, this::requestAdmission);
+    loop.schedule(joinIntervalMillis, this::requestAdmission);
     var addresses = new ArrayList<>(joinAddresses);
     NodeAddress founder = requireNonNull(identity).founder();
     if (founder != null) {
       addresses.add(founder);
     }
-    addresses.stream().filter(calledAddresses::add).forEach(this::sendJoin);
+    addresses.removeAll(calledAddresses);
+    if (addresses.isEmpty()) {
+      return;
+    }
+    joinIntervalMillis = Math.min(MAX_JOIN_INTERVAL_MILLIS, joinIntervalMillis * 9 / 8);
+    long position = identity.storeId() % addresses.size() + joinAttemptCount++;
+    NodeAddress address = addresses.get(Math.floorMod(position, addresses.size()));
+    calledAddresses.add(address);
+    sendJoin(address);
   }
 
   private void sendJoin(NodeAddress address) {
@@ -157,6 +171,7 @@ public final class Membership {
     } else if (request instanceof MembershipRequest.Reserve(NodeAddress founder)
         && current.founder() == null) {
       writeIdentity(new StoreIdentity(current.storeId(), founder));
+      joinIntervalMillis = MIN_JOIN_INTERVAL_MILLIS;
     }
     List<NodeAddress> knownAddresses =
         request instanceof MembershipRequest.Probe
