@@ -43,4 +43,4 @@ Seeds of the scenario `RACES` ([simulation](simulation.md#contended-profiles)) f
 ## Not checked
 
 A deferrable NO ACTION constraint is judged by the net effect even while it is immediate. The simulator draws no
-deferrable constraints, updates of referenced keys or statements on several rows in its checked histories; the differential test draws them without concurrency.
+deferrable constraints, updates of referenced keys or inserts of several rows in its checked histories; the differential test draws them without concurrency.

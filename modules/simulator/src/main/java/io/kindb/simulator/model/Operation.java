@@ -26,6 +26,14 @@ public sealed interface Operation {
 
   record Delete(int row) implements Write {}
 
+  /** One statement of a transaction that deleted all these rows of one table. */
+  record DeleteRows(List<Integer> rows) implements Write {
+    @Override
+    public int row() {
+      return rows.getFirst();
+    }
+  }
+
   /** Writes that all changed their row and were then committed together. */
   record Transaction(List<Write> writes) implements Operation {}
 

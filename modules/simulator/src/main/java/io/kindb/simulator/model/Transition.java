@@ -52,6 +52,7 @@ final class Transition {
       case Operation.SetTag update -> applySetTag(update, outcome);
       case Operation.SetReference update -> applySetReference(update, outcome);
       case Operation.Delete(int row) -> applyDelete(row, outcome);
+      case Operation.DeleteRows(List<Integer> roots) -> deleteRows(roots);
       case Operation.Transaction(List<Operation.Write> writes) -> applyTransaction(writes, outcome);
       case Operation.ReadRow(int row) ->
           outcome instanceof Outcome.RowFound found ? observeRow(row, found) : observeAbsent(row);
@@ -163,17 +164,22 @@ final class Transition {
     if (outcome instanceof Outcome.NoRow) {
       return observeAbsent(root);
     }
-    Set<Integer> closure = computeClosure(root);
     if (outcome instanceof Outcome.ForeignKeyViolation) {
-      return rows.get(root).isLive() && isBlocked(closure, NO_ROW);
+      return rows.get(root).isLive() && isBlocked(computeClosure(List.of(root)), List.of());
     }
-    if (rows.get(root).equals(RowState.ABSENT) || isBlocked(closure, root)) {
+    return deleteRows(List.of(root));
+  }
+
+  private boolean deleteRows(List<Integer> roots) {
+    Set<Integer> closure = computeClosure(roots);
+    if (roots.stream().map(rows::get).anyMatch(RowState.ABSENT::equals)
+        || isBlocked(closure, roots)) {
       return false;
     }
     // This cascade may overtake the earlier ones, which then complete before their rows are gone.
     rows.replaceAll(row -> row.withCascadeCall(RowState.NO_CALL));
     closure.forEach(row -> rows.set(row, rows.get(row).markDoomed(callId)));
-    rows.set(root, RowState.ABSENT);
+    roots.forEach(root -> rows.set(root, RowState.ABSENT));
     for (Reference reference : listReferences()) {
       if (reference.action == Action.SET_NULL && closure.contains(reference.parent)) {
         RowState child = rows.get(reference.child);
@@ -187,8 +193,8 @@ final class Transition {
     return true;
   }
 
-  private Set<Integer> computeClosure(int root) {
-    var closure = new TreeSet<>(List.of(root));
+  private Set<Integer> computeClosure(List<Integer> roots) {
+    var closure = new TreeSet<>(roots);
     List<Reference> references = listReferences();
     for (boolean grew = true; grew; ) {
       grew = false;
@@ -205,9 +211,11 @@ final class Transition {
   /**
    * As in PostgreSQL, the references that the deleted row itself holds need not refuse its delete.
    */
-  private boolean isBlocked(Set<Integer> closure, int exemptChild) {
+  private boolean isBlocked(Set<Integer> closure, List<Integer> exemptChildren) {
     return listReferences().stream()
-        .filter(reference -> closure.contains(reference.parent) && reference.child != exemptChild)
+        .filter(
+            reference ->
+                closure.contains(reference.parent) && !exemptChildren.contains(reference.child))
         .anyMatch(
             reference ->
                 reference.action == Action.RESTRICT

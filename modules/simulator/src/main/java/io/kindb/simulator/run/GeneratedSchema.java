@@ -88,6 +88,11 @@ record GeneratedSchema(
                   formatKey(row, firstKey));
       case Operation.Delete(int row) ->
           "DELETE FROM t%d WHERE k = %s".formatted(model.getTable(row), formatKey(row, firstKey));
+      case Operation.DeleteRows(List<Integer> rows) ->
+          "DELETE FROM t%d WHERE k IN (%s) RETURNING k"
+              .formatted(
+                  model.getTable(rows.getFirst()),
+                  String.join(", ", rows.stream().map(row -> formatKey(row, firstKey)).toList()));
       case Operation.ReadRow(int row) ->
           "SELECT tag, r0, r1 FROM t%d WHERE k = %s"
               .formatted(model.getTable(row), formatKey(row, firstKey));

@@ -20,7 +20,8 @@ final class RowHints {
       case Operation.InsertIfAbsent(Operation.Insert insert) -> isLikelyToApply(insert);
       case Operation.SetReference update ->
           presentRows.get(update.row()) && isValidParent(update.row(), update.parent());
-      case Operation.SetTag _, Operation.Delete _ -> presentRows.get(write.row());
+      case Operation.SetTag _, Operation.Delete _, Operation.DeleteRows _ ->
+          presentRows.get(write.row());
     };
   }
 

@@ -36,6 +36,13 @@ record RowSpace(GeneratedSchema schema, long firstKey, History history, RowHints
     };
   }
 
+  /** Returns the rows of {@code table} whose keys a query returned. */
+  List<Integer> parseRows(int table, SqlResult result) {
+    return result.rows().stream()
+        .map(values -> schema.parseRow(table, values.getFirst(), firstKey))
+        .toList();
+  }
+
   private Outcome parseSuccess(Operation operation, SqlResult result) {
     ModelSchema model = schema.model();
     return switch (operation) {
@@ -56,10 +63,7 @@ record RowSpace(GeneratedSchema schema, long firstKey, History history, RowHints
       }
       case Operation.ListChildren list -> {
         var children = new TreeSet<Integer>();
-        for (List<@Nullable Object> values : result.rows()) {
-          int child =
-              schema.parseRow(
-                  list.column() / ModelSchema.COLUMNS_PER_TABLE, values.getFirst(), firstKey);
+        for (int child : parseRows(list.column() / ModelSchema.COLUMNS_PER_TABLE, result)) {
           checkInvariant(children.add(child), "%s returned row=%d twice", operation, child);
         }
         yield new Outcome.Children(children);

@@ -114,6 +114,9 @@ final class RowWorkload {
   private Promise<SqlResult> runBlockWrite(
       Client client, RowSpace space, List<Operation.Write> appliedWrites) {
     Operation.Write write = drawLikelyWrite(space, appliedWrites);
+    if (write instanceof Operation.Delete(int row) && drawVariant()) {
+      return runWideDelete(client, space, row, appliedWrites);
+    }
     Consumer<Outcome> call = appliedWrites.isEmpty() ? space.history().beginCall(write) : _ -> {};
     return client
         .execute(space.formatStatement(write))
@@ -126,6 +129,22 @@ final class RowWorkload {
               boolean isBuffered =
                   outcome instanceof Outcome.Applied || outcome instanceof Outcome.Unknown;
               call.accept(isBuffered ? new Outcome.Refused() : outcome);
+              return result;
+            });
+  }
+
+  /** Deletes {@code row} and another row of its table in one statement of a block. */
+  private Promise<SqlResult> runWideDelete(
+      Client client, RowSpace space, int row, List<Operation.Write> appliedWrites) {
+    int table = model.getTable(row);
+    var delete = new Operation.DeleteRows(List.of(row, drawRowOfTable(table)));
+    return client
+        .execute(space.formatStatement(delete))
+        .map(
+            result -> {
+              if (space.parseOutcome(delete, result) instanceof Outcome.Applied) {
+                appliedWrites.add(new Operation.DeleteRows(space.parseRows(table, result)));
+              }
               return result;
             });
   }
@@ -210,7 +229,10 @@ final class RowWorkload {
   }
 
   private int drawParent(int column) {
-    return model.parentTables().get(column) * model.rowsPerTable()
-        + random.nextInt(model.rowsPerTable());
+    return drawRowOfTable(model.parentTables().get(column));
+  }
+
+  private int drawRowOfTable(int table) {
+    return table * model.rowsPerTable() + random.nextInt(model.rowsPerTable());
   }
 }

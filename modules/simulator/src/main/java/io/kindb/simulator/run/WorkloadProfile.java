@@ -13,8 +13,8 @@ import java.util.random.RandomGenerator;
  * @param maxStatementPauseMillis the longest pause between the statements of a transaction block
  * @param referencePercent the share of non-NULL values in constrained columns
  * @param maxDrawCount how often a write is drawn, until {@link RowHints} expects it to apply
- * @param variantPercent how often ON CONFLICT, a new primary key or a savepoint is used where it
- *     fits
+ * @param variantPercent how often ON CONFLICT, a delete of two rows, a new primary key or a
+ *     savepoint is used where it fits
  */
 record WorkloadProfile(
     int tableCount,
