@@ -1,5 +1,7 @@
 package io.kindb.storage;
 
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,14 @@ public interface StorageSession extends StorageReader {
 
   /** Submits one group's batch. No later write of this session survives a crash without it. */
   void submitGroup(int groupId);
+
+  /**
+   * Completes when the store has no backlog of flushes or compactions. Bulk writes wait for it, so
+   * that the store never has to stall all writes.
+   */
+  default Promise<Unit> awaitWriteCapacity() {
+    return Promise.done();
+  }
 
   /** Returns an immutable view that includes all of this session's writes so far. */
   StorageSnapshot createSnapshot();

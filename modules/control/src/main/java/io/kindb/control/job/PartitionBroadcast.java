@@ -8,8 +8,9 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.PartitionRouter;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /** Sends requests to partitions until each has answered as required, or the leadership ends. */
@@ -18,6 +19,12 @@ record PartitionBroadcast(Leadership leadership, PartitionRouter router) {
   private static final long DRAIN_WAIT_MILLIS = 1_000;
 
   private static final long RETRY_DELAY_MILLIS = 2;
+
+  /** Clients' requests queue behind these, so thousands at once would delay them by 100 ms. */
+  private static final int FENCE_CONCURRENCY = 192;
+
+  /** Each drop deletes up to a thousand keys on every replica. */
+  private static final int DROP_CONCURRENCY = 48;
 
   List<Integer> listPartitionIds() {
     int partitionCount = leadership.getState().image().topology().getPartitionCount();
@@ -30,18 +37,28 @@ record PartitionBroadcast(Leadership leadership, PartitionRouter router) {
    */
   Promise<Unit> rollOutVersion(long version) {
     var fence = new Fence(version - 1, version, version);
+    // Only the partitions that have not drained at the first request get one that waits.
+    var drainingIds = new ArrayList<Integer>();
     return advanceFence(
-        listPartitionIds(), fence, DRAIN_WAIT_MILLIS, PartitionResponse.FenceStatus::drained);
+            listPartitionIds(),
+            fence,
+            0,
+            (partitionId, status) -> status.drained() || drainingIds.add(partitionId))
+        .then(
+            _ ->
+                advanceFence(
+                    drainingIds, fence, DRAIN_WAIT_MILLIS, (_, status) -> status.drained()));
   }
 
   /** Makes {@code version}, which is rolled out, the only live one. */
   Promise<Unit> retirePredecessor(long version) {
-    return advanceFence(listPartitionIds(), new Fence(version, version, version), 0, _ -> true);
+    return advanceFence(
+        listPartitionIds(), new Fence(version, version, version), 0, (_, _) -> true);
   }
 
   /** Brings the router's knowledge of the partitions' leaders up to date. */
   Promise<Unit> findLeaders(List<Integer> partitionIds) {
-    return advanceFence(partitionIds, Fence.INITIAL, 0, _ -> true);
+    return advanceFence(partitionIds, Fence.INITIAL, 0, (_, _) -> true);
   }
 
   Promise<Unit> dropRelations(List<Integer> relationIds) {
@@ -51,36 +68,42 @@ record PartitionBroadcast(Leadership leadership, PartitionRouter router) {
     var request =
         new PartitionRequest.DropRelations(
             relationIds.stream().mapToInt(Integer::intValue).toArray());
-    return sendToAll(listPartitionIds(), request, PartitionResponse.Done.class::isInstance);
+    return sendToAll(
+        listPartitionIds(),
+        DROP_CONCURRENCY,
+        request,
+        (_, response) -> response instanceof PartitionResponse.Done);
   }
 
   private Promise<Unit> advanceFence(
       List<Integer> partitionIds,
       Fence fence,
       long drainWaitMillis,
-      Predicate<PartitionResponse.FenceStatus> requirement) {
+      BiPredicate<Integer, PartitionResponse.FenceStatus> requirement) {
     return sendToAll(
         partitionIds,
+        FENCE_CONCURRENCY,
         new PartitionRequest.AdvanceFence(fence, drainWaitMillis),
-        response ->
+        (partitionId, response) ->
             response instanceof PartitionResponse.FenceStatus status
                 && status.fence().advanceTo(fence).equals(status.fence())
-                && requirement.test(status));
+                && requirement.test(partitionId, status));
   }
 
   private Promise<Unit> sendToAll(
       List<Integer> partitionIds,
+      int concurrency,
       PartitionRequest request,
-      Predicate<PartitionResponse> requirement) {
+      BiPredicate<Integer, PartitionResponse> requirement) {
     return Tasks.runForEach(
         partitionIds,
-        partitionIds.size(),
+        concurrency,
         partitionId ->
             Promise.repeatWhile(
                 () ->
                     router
                         .send(partitionId, request)
-                        .map(requirement::test)
+                        .map(response -> requirement.test(partitionId, response))
                         .recover(_ -> Promise.of(false))
                         .then(
                             satisfied ->

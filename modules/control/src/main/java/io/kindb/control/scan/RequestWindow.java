@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 final class RequestWindow {
   static final int MIN_KEY_COUNT = 128;
   static final int MAX_KEY_COUNT = 8_192;
-  static final long TARGET_LATENCY_MILLIS = 10;
+  static final long TARGET_LATENCY_MILLIS = 5;
 
   /** A request costs about as much as this many of its keys. */
   private static final int REQUEST_OVERHEAD_KEY_COUNT = 16;

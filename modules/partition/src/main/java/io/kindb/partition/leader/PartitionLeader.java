@@ -113,12 +113,25 @@ public final class PartitionLeader {
       }
       case PartitionRequest.Pin pin -> reads.pin(pin);
       case PartitionRequest.AdvanceFence advance -> fence.advanceFence(advance);
-      case PartitionRequest.DropRelations(int[] relationIds) -> dropRelations(relationIds);
+      case PartitionRequest.DropRelations(int[] relationIds) ->
+          dropRelationsWhenWritable(relationIds);
       case PartitionRequest.ComputeChecksum(long checksumId) ->
           replicate(new Effect.ComputeChecksum(checksumId));
       case PartitionRequest.Unpin _, PartitionRequest.GetChecksum _ ->
           throw new AssertionError("request=%s needs no leader".formatted(request));
     };
+  }
+
+  /** A few hundred range deletions fill a memtable, so thousands at once would stall the store. */
+  private Promise<PartitionResponse> dropRelationsWhenWritable(int[] relationIds) {
+    return leadership
+        .storage
+        .awaitWriteCapacity()
+        .then(
+            _ ->
+                leadership.isActive()
+                    ? dropRelations(relationIds)
+                    : Promise.of(leadership.createNotLeader()));
   }
 
   private Promise<PartitionResponse> dropRelations(int[] relationIds) {

@@ -22,6 +22,9 @@ public final class SnapshotFile {
   private static final String DIRECTORY = "snapshots";
   private static final byte[] END_MARKER = new byte[Integer.BYTES];
 
+  /** The WAL's syncs would wait behind one sync of the whole file. */
+  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+
   private final Disk disk;
   private final String name;
   private Disk.@Nullable DiskFile file;
@@ -44,10 +47,14 @@ public final class SnapshotFile {
     return offset;
   }
 
-  /** Writes the file's keys to {@code session}, one chunk a turn. */
+  /** Writes the file's keys to {@code session}, one chunk a turn, as fast as it flushes. */
   public Promise<Unit> loadInBackground(EventLoop loop, StorageSession session) {
     return Promise.repeatWhile(
-        () -> loop.executeBlocking(this::readChunk).map(chunk -> loadChunk(chunk, session)));
+        () ->
+            session
+                .awaitWriteCapacity()
+                .then(_ -> loop.executeBlocking(this::readChunk))
+                .map(chunk -> loadChunk(chunk, session)));
   }
 
   /** Writes the file's keys to {@code session} on the calling thread. */
@@ -64,6 +71,9 @@ public final class SnapshotFile {
 
   void appendChunk(byte[] chunk) {
     getFile().write(offset, chunk, 0, chunk.length);
+    if (offset / SYNC_INTERVAL_BYTES != (offset + chunk.length) / SYNC_INTERVAL_BYTES) {
+      getFile().sync();
+    }
     offset += chunk.length;
   }
 

@@ -45,7 +45,8 @@ final class RocksConfiguration implements AutoCloseable {
         .setTableFormatConfig(createTableConfiguration(cacheBytes))
         .useFixedLengthPrefixExtractor(Storage.FILTER_PREFIX_LENGTH)
         .setWriteBufferSize(memtableBytes)
-        .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+        // The extra one is that of a checkpoint, which is seldom full.
+        .setMaxWriteBufferNumber(MEMTABLE_COUNT + 1)
         .setMemtablePrefixBloomSizeRatio(0.03)
         .setMemtableWholeKeyFiltering(true)
         .setMemtableMaxRangeDeletions(MAX_RANGE_DELETIONS_PER_MEMTABLE)

@@ -1,6 +1,8 @@
 package io.kindb.storage.rocksdb;
 
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayList;
@@ -15,7 +17,9 @@ import org.rocksdb.RocksDBException;
 /** One loop's session. A read that may depend on a pending batch submits that batch first. */
 final class RocksSession implements StorageSession {
   private static final int MIN_MULTI_GET_KEY_COUNT = 4;
+  private static final long BACKLOG_POLL_MILLIS = 10;
 
+  private final EventLoop loop;
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
   private final PrefixScanner prefixScanner;
@@ -28,6 +32,7 @@ final class RocksSession implements StorageSession {
     this.cache = new ValueCache(cacheBytes);
     this.batches = new GroupBatches(database, batchBytes);
     this.cachingScanner = new CachingScanner(cache, this::scanStore);
+    this.loop = loop;
     this.database = database;
     this.prefixLimit = prefixLimit;
     this.prefixScanner = new PrefixScanner(loop, database);
@@ -145,6 +150,15 @@ final class RocksSession implements StorageSession {
   @Override
   public void submitGroup(int groupId) {
     batches.submitGroup(groupId);
+  }
+
+  @Override
+  public Promise<Unit> awaitWriteCapacity() {
+    return Promise.repeatWhile(
+        () ->
+            WriteBacklog.isExcessive(database)
+                ? loop.sleep(BACKLOG_POLL_MILLIS).map(_ -> true)
+                : Promise.of(false));
   }
 
   @Override
