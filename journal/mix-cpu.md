@@ -32,7 +32,7 @@ case for the collector. It needs no lock, since a partition's keys belong to one
 
 No single item is above 10%, so the next factor of two needs fewer steps per request, not faster ones:
 
-1. Fetch a list's rows with one call per node, not per partition, and confirm leadership once per node pair.
+1. Fetch a list's rows with one call per node, not per partition, and confirm leadership more cheaply: done in [the read path](read-path.md).
 2. Commit an insert as "register at the parents, then commit at the row": three log entries instead of six. A step that
    finds no row would have to fence the pending insert, which needs the transaction id in the entry.
 3. Avoid the hand-off between loops that three calls in four make, at about 30 µs a wake-up on this machine.

@@ -63,6 +63,20 @@ final class FailoverTest {
   }
 
   @Test
+  void followerConfirmsNoLeaderThatItHasLeft() {
+    int groupId = cluster.getGroupIds().getFirst();
+    cluster.write(groupId, TestStateMachine.MIN_COMMAND_BYTES);
+    simulation.runFor(100);
+    TestStateMachine oldLeader = first.getStateMachine(groupId);
+    assertThat(oldLeader.isConfirmedBy(2, second.getStateMachine(groupId))).isTrue();
+    assertThat(oldLeader.isConfirmedBy(4, second.getStateMachine(groupId))).isFalse();
+    assertFailover(SimulatedNode::pause, 1_700);
+    assertThat(oldLeader.isLeading()).isTrue();
+    assertThat(oldLeader.isConfirmedBy(2, second.getStateMachine(groupId))).isFalse();
+    assertThat(oldLeader.isConfirmedBy(3, third.getStateMachine(groupId))).isFalse();
+  }
+
+  @Test
   void failsOverFromAnIsolatedLeader() {
     assertFailover(network::isolate, 900);
   }

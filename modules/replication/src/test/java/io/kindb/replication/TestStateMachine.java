@@ -24,6 +24,7 @@ final class TestStateMachine implements StateMachine {
   private final Runnable leadershipListener;
   private final SortedMap<Long, Proposal> proposals = new TreeMap<>();
   private int commandCount;
+  private long followedTerm;
   private boolean isLeading;
   private boolean isClosed;
 
@@ -48,6 +49,16 @@ final class TestStateMachine implements StateMachine {
 
   boolean isLeading() {
     return isLeading;
+  }
+
+  /** Returns whether a gateway beside {@code follower}, on {@code nodeId}, confirms this leader. */
+  boolean isConfirmedBy(int nodeId, TestStateMachine follower) {
+    return replica.formsMajorityWith(nodeId, follower.followedTerm);
+  }
+
+  @Override
+  public void onFollowedTermChanged(long term) {
+    followedTerm = term;
   }
 
   int getCommandCount() {

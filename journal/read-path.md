@@ -1,0 +1,67 @@
+# The read path
+
+**Problem.** Reads are 69% of the mix. Beside PostgreSQL, a read by key ran at 0.3 times its rate, a list of children at
+0.04 to 0.2, and `ORDER BY key LIMIT 20` at 0.004.
+
+## Roofline
+
+Counted from the code, for three nodes and a list of k children. A third of the calls stay on the gateway's node.
+
+| Per statement | By key | List | First n by key, 256 partitions | Least possible |
+|---|---|---|---|---|
+| Client system calls | 2 | 2 | 2 | 2 |
+| Calls to partitions, before | 1 | 1 + k | 512 | |
+| The same, now | 1 | 1 + at most one per loop (9) | One per loop (9) | The same |
+| Confirmation rounds, before | 1 | 1 + k | 512 | |
+| The same, now | 1/3 | (1 + k)/3 | 85 | 0, with a lease, which needs a clock |
+| Serial network round trips, before | 1 or 2 | 3 or 4 | 4 | |
+| The same, now | 1 | 2 | 1 | 1; 2 for a list, since an entry is confirmed at its row (I1) |
+| RocksDB operations, before | 1 get, unless cached | 1 seek, k gets | 256 new iterators | |
+| The same, now | 0 for a row that was read or written lately | 1 seek per changed or new list | 1 per changed partition | |
+
+A get costs 5 to 9 µs and a descending scan 16 to 24 ([storage](storage.md)); a cache hit costs two or three cache misses.
+In the first profile of the mix, gets were 8.7% of the CPU, scans 4.4%, writes to clients 7.4%, codecs and routing about 8%,
+and SQL execution 4 to 6%. No class allocated more than 5% of the bytes. So the reads' own mechanisms were worth about a fifth of the mix, not
+the half that the goal needs; the statement table had more to gain.
+
+## Changes
+
+Statements a second with 32 clients on one node, prepared, on 1,000 and 1,000,000 rows. These are **single local runs** of 2 s
+on 9 cores of a machine with a load average of 20 to 60, so only factors of about 1.5 and more mean anything. Each row includes the rows above it.
+
+| Change | By key | Newest 20 children | Last 20 by key | `count(*)` of 1,000 rows, one client |
+|---|---|---|---|---|
+| Before | 31,900; 32,000 | 5,500; 920 | 450; 520 | 148 |
+| Batches, confirmation by the gateway, ring cache with scans (measured together) | 52,200; 43,900 | 13,600; 10,100 | 1,900; 1,600 | |
+| No round of clocks before a short scan; rows cached when written | | 15,000; 11,900 | 2,500; 2,600 | 695 |
+| First keys merged at the nodes | | | 3,700 to 5,100; 6,200 | |
+
+The profiles separate the first three. In the list on the large table, Raft messages fell from 5.2% of the CPU to 1.8%
+(confirmation by the gateway), and growing the cache from 4.4% to nothing (the ring). The 920 above was such a stall: the
+old cache zeroed a table four times as large on its loop, and started empty.
+
+- **Batches** are a fast path with no retry logic. Whatever is unusual (a prepared writer, a redirect, an uncertain version)
+  gets no answer and takes the old route. Waiting inside a batch would have let one locked row delay other statements.
+- **Confirmation by the gateway.** Of three voters, the leader and the gateway's own replica are a majority. The gateway
+  checks its replica's term again when the answer arrives. Checking only before the request would prove freshness, but not that a
+  successor's clock is above the read. It gains nothing where gateways rarely hold the partition, as on 48 nodes.
+- **Scans in the cache** are keyed by their bounds, and valid while they are newer than a marker that every write in their prefix
+  removes. In the mix most lists are first reads of their parent, so RocksDB still had 5.5 of the scans' 6.0% of the CPU.
+- **Rows are cached when written**, on leaders only. With the ring alone, first reads of rows were still 5.9% of the mix.
+- **A short scan without the round of clocks** may restart, so statements with sequence or advisory lock calls keep the round.
+
+Reading this code also showed a hole: `Uncertain` was answered without confirming leadership, although the reader keeps the clock that
+it reports. A deposed leader's clock could so hide a successor's commit from the restarted read. No seed had found it; it is confirmed now.
+
+## Considered, not built
+
+| Option | Why not |
+|---|---|
+| Reads at the local follower | It needs the leader's commit index, which is the same one round trip as now, and a wait for the apply. Every node would cache all rows instead of a third |
+| The gateway's loop reads another loop's replica directly | It would save the hand-offs and packets, which are 37% of a list. But locks and before-images would be shared between threads, which the simulator cannot test |
+| `multiGet` | A list has about two rows per loop, and most now hit the cache |
+| Updating cached lists in place | It saves only the misses after a write, by my estimate 1.5% of the mix |
+| Reused buffers for scanned keys and values | `NewByteArray` is 8% of a large scan; RocksDB's `Next` is 34%, and the copies across JNI would stay |
+| Plan caching for the simple protocol; LIMIT in the reverse index | Both existed |
+
+`ORDER BY key LIMIT n` still visits every partition, because keys are hashed. Its cost is linear in the partition count.
