@@ -92,3 +92,18 @@ for as long as it stayed hot. A patch holds no other lock, so it queues behind U
 Eight COPY statements of 20,000 rows on 512 MB nodes got 40001 for 60 s. Each grew until the node's write memory ran out, failed,
 and was sent again at once, so an old one had no better chance than a new one. Letting the largest exceed the budget would need up
 to twice the memory. COPY can simply stop reading its socket: above half the budget, only the oldest holder goes on.
+
+## What did not help, and what is left
+
+| Idea | Result |
+|---|---|
+| Prove a COPY's keys absent with one scan per partition instead of a get per row | Built, and dropped. Evaluating prepares was 9.2% of a load's profile without it and 10.2% with it (one run each, busy machine). Gets fell only from 5.5% to 4.0%, and the scans cost 1.8% |
+| No reverse-index entries where the child's primary key starts with the foreign key | Not built. In the tenant layout that holds only for the three edges to `workspaces`, about a tenth of the rows, and every reader of entries would need a second path |
+| Outcomes without acknowledgements | Not built. The acknowledgement is what lets a partition forget an outcome |
+
+After these changes a warm load took 62 to 71 µs a row on the busy machine. RocksDB was 30 to 42% of that, the collector about 16%,
+and the JIT compiler 12 to 17% (45% in a load of 700,000 rows on new nodes). Twice PostgreSQL's rate on 12 cores allows about 25 µs a row,
+which RocksDB's eight puts alone nearly use up. A load would have to bypass the memtables, with sorted files that span many statements.
+In the mix, evaluating, replicating and syncing writes is now about a fifth of the profile, with no method of the protocol above 0.4%.
+
+A refused delete still takes five serial rounds, a moved task three, and a reassigned task two.
