@@ -6,11 +6,13 @@ import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * A cascade that is large enough for read-ahead, range deletion and a postponed SET NULL. Workspace
- * 1 has all the users. Its tasks have even ids, and those of workspace 2 odd ones.
+ * A cascade that is large enough for read-ahead and range deletion, and nulls rows that it also
+ * deletes. Workspace 1 has all the users. Its tasks have even ids, and those of workspace 2 odd
+ * ones.
  */
 class LargeCascadeTest {
   private static final int NODE_COUNT = 5;
@@ -31,14 +33,23 @@ class LargeCascadeTest {
   @Test
   void cascadeResumesWhenMajoritiesReturn() {
     startDelete(1);
-    // Some partitions keep a majority, and their steps run during the outage.
-    simulation.getNetwork().isolate(cluster.getMachine(2));
-    cluster.crashNode(4);
+    // Partition 1 loses its majority. The steps of some others run during the outage.
+    int[] replicaNodeIds = cluster.findClusterView(0).getReplicaNodeIds(1);
+    int crashedIndex = findNodeIndex(replicaNodeIds[0]);
+    simulation.getNetwork().isolate(cluster.getMachine(findNodeIndex(replicaNodeIds[1])));
+    cluster.crashNode(crashedIndex);
     simulation.runFor(OUTAGE_MILLIS);
     assertThat(cluster.listBacklogs()).anyMatch(backlog -> backlog.tombstoneCount() > 0);
     simulation.getNetwork().heal();
-    cluster.startNode(4);
+    cluster.startNode(crashedIndex);
     assertCompletion();
+  }
+
+  private int findNodeIndex(int nodeId) {
+    return IntStream.range(0, NODE_COUNT)
+        .filter(index -> cluster.getNodeId(index) == nodeId)
+        .findFirst()
+        .orElseThrow();
   }
 
   private void startDelete(int seed) {
@@ -65,6 +76,7 @@ class LargeCascadeTest {
     simulation.runUntil(
         () -> cluster.listBacklogs().stream().allMatch(backlog -> backlog.tombstoneCount() == 0),
         MAX_RECOVERY_MILLIS);
+    cluster.waitUntilReady();
     SimulatedConnection connection = cluster.connect(0);
     assertThat(
             connection.query("SELECT count(*), min(workspace_id), count(assignee_id) FROM tasks"))

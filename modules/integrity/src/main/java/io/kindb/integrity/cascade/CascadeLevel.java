@@ -92,15 +92,8 @@ final class CascadeLevel {
   }
 
   void addTombstone(TombstoneHandle handle) {
-    queueTask(new TombstoneTask(gateway, this, handle));
-  }
-
-  void queueTask(TombstoneTask task) {
-    if (!task.queued) {
-      task.queued = true;
-      unscannedTasks.add(task);
-      refillWindow();
-    }
+    unscannedTasks.add(new TombstoneTask(gateway, this, handle));
+    refillWindow();
   }
 
   void queueSteps(RangeProgress.Page page, List<byte[]> entryKeys) {
@@ -154,7 +147,7 @@ final class CascadeLevel {
   /** Returns whether a task is left. */
   private boolean removeScannedTasks() {
     while (!unscannedTasks.isEmpty() && unscannedTasks.getFirst().isScanned()) {
-      unscannedTasks.remove().queued = false;
+      unscannedTasks.remove();
     }
     return !unscannedTasks.isEmpty();
   }

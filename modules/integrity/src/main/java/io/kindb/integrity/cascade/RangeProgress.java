@@ -91,10 +91,6 @@ final class RangeProgress {
     return local;
   }
 
-  long getScannedCount() {
-    return scannedCount;
-  }
-
   boolean hasTooManyPages() {
     return pages.size() >= MAX_PAGE_COUNT;
   }

@@ -16,52 +16,36 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The work of one tombstone: read its child ranges page by page, and finish their steps.
- *
- * <p>A large range whose cascade may null rows that another range's cascade deletes is postponed
- * until the other ranges are finished. Most of those rows are then never rewritten.
- */
+/** The work of one tombstone: read its child ranges page by page, and finish their steps. */
 final class TombstoneTask {
   private static final long RETRY_DELAY_MILLIS = 20;
-
-  /** A smaller range is not worth the rounds that postponing it adds. */
-  private static final int MIN_POSTPONED_ENTRY_COUNT = 1_024;
 
   final TombstoneHandle handle;
 
   private final Gateway gateway;
   private final CascadeLevel level;
-  private final @Nullable Schema schema;
   private final ArrayDeque<RangeProgress> unscannedRanges = new ArrayDeque<>(2);
-  private final List<RangeProgress> postponedRanges = new ArrayList<>(0);
   private int unfinishedRangeCount;
-  private boolean mayPostpone;
-
-  /** Whether the level has the task in its queue. */
-  boolean queued;
 
   TombstoneTask(Gateway gateway, CascadeLevel level, TombstoneHandle handle) {
     this.gateway = gateway;
     this.level = level;
     this.handle = handle;
     Tombstone tombstone = handle.getTombstone();
-    schema = gateway.cluster().getSchemas().findSchema(tombstone.catalogVersion());
+    Schema schema = gateway.cluster().getSchemas().findSchema(tombstone.catalogVersion());
     List<EntryPage> firstPages = handle.takeFirstPages();
     for (Tombstone.ChildRange range : tombstone.childRanges()) {
       EntryPage firstPage =
           firstPages.isEmpty() ? EntryPage.UNREAD : firstPages.get(unfinishedRangeCount);
-      unscannedRanges.add(new RangeProgress(this, range, firstPage, mayCreateTombstones(range)));
+      unscannedRanges.add(
+          new RangeProgress(this, range, firstPage, mayCreateTombstones(schema, range)));
       unfinishedRangeCount++;
     }
-    mayPostpone = unfinishedRangeCount > 1;
   }
 
-  /** Returns whether there is nothing to read, at least until running steps have finished. */
   boolean isScanned() {
     return unscannedRanges.isEmpty() || !handle.isActive();
   }
@@ -92,8 +76,6 @@ final class TombstoneTask {
   void finishRange() {
     if (--unfinishedRangeCount == 0) {
       handle.finishTombstone();
-    } else {
-      resumeIfOnlyPostponed();
     }
   }
 
@@ -141,38 +123,10 @@ final class TombstoneTask {
     RangeProgress.Page page = range.addPage(entries);
     range.readAhead();
     level.queueSteps(page, entries.entryKeys());
-    if (entries.hasMore() && shouldPostpone(range)) {
-      postponedRanges.add(unscannedRanges.remove());
-      resumeIfOnlyPostponed();
-    }
     return entries.entryKeys().size();
   }
 
-  private boolean shouldPostpone(RangeProgress range) {
-    if (!mayPostpone || schema == null || range.getScannedCount() < MIN_POSTPONED_ENTRY_COUNT) {
-      return false;
-    }
-    EdgeReach reach = EdgeReach.computeReach(schema.getEdge(range.childRange.foreignKeyId()));
-    for (Tombstone.ChildRange other : handle.getTombstone().childRanges()) {
-      if (other.foreignKeyId() != range.childRange.foreignKeyId()
-          && reach.mayNullRowsDeletedBy(
-              EdgeReach.computeReach(schema.getEdge(other.foreignKeyId())))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void resumeIfOnlyPostponed() {
-    if (postponedRanges.size() == unfinishedRangeCount) {
-      mayPostpone = false;
-      unscannedRanges.addAll(postponedRanges);
-      postponedRanges.clear();
-      level.queueTask(this);
-    }
-  }
-
-  private boolean mayCreateTombstones(Tombstone.ChildRange range) {
+  private static boolean mayCreateTombstones(@Nullable Schema schema, Tombstone.ChildRange range) {
     if (schema == null) {
       return true;
     }

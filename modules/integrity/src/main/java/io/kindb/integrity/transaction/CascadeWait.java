@@ -16,7 +16,6 @@ import java.util.List;
 final class CascadeWait {
   private static final int MAX_KEYS_PER_REQUEST = 4_096;
   private static final long MAX_REQUEST_WAIT_MILLIS = 500;
-  private static final long RESPONSE_ALLOWANCE_MILLIS = 20;
 
   private final Gateway gateway;
   private final StatementSettings settings;
@@ -55,7 +54,7 @@ final class CascadeWait {
             batch.keys(), true, Math.min(remainingMillis, MAX_REQUEST_WAIT_MILLIS));
     return gateway
         .router()
-        .send(batch.partitionId(), request, deadlineMillis + RESPONSE_ALLOWANCE_MILLIS)
+        .send(batch.partitionId(), request, deadlineMillis)
         .handle(
             response -> Promise.of(!(response instanceof PartitionResponse.Done)),
             _ -> Promise.of(true));

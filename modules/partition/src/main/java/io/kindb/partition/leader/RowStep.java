@@ -9,6 +9,8 @@ import java.util.List;
 
 /** One step at its row, with the result of its evaluation. */
 final class RowStep {
+  private static final int SEEK_COST = 2;
+
   final StepRun run;
   final Edge edge;
   final long referenceId;
@@ -32,6 +34,11 @@ final class RowStep {
 
   boolean deletesRow() {
     return edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
+  }
+
+  /** Returns the work of the evaluation, in point reads. Each child range takes a seek. */
+  int getCost() {
+    return 1 + (deletesRow() ? SEEK_COST * edge.getChild().getChildEdges().size() : 0);
   }
 
   boolean isCreatorOf(Tombstone tombstone) {

@@ -14,12 +14,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Queues a partition's cascade steps, and merges those of one cascade into batches. */
+/** Queues a partition's cascade steps, and merges those of one cascade and depth into batches. */
 final class StepHandler {
   /** After this long a request is answered, and its steps that have not started stay pending. */
-  private static final long POLL_MILLIS = 1_000;
+  private static final long POLL_MILLIS = 2_000;
 
-  private record QueueId(TransactionId cascadeId, long catalogVersion) {}
+  private record QueueId(TransactionId cascadeId, long catalogVersion, int depth) {}
 
   private final Leadership leadership;
   private final FenceKeeper fence;
@@ -52,7 +52,7 @@ final class StepHandler {
     var run = new StepRun(request, schema);
     EventLoop.Timer timer = leadership.context.loop().schedule(POLL_MILLIS, run::respond);
     if (!leadership.context.staleEntryCollector().isFull()) {
-      var id = new QueueId(request.cascadeId(), request.catalogVersion());
+      var id = new QueueId(request.cascadeId(), request.catalogVersion(), request.depth());
       ArrayDeque<StepRun> queue = queuesById.computeIfAbsent(id, _ -> new ArrayDeque<>(2));
       queue.add(run);
       if (queue.size() == 1) {
@@ -64,16 +64,15 @@ final class StepHandler {
 
   Promise<PartitionResponse> removeEntries(List<byte[]> entryKeys) {
     var removals = new ArrayList<Promise<Unit>>();
-    for (int start = 0; start < entryKeys.size(); start += StepScheduler.STEPS_PER_TURN) {
+    for (int start = 0; start < entryKeys.size(); start += StepScheduler.MAX_TURN_COST) {
       List<byte[]> batch =
-          entryKeys.subList(
-              start, Math.min(entryKeys.size(), start + StepScheduler.STEPS_PER_TURN));
+          entryKeys.subList(start, Math.min(entryKeys.size(), start + StepScheduler.MAX_TURN_COST));
       var removed = new Promise<Unit>();
       removals.add(removed);
       leadership
           .context
           .stepScheduler()
-          .submitBatch(StepScheduler.STALE_ENTRY_REMOVAL, () -> startRemoval(batch, removed));
+          .submitBatch(StepScheduler.STALE_ENTRY_REMOVAL, 0, () -> startRemoval(batch, removed));
     }
     return Promise.all(removals).map(_ -> PartitionResponse.DONE);
   }
@@ -89,7 +88,10 @@ final class StepHandler {
   }
 
   private void submitQueue(QueueId id, ArrayDeque<StepRun> queue) {
-    leadership.context.stepScheduler().submitBatch(id.cascadeId, () -> startBatch(id, queue));
+    leadership
+        .context
+        .stepScheduler()
+        .submitBatch(id.cascadeId, id.depth, () -> startBatch(id, queue));
   }
 
   private StepScheduler.Batch startBatch(QueueId id, ArrayDeque<StepRun> queue) {
@@ -107,16 +109,19 @@ final class StepHandler {
     return steps.isEmpty()
         ? StepScheduler.Batch.EMPTY
         : new StepScheduler.Batch(
-            steps.size(), new StepBatch(leadership, fence, tombstones, steps).start(intents));
+            steps.stream().mapToInt(RowStep::getCost).sum(),
+            new StepBatch(leadership, fence, tombstones, steps).start(intents));
   }
 
   private List<RowStep> takeSteps(ArrayDeque<StepRun> queue) {
     var steps = new ArrayList<RowStep>();
+    int remainingCost = leadership.context.stepScheduler().getMaxBatchCost();
     while (!queue.isEmpty()) {
       if (!queue.getFirst().hasUntakenStep()) {
         queue.remove();
-      } else if (steps.size() < StepScheduler.STEPS_PER_TURN) {
+      } else if (remainingCost > 0) {
         steps.add(queue.getFirst().takeStep(leadership.getPartitionId()));
+        remainingCost -= steps.getLast().getCost();
       } else {
         break;
       }

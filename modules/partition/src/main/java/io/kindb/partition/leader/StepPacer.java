@@ -12,13 +12,21 @@ import io.kindb.runtime.HybridClock;
  */
 final class StepPacer {
   /** Evaluating a step is about a quarter of the work that it causes here and on the followers. */
-  private static final double MAX_PAUSE_FACTOR = 8;
+  private static final double MAX_PAUSE_FACTOR = 5;
+
+  /** An older cascade yields less, so that it can still complete within about 5 s. */
+  private static final long LATE_AGE_MILLIS = 3_000;
+
+  private static final double MAX_LATE_PAUSE_FACTOR = 2;
 
   private static final double PAUSE_FACTOR_INCREASE = 0.5;
   private static final double PAUSE_FACTOR_DECREASE = 0.1;
   private static final long MAX_TURN_NANOS = 3_000_000;
   private static final long MAX_PAUSE_NANOS = 100_000_000;
   private static final long IDLE_MILLIS = 200;
+
+  /** A cascade with a longer backlog cannot complete while its client waits. */
+  private static final long MAX_UNPACED_COST = 1_024;
 
   /** A younger cascade may have a client waiting for it. */
   private static final long MIN_PACED_AGE_MILLIS = 100;
@@ -54,11 +62,14 @@ final class StepPacer {
     return loop.getMonotonicMillis() < idleAtMillis;
   }
 
-  boolean isPaced(TransactionId cascadeId) {
-    long ageMillis = cascadeId.computeAgeMillis(clock.nextTimestamp());
-    return isServingClients()
-        && (cascadeId.equals(StepScheduler.STALE_ENTRY_REMOVAL)
-            || (MIN_PACED_AGE_MILLIS < ageMillis && ageMillis < MAX_PACED_AGE_MILLIS));
+  /** {@code startedCost} is the cascade's work on this loop since it last had none queued. */
+  boolean isPaced(TransactionId cascadeId, long startedCost) {
+    if (!isServingClients()) {
+      return false;
+    }
+    long ageMillis = computeAgeMillis(cascadeId);
+    return ageMillis < MAX_PACED_AGE_MILLIS
+        && (ageMillis >= MIN_PACED_AGE_MILLIS || startedCost > MAX_UNPACED_COST);
   }
 
   /** Returns how long paced cascades must still wait. Pauses below a millisecond accumulate. */
@@ -67,17 +78,28 @@ final class StepPacer {
     return resumeNanos <= nowNanos ? 0 : (resumeNanos - nowNanos) / 1_000_000;
   }
 
-  void runPaced(Runnable batch) {
+  void runPaced(TransactionId cascadeId, Runnable batch) {
+    double factor =
+        computeAgeMillis(cascadeId) < LATE_AGE_MILLIS
+            ? pauseFactor
+            : Math.min(pauseFactor, MAX_LATE_PAUSE_FACTOR);
     long startNanos = loop.getMonotonicNanos();
     batch.run();
     long endNanos = loop.getMonotonicNanos();
     resumeNanos =
         Math.max(resumeNanos, endNanos)
-            + Math.min(MAX_PAUSE_NANOS, (long) (pauseFactor * (endNanos - startNanos)));
+            + Math.min(MAX_PAUSE_NANOS, (long) (factor * (endNanos - startNanos)));
     if (!measuringTurn) {
       measuringTurn = true;
       loop.executeNextTurn(() -> adjustPauseFactor(loop.getMonotonicNanos() - endNanos));
     }
+  }
+
+  /** The removal of stale entries has no client and no deadline. */
+  private long computeAgeMillis(TransactionId cascadeId) {
+    return cascadeId.equals(StepScheduler.STALE_ENTRY_REMOVAL)
+        ? MIN_PACED_AGE_MILLIS
+        : cascadeId.computeAgeMillis(clock.nextTimestamp());
   }
 
   private void adjustPauseFactor(long turnNanos) {

@@ -5,30 +5,33 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 
 /**
  * Shares one event loop between foreground requests and cascades (I11). It takes the cascades in
- * rotation, so a small one never queues behind a giant one.
+ * rotation, so a small one never queues behind a giant one. Within a cascade the deepest steps come
+ * first, so few tombstones exist at a time.
  *
  * <p>Only a few batches are being replicated at a time. That paces cascades by the speed of the
  * followers' loops as well as this one, so that no queue grows in front of a foreground request.
+ *
+ * <p>Costs are in point reads: a step on a row without child tables costs 1.
  */
 public final class StepScheduler {
-  /** The most steps in one turn, and so in one log entry. */
-  static final int STEPS_PER_TURN = 256;
+  /** The limit on one turn, and so on one log entry. It takes about a millisecond. */
+  static final int MAX_TURN_COST = 256;
 
-  /** The fixed cost of a batch, in steps. */
-  private static final int BATCH_COST = 4;
+  private static final int MAX_RUNNING_COST = 1_024;
 
-  private static final int MAX_RUNNING_STEP_COUNT = 1_024;
+  /** The limits are higher while the loop serves no client, whose latency they would protect. */
+  private static final int IDLE_FACTOR = 4;
 
-  /** The limit while the loop serves no client, whose latency the lower one would protect. */
-  private static final int MAX_RUNNING_STEP_COUNT_WHEN_IDLE = 4_096;
+  private static final int LOG_ENTRY_COST = 4;
 
   /** The removal of stale entries takes its turn like one more cascade. */
   static final TransactionId STALE_ENTRY_REMOVAL = new TransactionId(0, 0);
@@ -40,13 +43,23 @@ public final class StepScheduler {
   private static final long OVERLOAD_DELAY_MILLIS = 2_000;
 
   /** Steps that have been evaluated, and are being replicated until {@code applied} completes. */
-  record Batch(int stepCount, Promise<Unit> applied) {
+  record Batch(int cost, Promise<Unit> applied) {
     static final Batch EMPTY = new Batch(0, Promise.done());
   }
 
+  private record Submission(int depth, long sequenceNumber, Supplier<Batch> start) {
+    static final Comparator<Submission> ORDER =
+        Comparator.comparingInt(Submission::depth)
+            .reversed()
+            .thenComparingLong(Submission::sequenceNumber);
+  }
+
   private static final class CascadeQueue {
-    final ArrayDeque<Supplier<Batch>> starts = new ArrayDeque<>(2);
+    final PriorityQueue<Submission> submissions = new PriorityQueue<>(2, Submission.ORDER);
     long waitStartMillis;
+
+    /** The work that was started since the queue was last empty. */
+    long startedCost;
   }
 
   private final EventLoop loop;
@@ -54,9 +67,9 @@ public final class StepScheduler {
   private final Map<TransactionId, CascadeQueue> pausedQueues = new LinkedHashMap<>();
   private final StepPacer pacer;
   private final Map<Batch, Long> startMillisByRunningBatch = new LinkedHashMap<>();
-  private int runningStepCount;
-  private int turnStepCount;
-
+  private long submissionCount;
+  private int runningCost;
+  private int turnCost;
   private boolean scheduled;
 
   public StepScheduler(EventLoop loop, HybridClock clock) {
@@ -76,14 +89,18 @@ public final class StepScheduler {
   }
 
   /** Runs {@code start} in its cascade's turn. It chooses its steps only then. */
-  void submitBatch(TransactionId cascadeId, Supplier<Batch> start) {
+  void submitBatch(TransactionId cascadeId, int depth, Supplier<Batch> start) {
     CascadeQueue queue = rotation.getOrDefault(cascadeId, pausedQueues.get(cascadeId));
     if (queue == null) {
       queue = new CascadeQueue();
       joinRotation(cascadeId, queue);
     }
-    queue.starts.add(start);
+    queue.submissions.add(new Submission(depth, submissionCount++, start));
     scheduleTurn();
+  }
+
+  int getMaxBatchCost() {
+    return pacer.isServingClients() ? MAX_TURN_COST : IDLE_FACTOR * MAX_TURN_COST / 2;
   }
 
   void recordClientRead() {
@@ -105,37 +122,35 @@ public final class StepScheduler {
 
   private boolean canStartBatch() {
     return !rotation.isEmpty()
-        && runningStepCount
-            < (pacer.isServingClients()
-                ? MAX_RUNNING_STEP_COUNT
-                : MAX_RUNNING_STEP_COUNT_WHEN_IDLE);
+        && runningCost < MAX_RUNNING_COST * (pacer.isServingClients() ? 1 : IDLE_FACTOR);
   }
 
   private void runTurn() {
-    for (turnStepCount = 0; turnStepCount < STEPS_PER_TURN && canStartBatch(); ) {
-      Map.Entry<TransactionId, CascadeQueue> next = rotation.pollFirstEntry();
+    for (turnCost = 0; turnCost < MAX_TURN_COST && canStartBatch(); ) {
+      Map.Entry<TransactionId, CascadeQueue> next = rotation.firstEntry();
       takeTurn(next.getKey(), next.getValue());
     }
-    scheduled = turnStepCount >= STEPS_PER_TURN;
+    scheduled = turnCost >= MAX_TURN_COST;
     if (scheduled) {
       loop.executeNextTurn(this::runTurn);
     }
   }
 
   private void takeTurn(TransactionId cascadeId, CascadeQueue queue) {
-    boolean paced = pacer.isPaced(cascadeId);
+    boolean paced = pacer.isPaced(cascadeId, queue.startedCost);
     if (paced && pacer.getPauseMillis() > 0) {
+      rotation.remove(cascadeId);
       pauseQueue(cascadeId, queue);
       return;
     }
-    Supplier<Batch> start = queue.starts.remove();
-    if (!queue.starts.isEmpty()) {
-      joinRotation(cascadeId, queue);
-    }
     if (paced) {
-      pacer.runPaced(() -> startBatch(start));
+      pacer.runPaced(cascadeId, () -> startBatch(queue));
     } else {
-      startBatch(start);
+      startBatch(queue);
+    }
+    rotation.remove(cascadeId);
+    if (!queue.submissions.isEmpty()) {
+      joinRotation(cascadeId, queue);
     }
   }
 
@@ -152,19 +167,20 @@ public final class StepScheduler {
     pausedQueues.put(cascadeId, queue);
   }
 
-  private void startBatch(Supplier<Batch> start) {
-    Batch batch = start.get();
-    turnStepCount += batch.stepCount + BATCH_COST;
+  private void startBatch(CascadeQueue queue) {
+    Batch batch = queue.submissions.remove().start.get();
+    turnCost += batch.cost + LOG_ENTRY_COST;
+    queue.startedCost += batch.cost;
     if (!batch.applied.isDone()) {
       startMillisByRunningBatch.put(batch, loop.getMonotonicMillis());
-      runningStepCount += batch.stepCount;
+      runningCost += batch.cost;
       batch.applied.onValue(_ -> finishBatch(batch));
     }
   }
 
   private void finishBatch(Batch batch) {
     if (startMillisByRunningBatch.remove(batch) != null) {
-      runningStepCount -= batch.stepCount;
+      runningCost -= batch.cost;
       scheduleTurn();
     }
   }
