@@ -11,7 +11,7 @@ the foreign keys are added.
 |---|---|
 | Wait until no cascade runs | A busy cluster has no such moment, and `kindb.cascades` is not read at the snapshot |
 | Dump the orphans, with statements that delete them at restore | Keeps deleted data in backups, and those deletes can exceed the transaction limit |
-| Find the orphans with anti-joins, follow their descendants at the snapshot, and filter the rows | Chosen. It costs one lookup per reference, and memory only for the keys of doomed parents |
+| Find the orphans with anti-joins, follow their descendants at the snapshot, and filter the rows | Chosen. The anti-joins later moved to the client: see below |
 
 Keys are compared as COPY text. `1.0` references `1.00`, so the search also records each child's own text.
 
@@ -21,3 +21,30 @@ The test with a chain of 3,000 rows passed at once, which suggested that the dum
 delete of 500,000 descendants, however, seven attempts in a row failed with 40001, and the eighth took its
 snapshot after the cascade had ended. A snapshot is pinned only after a second, and the dump began with
 catalog queries, which stream nothing. It now begins with a streamed result, which pins the snapshot at once.
+
+## The search took longer than the dump
+
+All figures are local: the tracker's 1,861,503 rows (232 MB of SQL), three nodes with three loops on 12 cores of a shared
+machine. Writing the rows was the smallest part of a dump, because the anti-joins looked up the parent of every reference.
+
+| Option | Verdict |
+|---|---|
+| List the tombstones at the snapshot | A tombstone's removal has no timestamp, so a list could miss one. Not built |
+| A Bloom filter of the parents | Its errors hide orphans, and a useful size makes them frequent. Not built |
+| Scan the parent's keys into a set of 64-bit hashes, then scan the references | Chosen. With 100,000 orphaned keys and 100 million parents, a collision hides an orphan in about one dump of two million, whose restore then fails at that constraint |
+
+An idle dump took 30.3 and 30.2 s with lookups, and 6.7, 5.6 and 7.2 s with scans. The search also no longer reads the children
+of a doomed key if nothing references them. Those runs do not measure that change, since they had no cascade.
+
+On the same cluster `restore` took 25.0 and 22.7 s, of which the eight foreign keys took 13.5 and 11.8 s. `check` took 29.0 s on one
+loop, and 21.0 s on one loop of each node. It still looks up each parent and each index entry.
+
+## During a giant cascade and moves
+
+With 134 moves pending, I started a dump while 500,000 descendants were being deleted. It omitted 53,329 doomed rows. The
+sorted rows had the same checksum in the source after the cascade, in PostgreSQL, and in a second KinDB cluster.
+
+In each of three such runs the first attempt failed with 40001, and in six snapshots during a cascade without moves none
+did. The likely cause is that a new leader cannot read below the start of its term, so a leader change between
+choosing the timestamp and pinning it loses the snapshot. On the overloaded machine that window was up to two seconds. An attempt is
+cheap, so the dump now makes up to 60. Letting a former leader pin the timestamps of its own term would remove the window, and was not built.

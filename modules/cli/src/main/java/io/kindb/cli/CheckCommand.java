@@ -5,6 +5,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 
 /** {@code kindb check}, which prints the view {@code kindb.check}. */
@@ -14,11 +17,24 @@ import picocli.CommandLine.Command;
         "Audit a cluster for orphans, missing index entries and diverged replicas."
             + " Exit with 0 only if every replica was compared and there are none.")
 final class CheckCommand extends HostCommand {
+  private static final long PROGRESS_INTERVAL_SECONDS = 10;
+
   @Override
   void execute() {
     int violationCount = 0;
     String incompleteReason = null;
-    try (Connection connection = openConnection();
+    long startNanos = System.nanoTime();
+    Runnable report =
+        () ->
+            printProgress(
+                "Still auditing after %d s"
+                    .formatted(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos)));
+    ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    var _ =
+        timer.scheduleAtFixedRate(
+            report, PROGRESS_INTERVAL_SECONDS, PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    try (timer;
+        Connection connection = openConnection();
         Statement statement = connection.createStatement();
         ResultSet violations = statement.executeQuery("SELECT * FROM kindb.check")) {
       while (violations.next()) {

@@ -1,8 +1,10 @@
 package io.kindb.cli;
 
 import io.kindb.runtime.NodeAddress;
+import io.kindb.server.process.Secret;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.postgresql.util.PSQLState;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -18,7 +20,17 @@ abstract class HostCommand extends Subcommand {
   @Mixin CredentialOptions credentialOptions = new CredentialOptions();
 
   final Connection openConnection() throws SQLException {
-    return SqlConnections.connect(host, credentialOptions.readCredentials().password().getValue());
+    Secret password = credentialOptions.readCredentials().password();
+    try {
+      return SqlConnections.connect(host, password.getValue());
+    } catch (SQLException exception) {
+      if (!password.isSet()
+          && PSQLState.CONNECTION_REJECTED.getState().equals(exception.getSQLState())) {
+        throw new CommandException(
+            "%s needs a password: set KINDB_PASSWORD or pass --password-file", host);
+      }
+      throw exception;
+    }
   }
 
   final AdminClient openAdminClient() {

@@ -115,7 +115,7 @@ class ClientCompatibilityTest {
                 "-X",
                 url,
                 "-c",
-                "SELECT pg_advisory_lock(1) FROM generate_series(1, 1e15::bigint) i WHERE i = 1 OR i < 0")
+                "SELECT pg_sleep(1000) WHERE pg_advisory_lock(1) IS NOT NULL")
             .redirectErrorStream(true)
             .start();
     try {
@@ -123,7 +123,7 @@ class ClientCompatibilityTest {
           () -> cluster.queryNumbers(1, "SELECT 1 WHERE pg_try_advisory_xact_lock(1)").isEmpty());
       Programs.runProgram(List.of("sh", "-c", "kill -INT " + psql.pid()));
 
-      assertThat(psql.getInputStream())
+      assertThat(psql.getInputStream().readAllBytes())
           .asString(StandardCharsets.UTF_8)
           .contains("canceling statement due to user request");
     } finally {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.runtime.NodeAddress;
+import io.kindb.server.process.TlsFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.DataInputStream;
@@ -82,6 +83,14 @@ class SecurityTest {
     replaceFile("wrong-secret", "hidden-guess");
     startNode("wrong-secret").waitForLog("the cluster secrets differ");
     assertPasswordRefused("hidden-guess");
+    assertThat(TestCluster.runCommand("check", "--host", nodes.getFirst().address()).output())
+        .contains("needs a password");
+    Programs.runProgram(
+        List.of("openssl", "genpkey", "-algorithm", "RSA", "-out", getPath("other.key")));
+    assertThatThrownBy(
+            new TlsFiles(directory.resolve("node.crt"), directory.resolve("other.key"))
+                ::createContext)
+        .hasMessageContaining("other.key is not the key of");
 
     executeSql(0, "hidden-password", "CREATE TABLE notes (id integer PRIMARY KEY, body text)");
     executeSql(

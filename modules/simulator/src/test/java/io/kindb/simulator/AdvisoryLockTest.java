@@ -88,6 +88,20 @@ class AdvisoryLockTest {
   }
 
   @Test
+  void lockTimeoutEndsWaitWhileHolderSleeps() {
+    Promise<SqlResult> sleeper =
+        holder.execute("SELECT pg_advisory_xact_lock(7); SELECT pg_sleep(5.5)");
+    cluster.getSimulation().runFor(2_000);
+    contender.query("SET lock_timeout = '2s'");
+
+    assertThat(contender.awaitResult("SELECT pg_advisory_lock(7)").getSqlState())
+        .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+    assertThat(sleeper.isDone()).isFalse();
+    contender.query("SET lock_timeout = '5s'; SELECT pg_advisory_lock(7)");
+    assertThat(sleeper.isDone()).isTrue();
+  }
+
+  @Test
   void lockOfCrashedNodeLastsUntilItRestarts() {
     holder.query("SELECT pg_advisory_lock(7), pg_advisory_lock(8)");
     holder.query("SELECT pg_advisory_unlock(8)");

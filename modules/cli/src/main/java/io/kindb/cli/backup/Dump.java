@@ -42,7 +42,17 @@ public final class Dump {
   public static void writeDump(ConnectionSource source, Writer output, Consumer<String> log)
       throws SQLException, IOException, InterruptedException {
     try (Connection connection = source.openConnection()) {
-      Retries.runWithRetries(() -> new Dump(connection, new Progress(log))).writeScript(output);
+      Retries.runWithRetries(() -> startDump(connection, new Progress(log))).writeScript(output);
+    }
+  }
+
+  private static Dump startDump(Connection connection, Progress progress)
+      throws SQLException, IOException {
+    try {
+      return new Dump(connection, progress);
+    } catch (SQLException exception) {
+      progress.printStep("Abandoning this snapshot: %s", String.valueOf(exception.getMessage()));
+      throw exception;
     }
   }
 

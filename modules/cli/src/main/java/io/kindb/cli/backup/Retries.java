@@ -9,8 +9,9 @@ final class Retries {
     T runAttempt() throws SQLException, IOException;
   }
 
-  private static final int MAX_ATTEMPT_COUNT = 10;
+  private static final int MAX_ATTEMPT_COUNT = 60;
   private static final long BACKOFF_STEP_MILLIS = 200;
+  private static final long MAX_BACKOFF_MILLIS = 1_000;
 
   private Retries() {}
 
@@ -23,7 +24,7 @@ final class Retries {
         if (!"40001".equals(exception.getSQLState()) || attemptCount == MAX_ATTEMPT_COUNT) {
           throw exception;
         }
-        Thread.sleep(attemptCount * BACKOFF_STEP_MILLIS);
+        Thread.sleep(Math.min(attemptCount * BACKOFF_STEP_MILLIS, MAX_BACKOFF_MILLIS));
       }
     }
   }

@@ -2,6 +2,8 @@ package io.kindb.sql.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
@@ -57,14 +59,24 @@ public record AdvisoryLockCall(Kind kind, List<BoundExpression> operands) implem
 
   private Promise<Boolean> awaitLock(Frame frame, @Nullable Object[] operandValues) {
     EventLoop loop = frame.getExecution().getServices().loop();
+    long timeoutMillis = frame.getSession().getLockTimeoutMillis();
+    long startMillis = loop.getMonotonicMillis();
     return Promise.repeatWhile(
             () ->
                 tryLock(frame, operandValues)
                     .then(
-                        acquired ->
-                            acquired
-                                ? Promise.of(false)
-                                : loop.sleep(POLL_INTERVAL_MILLIS).map(_ -> true)))
+                        acquired -> {
+                          if (acquired) {
+                            return Promise.of(false);
+                          }
+                          if (timeoutMillis > 0
+                              && loop.getMonotonicMillis() - startMillis >= timeoutMillis) {
+                            throw new SqlException(
+                                SqlState.LOCK_NOT_AVAILABLE,
+                                "canceling statement due to lock timeout");
+                          }
+                          return loop.sleep(POLL_INTERVAL_MILLIS).map(_ -> true);
+                        }))
         .map(_ -> true);
   }
 

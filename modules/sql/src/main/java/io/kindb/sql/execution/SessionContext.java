@@ -29,4 +29,7 @@ public interface SessionContext {
   SequencedMap<Integer, Long> getSequenceValues();
 
   SessionLocks getAdvisoryLocks();
+
+  /** Returns the longest wait for an advisory lock, or 0 for no limit. */
+  long getLockTimeoutMillis();
 }

@@ -15,7 +15,7 @@ public final class BuiltinFunctions {
       jsonb_extract_path_text jsonb_insert jsonb_object_agg jsonb_path_exists jsonb_path_query
       jsonb_pretty jsonb_strip_nulls justify_days justify_hours justify_interval lcm localtime log10
       make_interval make_time make_timestamp make_timestamptz mode num_nonnulls num_nulls overlay
-      percentile_cont percentile_disc pg_notify pg_sleep quote_nullable radians regexp_count
+      percentile_cont percentile_disc pg_notify quote_nullable radians regexp_count
       regexp_like regexp_matches regexp_split_to_array regexp_split_to_table row_to_json scale
       set_bit set_byte setseed sha512 sin stddev stddev_pop stddev_samp string_to_table tan to_char
       to_date to_json to_number to_timestamp to_tsquery to_tsvector trim_scale txid_current var_pop

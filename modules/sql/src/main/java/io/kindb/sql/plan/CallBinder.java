@@ -6,10 +6,12 @@ import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.SortKey;
 import io.kindb.sql.execution.AggregateCall;
 import io.kindb.sql.execution.RowOrder;
+import io.kindb.sql.execution.SleepCall;
 import io.kindb.sql.execution.WindowFunction;
 import io.kindb.sql.expression.BoundAggregate;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.CastContext;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
@@ -57,6 +59,17 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
           context
               .getCalls()
               .resolveSetCall(name, bindArguments(call, createArgumentBinder(Kind.SET_RETURNING))));
+    }
+    if (call.name().toString().equals("pg_sleep") && call.arguments().size() == 1) {
+      checkNoAggregateClause(call);
+      BoundExpression seconds =
+          context
+              .getCoercer()
+              .coerce(
+                  binder.bindAll(call.arguments()).getFirst(),
+                  SqlType.DOUBLE,
+                  CastContext.IMPLICIT);
+      return context.addSlot(new SleepCall(List.of(seconds)), SqlType.VOID, -1);
     }
     BoundExpression lockCall = AdvisoryLockBinder.bindCall(call, context, binder);
     return lockCall != null ? lockCall : SequenceBinder.bindCall(call, context, binder);

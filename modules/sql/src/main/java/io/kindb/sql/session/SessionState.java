@@ -165,4 +165,10 @@ final class SessionState implements SessionContext {
   public SessionLocks getAdvisoryLocks() {
     return advisoryLocks;
   }
+
+  @Override
+  public long getLockTimeoutMillis() {
+    return SettingParsers.parseDurationMillis(
+        getSettings().getCurrent().getValue(Setting.LOCK_TIMEOUT));
+  }
 }

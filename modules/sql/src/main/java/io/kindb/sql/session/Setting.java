@@ -38,7 +38,7 @@ enum Setting {
   INTERVAL_STYLE("IntervalStyle", "postgres", true, SettingParsers.acceptOnly("postgres")),
   IS_SUPERUSER("is_superuser", "on", true, null),
   LC_COLLATE("lc_collate", "C", false, null),
-  /** Any duration holds, because no statement waits for a lock that a client holds. */
+  /** Applies to advisory locks, since no statement waits for another lock that a client holds. */
   LOCK_TIMEOUT("lock_timeout", "0", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
   MAX_INDEX_KEYS("max_index_keys", "32", false, null),
