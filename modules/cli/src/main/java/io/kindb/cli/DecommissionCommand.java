@@ -5,11 +5,15 @@ import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
 import io.kindb.runtime.NodeAddress;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code kindb decommission}. The cluster continues the work if the command is interrupted. */
-@Command(name = "decommission", description = "Move all replicas off a node, then remove it.")
+@Command(name = "decommission", description = "Move all replicas off some nodes, then remove them.")
 final class DecommissionCommand extends HostCommand {
   private static final long POLL_INTERVAL_MILLIS = 500;
 
@@ -17,34 +21,48 @@ final class DecommissionCommand extends HostCommand {
       names = "--node",
       paramLabel = "ID",
       required = true,
-      description = "The node_id from kindb.nodes.")
-  int nodeId;
+      split = ",",
+      description =
+          "The node_id from kindb.nodes. Nodes that leave together pass no replica to each other.")
+  List<Integer> nodeIds = List.of();
 
   @Override
   void execute() throws InterruptedException {
-    checkRange("--node", nodeId, 1, Integer.MAX_VALUE);
+    nodeIds.forEach(nodeId -> checkRange("--node", nodeId, 1, Integer.MAX_VALUE));
     try (var client =
         new AdminClient(
             findRemainingNode(), credentialOptions.readCredentials().clusterSecret().getValue())) {
-      int reportedCount = -1;
-      while (client.send(new AdminRequest.Decommission(nodeId))
-          instanceof AdminResponse.Decommissioning(int remainingCount)) {
-        if (remainingCount != reportedCount) {
-          printLine("Node %d has %d replicas left.", nodeId, remainingCount);
-          reportedCount = remainingCount;
+      var replicaCountsByNodeId = new TreeMap<Integer, Integer>();
+      nodeIds.forEach(nodeId -> replicaCountsByNodeId.put(nodeId, -1));
+      while (!replicaCountsByNodeId.isEmpty()) {
+        for (int nodeId : List.copyOf(replicaCountsByNodeId.keySet())) {
+          pollNode(client, nodeId, replicaCountsByNodeId);
         }
-        Thread.sleep(POLL_INTERVAL_MILLIS);
+        Thread.sleep(replicaCountsByNodeId.isEmpty() ? 0 : POLL_INTERVAL_MILLIS);
       }
     }
-    printLine("Removed node %d.", nodeId);
   }
 
-  /** The removed node stops, so it cannot be the one that reports the end. */
+  /** Reports what has changed, and drops the node from the map once it has been removed. */
+  private void pollNode(AdminClient client, int nodeId, Map<Integer, Integer> replicaCountsByNodeId)
+      throws InterruptedException {
+    if (client.send(new AdminRequest.Decommission(nodeId))
+        instanceof AdminResponse.Decommissioning(int remainingCount)) {
+      if (!Objects.equals(replicaCountsByNodeId.put(nodeId, remainingCount), remainingCount)) {
+        printLine("Node %d has %d replicas left.", nodeId, remainingCount);
+      }
+    } else {
+      replicaCountsByNodeId.remove(nodeId);
+      printLine("Removed node %d.", nodeId);
+    }
+  }
+
+  /** A removed node stops, so it cannot be the one that reports the end. */
   private NodeAddress findRemainingNode() throws InterruptedException {
     try (AdminClient client = openAdminClient()) {
       var status = (AdminResponse.Status) client.send(new AdminRequest.GetStatus());
       return status.nodes().stream()
-          .filter(node -> node.nodeId() != nodeId && node.state().equals("live"))
+          .filter(node -> !nodeIds.contains(node.nodeId()) && node.state().equals("live"))
           .map(NodeStatus::address)
           .min(Comparator.comparing(address -> !address.equals(host)))
           .orElse(host);

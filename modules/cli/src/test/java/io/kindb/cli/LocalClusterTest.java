@@ -78,16 +78,21 @@ class LocalClusterTest {
   void growsAndShrinksUnderLoad() throws Exception {
     var workload = new CascadeWorkload(cluster);
     try {
-      cluster.runClusterCommand("add-node");
+      cluster.runClusterCommand("add-node", "--count", 2);
       TestCluster.waitUntil(
           () ->
               cluster.queryNumbers(3, "SELECT replica_count FROM kindb.nodes").stream()
-                  .allMatch(count -> count >= 10));
+                  .allMatch(count -> count >= 48 / 5));
       TestCluster.Result result =
           TestCluster.runCommand(
-              "decommission", "--host", cluster.getAddress(2), "--node", queryNodeId(2));
+              "decommission",
+              "--host",
+              cluster.getAddress(2),
+              "--node",
+              queryNodeId(2) + "," + queryNodeId(4));
       assertThat(result.exitStatus()).as(result.output()).isZero();
-      TestCluster.waitUntil(() -> !cluster.getNode(2).isRunning());
+      TestCluster.waitUntil(
+          () -> !cluster.getNode(2).isRunning() && !cluster.getNode(4).isRunning());
       workload.waitForDeletes(50);
     } finally {
       workload.stop();
