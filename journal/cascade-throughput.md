@@ -1,6 +1,6 @@
 # What a cascaded row costs, and who waits for it
 
-All timings here are single runs on 12 vCPUs of a machine that other jobs loaded heavily (load average 35 to 75 on 32
+The timings before "The roofline" are single runs on 12 vCPUs of a machine that other jobs loaded heavily (load average 35 to 75 on 32
 vCPUs), three nodes, 256 partitions. They show directions, not sizes: PostgreSQL took 12.7 s for the same tree under
 those conditions. The alternating runs on a quiet machine are in `docs/performance.md`.
 
@@ -48,7 +48,62 @@ instead of 13.9 s. The machine was also less loaded in that run (its steady-stat
 - Trusting `multiGetAsList`: it returns a list of values, with no status for each key. A failed read taken for an absent
   row would skip a step and leave an orphan, so each absent key is confirmed by a get.
 
+## The roofline
+
+Unit costs are from `storage.md` and the profiles: a get in a sorted multi-get 2 µs, a seek 8 µs, a memtable delete in a
+sorted batch 1 µs and a put 2 µs, an entry of a long scan 0.7 µs, a log entry with its messages about 40 µs. Writes count
+three times.
+
+| Work | 1,000,000 direct children | Tree of 500,000 |
+|---|--:|--:|
+| Entries scanned | 1,000,000: 0.7 s | In the seeks |
+| Seeks, one per child range | None | 241,000: 1.9 s |
+| Rows read, one per step | 1,000,000: 2.0 s | 860,000, of which 360,000 for SET NULL: 1.7 s |
+| Rows deleted | 1,000,000: 3.0 s | 500,000: 1.5 s |
+| Entries deleted | 31 ranges | 860,000: 2.6 s |
+| Rows rewritten by SET NULL | None | Up to 360,000: 2.2 s |
+| Log entries, at 256 of cost each | 3,900: 0.2 s | 5,000, and 3,400 for cleanup: 0.3 s |
+| CPU; per descendant | 5.9 s; 5.9 µs | 10.2 s; 20 µs |
+| On 12 cores | 0.5 s, but the scan alone takes 0.7 s | 0.85 s |
+
+PostgreSQL deletes the direct children in 0.5 s on one core: it marks heap tuples, and leaves the indexes and the space to
+vacuum. Three replicas that each write a deletion per row cannot halve that on 12 cores.
+
+## Second pass
+
+"Local" figures are single runs with 9 loops on 9 vCPUs of a machine at load average 50 to 80, on a fresh JVM. They show
+directions only, and the changes of one row were not timed separately. "Quiet" is 12 cores of an idle machine, also single runs.
+
+| Change | Evidence |
+|---|---|
+| Before | Local: tree 9.1 s, direct 3.8 s. Profile of the tree: JIT compiler 27%, RocksDB writes 12%, collector 10%, gets 6% |
+| Steps packed in one array; the receiver merges senders and sorts; a leaf window eight times larger; first entries passed to the driver; a repeated step attaches to its tombstone without a lock or read | Local: tree 6.4 s (3.6 s the second time in that JVM), direct 3.0 s. The driver's second seek left the profile |
+| Before-images stay encoded until a read needs them | Local: the collector fell from 11% of the direct profile to 2%, and the history's tree map left it |
+| A worker thread reads a long range ahead (timed with the previous row) | Local: direct 2.5 s. The root's loop had spent about 1 s in the scan, besides its share of the steps |
+| The linger follows the cascade's age instead of a fixed 50 ms; a row's delete and SET NULL in one batch no longer cost a 20 ms retry; 1,024 steps in replication instead of 256; cleanup shares log entries | Quiet, mix at 40,000 requests/s: `delete_workspace` p99 27 ms (all requests 10 ms). It had been 50 to 100 ms (others below 35 ms), but other parts changed too |
+| The pause follows the loop's turn length instead of a fixed factor of 6 | Quiet, at 20,000 requests/s: direct 1.3 to 1.8 s with p99 20 to 46 ms, against 1.2 s idle. It had been 6.7 s |
+| Batches bounded by cost instead of count; deepest steps first; a backlog is paced from its start | Aimed at the tree's p99 of 104 to 154 ms (quiet). Local runs could not separate it from noise; the result is in `docs/performance.md` |
+
+### What did not help
+
+- **Postponing SET NULL.** A workspace's users are deleted first, so most comments are rewritten and then deleted. I made a large
+  range wait for its siblings if it might null rows that they delete (commit 90ed5d0), and expected 20%. Quiet, idle: 1.6 to
+  2.1 s with it, 1.7 to 1.8 s without. Under traffic: 4.4 s with it, 3.5 s without. Each saved put became a stale entry, which
+  is replicated, sent and deleted out of order, and the phases ran in series. Removed.
+- **A window four times larger:** tree 1.6 and 1.8 s, direct 1.17 s against 1.28 s. Not worth the memory.
+- **Other turn limits.** With 1 ms and 512 steps in replication, the tree took 4.3 s with p99 154 ms; with 8 ms and 2,048, 3.3 s with
+  p99 502 ms. So the tail was not the cascade's share of the loop. A local log of the collector showed pauses of 20 to 40 ms four
+  times a second during the tree.
+- **Back-off after an outage** was my suspect for cascades that took over a minute in a fault run. There is none: steps are sent
+  again after 20 ms. `LargeCascadeTest` takes a majority away for 70 s, and the cascade must end within 3 s of its return.
+
+### Small nodes
+
+On three 512 MB nodes of the loaded machine, 1,000,000 direct children took 5.9 s and a chain of 10,000 rows 32.5 s, with at
+most 430 MB resident. A chain takes one replication round per row: 17 s on less loaded cores.
+
 ## Not tried
 
-Passing the entries that the emptiness check has already read to the driver, which saves a seek per inner row; and
-running a co-located subtree inside one partition's log entries, for the tenant layout.
+- Running a co-located subtree inside one log entry, for the tenant layout. It saves rounds, but no storage operation.
+- Sending a row's steps once leadership is confirmed, before its deletion is durable. It saves one sync per inner level.
+- Splitting the scan of one range among the followers. One thread's scan bounds a direct delete on any number of nodes.

@@ -12,12 +12,12 @@ import io.kindb.runtime.HybridClock;
  */
 final class StepPacer {
   /** Evaluating a step is about a quarter of the work that it causes here and on the followers. */
-  private static final double MAX_PAUSE_FACTOR = 5;
+  private static final double MAX_PAUSE_FACTOR = 8;
 
-  /** An older cascade yields less, so that it can still complete within about 5 s. */
-  private static final long LATE_AGE_MILLIS = 3_000;
+  /** An older cascade has missed its goal, and yields less. */
+  private static final long LATE_AGE_MILLIS = 5_000;
 
-  private static final double MAX_LATE_PAUSE_FACTOR = 2;
+  private static final double MAX_LATE_PAUSE_FACTOR = 4;
 
   private static final double PAUSE_FACTOR_INCREASE = 0.5;
   private static final double PAUSE_FACTOR_DECREASE = 0.1;
