@@ -28,11 +28,62 @@ makes four partition calls, half of them to fetch the rows of a child list, one 
 The cache is outside the heap because its entries live long enough to be promoted and then die, which is the worst
 case for the collector. It needs no lock, since a partition's keys belong to one loop.
 
+Later changes are in [the read path](read-path.md), [the write path](write-path.md), [storage](storage.md),
+[the transport](transport.md) and [the log](wal-group-commit.md).
+
+## The roofline
+
+System calls and packets were counted with `perf stat` and `/proc/net/snmp` in a network namespace, on a saturated cluster of three
+nodes with three loops (commit 13f0d6f, 34,000 requests/s on a loaded machine). The floors and the other counts are derived from
+the mix, and the costs are profile shares applied to 140 µs.
+
+| For each request, all nodes | Floor | Now | Cost now, µs |
+|---|--:|--:|--:|
+| Sends and receives to the client | 1 + 1 | 1 + 1 | 18, of which 8 wake the client's thread |
+| Sends and receives between nodes | Near 0, when batched | 0.44 + 0.30 | 5 |
+| Polls, wake-ups and other system calls | Near 0 | 0.66 | 5 |
+| Syncs of the log | Near 0 | 0.066 | 6 |
+| All system calls; TCP segments, with the client's | 2; 2 | 3.5; 2.9 | 34 in all |
+| Log entries, each on three replicas | 0.31 | About 0.6 | 7 for Raft and the log |
+| RocksDB writes, each on three replicas | About 0.7 | The same | 8, with flushes |
+| RocksDB reads that miss our own cache | 0 if all data is hot | Not counted | 12 |
+| SQL, routing, locks, versions and codecs | | | About 70 |
+| The compiler and the collector | | | About 9 |
+
+The target of 75 µs leaves 57 after the client's socket, which PostgreSQL pays too. No item of the 70 µs exceeds 2% of the
+profile. A C program that chased pointers on the loaded machine took 160 to 240 ns for each load, so they are on the order of 350
+cache misses. My first estimate had counted instructions, and I had not expected the kernel to cost 45% of the target.
+
+## Settings that made no difference
+
+Single runs on a quiet machine: three nodes with `--loops 4 --memory 8G` on 12 virtual CPUs, 923,686 rows, 1,024 connections, and more
+load offered than served, for 7 s after 18 s. Differences of 5% are within the noise.
+
+| Commit | Setting | Requests/s | CPU, µs |
+|---|---|--:|--:|
+| dc53213 | G1, the default | 67,900 | 168 |
+| | The parallel collector, with a young generation of 1 GB | 70,200 | 160 |
+| | Three loops | 65,200 | 147 |
+| f2ff153 | G1 | 70,500 | 159 |
+| | ZGC | 73,300 | 155 |
+| | A young generation of 48 MB, to stay in the cache | 69,100 | 161 |
+| | Less inlining and no loop optimizations, for smaller code | 67,000 | 164 |
+| | Each loop pinned to one CPU | 61,600 | 178 |
+| | 48 partitions instead of 256 | 77,200 | 142 |
+
+I had expected G1's barriers and thread migration to matter. Pinning made it worse, probably because a loop could no longer avoid a
+compiler thread. G1 stays: ZGC has no compressed pointers, which the memory budgets assume.
+
+## Why p99 rises before saturation
+
+At 40,000 requests/s on dc53213, reads had a p99 of 14 ms, which is about one young collection: each node paused for 5 to 15 ms every
+one or two seconds, and every request needs several nodes. Workspace deletes had a p99 of 50 to 100 ms, and decided the sustained rate;
+after the changes to the cascade it was 27 ms. The compiler used 16 to 18 s of CPU on each node in the first minute, so a trial in that
+time starts with a backlog. A comparison of p99 under G1 and ZGC near saturation was spoiled by other load on the host, and is still open.
+
 ## What is left
 
-No single item is above 10%, so the next factor of two needs fewer steps per request, not faster ones:
-
-1. Fetch a list's rows with one call per node, not per partition, and confirm leadership more cheaply: done in [the read path](read-path.md).
-2. Commit an insert as "register at the parents, then commit at the row": three log entries instead of six. A step that
-   finds no row would have to fence the pending insert, which needs the transaction id in the entry.
-3. Avoid the hand-off between loops that three calls in four make, at about 30 µs a wake-up on this machine.
+1. Fewer cache misses in the 70 µs of Java code: flat per-partition objects, and fewer promise steps for each statement.
+2. Commit an insert as "register at the parents, then commit at the row". A step that finds no row would have to fence the
+   pending insert, which needs the transaction id in the entry.
+3. A start from a JVM training profile, which would shorten the warm-up.

@@ -44,7 +44,7 @@ not kept. A run of 7 minutes on 3442e38 had no violation and a clean `kindb chec
 ## 100,800 seeds
 
 On 3442e38, 99 failed. On 4f7ec07, 29 failed: 27 were not linearizable, and in 5292554 and 5472169 a statement had no answer
-for 120 s. That sweep covered 5.4 million simulated seconds, 102 million operations, 1.4 million moves, 2.4 million cascade
+for 120 s ([since fixed](raft-quiescence.md#a-finished-move-that-was-undone)). That sweep covered 5.4 million simulated seconds, 102 million operations, 1.4 million moves, 2.4 million cascade
 steps during a move, 12.8 million fence refusals and 430,000 commit recoveries. Thirteen failures were read; the causes are
 inferred from their histories and the code.
 

@@ -37,4 +37,22 @@ mode on a shared 32-core virtual machine; the read rows cover all six runs.
   so the first such key writes a marker that switches the store to unfiltered scans. The filter and the reuse
   together save about a quarter of a descending scan, less than I expected; the tree here had few levels.
 
+## One batch for each group, held back
+
+With one batch for each turn, memtable inserts took 8.3% of the mix, and half of that was one function: the skip list's search,
+which missed the cache at each of its lower levels. A turn's few keys belong to different groups, so they share no path.
+
+Two thirds of all writes are applied by followers, which never read. A session now keeps a batch for each group until it has 64 KiB,
+the session holds 4 MiB, a read may depend on it, or a checkpoint saves the group. A group's keys are adjacent, so a batch shares its
+misses without being sorted. In local profiles the share fell to 1.8%, and to 3.5% in a window that contained a checkpoint.
+
+The order between groups is no longer the order of the writes. Only a checkpoint image depended on it, and it now submits its
+group first. The simulated store holds batches back in the same way.
+
+| Not built | Why not |
+|---|---|
+| Cancelling short-lived keys before they reach RocksDB | Prepared writes, outcomes and tombstones are only in memory and in the log, so few such keys exist |
+| A hash memtable | It excludes concurrent inserts, and each snapshot scan would sort it |
+| The lowest CPU priority for flushes | On a busy machine they would starve, and a write stall blocks an event loop |
+
 The simulated store and RocksDB pass one contract test, which compares random operations with a sorted map.

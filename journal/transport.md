@@ -38,6 +38,23 @@ loops than processors.
 
 ## Derived codecs
 
-`RecordCodec` composes method handles. Encoding and decoding a message with two nested records took 85 ns,
-against 85 to 88 ns for a handwritten codec. The derived one needed two passes of five million
-messages to get there (240 ns, then 111 ns, against 141 ns and 87 ns). So no message has a handwritten codec for speed.
+The first `RecordCodec` composed method handles. In a microbenchmark it matched a handwritten codec (85 ns against 85 to 88 ns for
+a message with two nested records), which misled me. In the whole mix, codecs took 7.6% of the profile: all lists and sealed types
+went through the same three call sites, which saw dozens of targets, and each handle cost two indirect calls and their cache misses.
+
+It now generates one class for each record and sealed interface, with the JDK's class-file API. Lists and nullable components are
+inline, and nested codecs are constants. The formats are unchanged. In local profiles of the mix the share fell to about 3.5%.
+
+## Pausing between turns: not adopted
+
+Below saturation a loop's turns are tiny, so a request pays for several polls, packets and wake-ups by itself. I let each loop sleep
+outside `epoll` until 400 µs had passed since its last poll, which also spares the senders their wake-ups. Single runs on a quiet
+machine, with the method of `mix-cpu.md`:
+
+| | No pause | 400 µs |
+|---|--:|--:|
+| Saturated: requests/s, µs of CPU each | 67,900, 168 | 69,400, 161 |
+| At 40,000 requests/s: µs of CPU each | 249 | 208 |
+| At 40,000 requests/s: median and p99 of a read, ms | 1.8, 14.2 | 3.4, 12.4 |
+
+It saves a sixth of the CPU when CPU is not scarce, and doubles the median. At saturation the turns are long without it.

@@ -47,3 +47,16 @@ reference, fragments cut from the payload) did not stop the election. The
 profile showed the cause: the entry itself triggered a checkpoint, which copied the still uncommitted
 entry into the group's image several times, on the event loop. The checkpoint now waits for such an
 entry, and the command commits in 3.2 to 3.6 s.
+
+## Commit notices
+
+Each entry used to be followed by a notice to each follower, so an entry was six messages, and a follower visited the group's
+objects twice. With 256 groups under load, a group's next append follows within milliseconds and carries the commit index anyway.
+A notice is now sent only after a tick without an append, which leaves four messages. Followers apply up to 100 ms later; nothing
+reads from them. Raft and its host fell from about 7% of a local profile to 5%, together with changes to read confirmation.
+
+## Checkpoints
+
+A checkpoint flushes the memtable, so its limit of 64 MiB of log was also the size of every new file. It now grows with the node's
+memory, to 256 MiB. All replicas log the same bytes and so flushed in the same second, which takes a quarter of the cores when three
+nodes share twelve. Each checkpoint now starts at a random point between half of its limit and the limit.
