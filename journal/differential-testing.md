@@ -67,3 +67,13 @@ The other three were combinations of documented differences that the rules teste
 ON UPDATE CASCADE causes, hidden behind that same key's 23503; SET NULL in a NOT NULL column, hidden behind another key's
 23503; and an upsert whose later tuple frees a UNIQUE value. Each new experiment still requires PostgreSQL to produce
 KinDB's outcome, or to show the removed row's reference.
+
+### Review of the new rules
+
+The three changes were read again, separately, for defects that they could excuse.
+
+| Change | Verdict |
+|---|---|
+| Deferring, not only dropping, the constraint that PostgreSQL reports | As strict. Both systems must refuse the statement, and PostgreSQL must raise KinDB's SQLSTATE with every constraint still in place |
+| A RESTRICT or NOT NULL refusal behind another violation | As strict. Both must refuse it, so no rows differ, and the reference to a removed row must exist. Dropping a foreign key only removes fewer rows |
+| Reordering the tuples of an INSERT | Too loose. Unlike the order of stored rows, that of VALUES is defined. With DO NOTHING, keeping the second of two equal keys would have been excused whenever the first violated another UNIQUE key. Only an update can free a value, so the rule now requires DO UPDATE |

@@ -1,7 +1,6 @@
 package io.kindb.bench;
 
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 
 /** The {@code kindb bench} command group. */
 @Command(
@@ -16,10 +15,4 @@ import picocli.CommandLine.Option;
       HistoryCommand.class,
       DifferentialCommand.class
     })
-public final class BenchCommand {
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean helpRequested;
-}
+public final class BenchCommand {}

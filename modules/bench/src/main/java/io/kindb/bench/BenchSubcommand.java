@@ -37,12 +37,6 @@ abstract class BenchSubcommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the result as one JSON object.")
   boolean json;
 
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean helpRequested;
-
   abstract Result runWorkload(Database database) throws SQLException, InterruptedException;
 
   @Override

@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import io.kindb.cli.client.CommandException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -3,6 +3,7 @@ package io.kindb.cli;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kindb.cli.client.CommandException;
 import io.kindb.cli.cluster.ClusterDefinition;
 import io.kindb.cli.cluster.LocalCluster;
 import io.kindb.cli.cluster.LocalNode;
@@ -30,12 +31,6 @@ import picocli.CommandLine.Option;
       ClusterCommand.Stop.class
     })
 final class ClusterCommand {
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean helpRequested;
-
   @SuppressWarnings("NullAway.Init")
   abstract static class DirectoryCommand extends Subcommand {
     @Option(

@@ -1,5 +1,7 @@
 package io.kindb.cli;
 
+import io.kindb.cli.client.AdminClient;
+import io.kindb.cli.client.CommandException;
 import io.kindb.control.AdminRequest;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import io.kindb.cli.client.CommandException;
 import io.kindb.cli.demo.Demo;
 import io.kindb.runtime.NodeAddress;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package io.kindb.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.cli.backup.Dump;
+import io.kindb.cli.client.CommandException;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

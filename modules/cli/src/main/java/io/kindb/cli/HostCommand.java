@@ -1,5 +1,8 @@
 package io.kindb.cli;
 
+import io.kindb.cli.client.AdminClient;
+import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.SqlConnections;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.server.process.Secret;
 import java.sql.Connection;

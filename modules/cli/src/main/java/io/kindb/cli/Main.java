@@ -1,6 +1,7 @@
 package io.kindb.cli;
 
 import io.kindb.bench.BenchCommand;
+import io.kindb.cli.client.CommandException;
 import io.kindb.simulator.SimulatorCommand;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
@@ -31,6 +32,7 @@ public final class Main {
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
+      scope = CommandLine.ScopeType.INHERIT,
       description = "Show this help.")
   boolean helpRequested;
 

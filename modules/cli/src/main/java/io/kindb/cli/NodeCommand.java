@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import io.kindb.cli.client.CommandException;
 import io.kindb.control.ControlOptions;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.server.process.NodeProcess;

@@ -1,6 +1,7 @@
 package io.kindb.cli;
 
 import io.kindb.cli.backup.Restore;
+import io.kindb.cli.client.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;

@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import io.kindb.cli.client.AdminClient;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.ClusterSettings;

@@ -8,18 +8,11 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** The help option, output and argument checks that the commands share. */
+/** The output and argument checks that the commands share. */
 abstract class Subcommand implements Callable<Integer> {
   @Spec @Nullable CommandSpec spec;
-
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean helpRequested;
 
   abstract void execute() throws InterruptedException;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kindb.cli.client.SqlConnections;
 import io.kindb.cli.cluster.LocalCluster;
 import io.kindb.cli.cluster.LocalNode;
 import io.kindb.runtime.NodeAddress;

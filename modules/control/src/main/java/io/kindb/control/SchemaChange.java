@@ -21,8 +21,4 @@ import java.util.List;
  *
  * @param truncatedTableIds the tables to empty, including all tables that reference them
  */
-public record SchemaChange(Catalog target, List<Integer> truncatedTableIds) {
-  public static SchemaChange of(Catalog target) {
-    return new SchemaChange(target, List.of());
-  }
-}
+public record SchemaChange(Catalog target, List<Integer> truncatedTableIds) {}

@@ -34,11 +34,6 @@ public final class Bytes {
     LONG.set(bytes, offset, value);
   }
 
-  public static boolean startsWith(byte[] bytes, byte[] prefix) {
-    return bytes.length >= prefix.length
-        && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
-  }
-
   /** Returns the smallest array that is greater than {@code key}. */
   public static byte[] computeSuccessor(byte[] key) {
     return Arrays.copyOf(key, key.length + 1);

@@ -123,8 +123,8 @@ public final class Node implements AutoCloseable {
     return partitionHosts.get(loop.getIndex());
   }
 
-  public NodeMonitor createMonitor() {
-    return new NodeMonitor(control, gateways, partitionHosts);
+  public StatusCollector createStatusCollector() {
+    return new StatusCollector(control, gateways, partitionHosts);
   }
 
   /** Passes every leadership to another node, so that a shutdown causes no election. On loop 0. */

@@ -11,10 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs a range of seeds on all cores, or replays one. */
-@Command(
-    name = "simulate",
-    description = "Runs seeded whole-cluster simulations.",
-    mixinStandardHelpOptions = true)
+@Command(name = "simulate", description = "Runs seeded whole-cluster simulations.")
 public final class SimulatorCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
   private long firstSeed = 1;

@@ -87,6 +87,7 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
   private boolean isKeyFreedByLaterTuple() throws SQLException {
     if (!(difference.statement()
             instanceof TestStatement.Insert(String target, List<String> tuples, String clauses))
+        || !clauses.contains("DO UPDATE")
         || !difference.reference().getStatus().equals(FailureKind.UNIQUE_VIOLATION)
         || difference.subject().hasFailed()) {
       return false;

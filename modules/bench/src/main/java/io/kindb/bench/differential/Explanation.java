@@ -11,8 +11,8 @@ public enum Explanation {
 
   /**
    * PostgreSQL gives exactly the subject's response and rows when the same rows are stored in
-   * another order and the same foreign keys are created in another order. An INSERT that it refuses
-   * with 23505 may also list its tuples in another order.
+   * another order and the same foreign keys are created in another order. An INSERT with DO UPDATE
+   * that it refuses with 23505 may also list its tuples in another order.
    */
   ROW_OR_TRIGGER_ORDER,
 

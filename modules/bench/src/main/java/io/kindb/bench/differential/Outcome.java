@@ -8,7 +8,7 @@ import org.postgresql.util.ServerErrorMessage;
 
 /** The response to one statement. */
 sealed interface Outcome {
-  /** Returns whether a client would see the same thing, apart from the wording of an error. */
+  /** Returns whether a client would see the same result, apart from the wording of an error. */
   default boolean matchesOutcome(Outcome other) {
     if (this instanceof Failure failure && other instanceof Failure otherFailure) {
       return failure.sqlState().equals(otherFailure.sqlState());

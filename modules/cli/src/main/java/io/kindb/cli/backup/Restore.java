@@ -1,6 +1,6 @@
 package io.kindb.cli.backup;
 
-import io.kindb.cli.CommandException;
+import io.kindb.cli.client.CommandException;
 import java.io.IOException;
 import java.io.Reader;
 import java.sql.Connection;

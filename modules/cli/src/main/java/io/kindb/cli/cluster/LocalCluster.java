@@ -2,8 +2,8 @@ package io.kindb.cli.cluster;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import io.kindb.cli.AdminClient;
-import io.kindb.cli.CommandException;
+import io.kindb.cli.client.AdminClient;
+import io.kindb.cli.client.CommandException;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.ClusterSettings;
 import io.kindb.runtime.NodeAddress;

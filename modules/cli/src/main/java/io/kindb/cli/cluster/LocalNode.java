@@ -1,7 +1,7 @@
 package io.kindb.cli.cluster;
 
-import io.kindb.cli.CommandException;
-import io.kindb.cli.SqlConnections;
+import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.SqlConnections;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.server.process.NodeProcess;
 import io.kindb.server.process.ResourceBudget;

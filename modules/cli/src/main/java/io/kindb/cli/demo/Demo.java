@@ -12,7 +12,7 @@ import io.kindb.bench.mix.Verification;
 import io.kindb.bench.schema.Dataset;
 import io.kindb.bench.schema.Layout;
 import io.kindb.bench.schema.Share;
-import io.kindb.cli.CommandException;
+import io.kindb.cli.client.CommandException;
 import io.kindb.cli.cluster.LocalCluster;
 import io.kindb.runtime.NodeAddress;
 import java.io.IOException;

@@ -57,15 +57,16 @@ class RebalancingTest {
   @ParameterizedTest
   @EnumSource(MoveStage.class)
   void crashOfTheSourceTargetOrMetadataLeaderLosesNothing(MoveStage stage) {
-    for (int victim = 0; victim < 3; victim++) {
-      TestCluster cluster = createLoadedCluster(3L * stage.ordinal() + victim, 3, 4);
+    for (int failedNodeIndex = 0; failedNodeIndex < 3; failedNodeIndex++) {
+      TestCluster cluster = createLoadedCluster(3L * stage.ordinal() + failedNodeIndex, 3, 4);
       var workload = new Workload(cluster, PARENT_COUNT, CHILD_COUNT);
       TestNode target = cluster.addNode();
       cluster.simulation.runUntil(() -> findMovingPartition(cluster, target) != 0);
       int partitionId = findMovingPartition(cluster, target);
       TestNode source = cluster.findLeader(partitionId);
       TestNode crashed =
-          List.of(source, target, cluster.findLeader(Replica.METADATA_GROUP_ID)).get(victim);
+          List.of(source, target, cluster.findLeader(Replica.METADATA_GROUP_ID))
+              .get(failedNodeIndex);
       cluster.simulation.runUntil(
           () ->
               hasReachedStage(

@@ -109,7 +109,7 @@ final class WriteAttempt {
   }
 
   /**
-   * Returns up to {@code maxCount} of the existing rows that the attempt read and wanted to write.
+   * Returns up to {@code maxCount} of the existing rows that the attempt read and planned to write.
    */
   List<IntentSet.Target> listReplacedRows(int maxCount) {
     return checker == null

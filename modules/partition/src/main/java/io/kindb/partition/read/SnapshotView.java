@@ -92,10 +92,6 @@ public final class SnapshotView {
         observedClock);
   }
 
-  public long getTimestamp() {
-    return timestamp;
-  }
-
   /** Returns whether the read touched a relation whose state at the timestamp is lost. */
   public boolean isIncomplete() {
     return incomplete;

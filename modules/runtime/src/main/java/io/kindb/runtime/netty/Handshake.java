@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The three frames that open a connection. Each side proves that it has the cluster secret with an
  * HMAC over both nonces, the {@link Hello} and the channel binding of {@link PeerTls}. The
- * connecting side proves it first, so a stranger who connects obtains nothing to test guesses
+ * connecting side proves it first, so an unauthenticated peer obtains nothing to test guesses
  * against. The challenge is never encrypted, and says whether TLS starts after it.
  */
 final class Handshake {

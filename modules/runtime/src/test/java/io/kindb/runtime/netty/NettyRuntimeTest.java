@@ -167,21 +167,9 @@ class NettyRuntimeTest {
 
   private <R> CompletableFuture<R> call(
       int loopIndex, Service<byte[], R> service, int nodeId, int shard, byte[] request) {
-    var result = new CompletableFuture<R>();
     EventLoop loop = caller.getEventLoop(loopIndex);
-    loop.execute(
-        () ->
-            loop.getMessenger()
-                .call(service, nodeId, shard, request, 50_000)
-                .onComplete(
-                    (value, failure) -> {
-                      if (failure == null) {
-                        result.complete(value);
-                      } else {
-                        result.completeExceptionally(failure);
-                      }
-                    }));
-    return result;
+    return LoopFutures.startOperation(
+        loop, () -> loop.getMessenger().call(service, nodeId, shard, request, 50_000));
   }
 
   private NettyRuntime startPeer(int nodeId, int loopCount, String secret) throws IOException {

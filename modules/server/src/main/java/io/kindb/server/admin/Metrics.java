@@ -3,7 +3,7 @@ package io.kindb.server.admin;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.server.ClusterState;
-import io.kindb.server.NodeMonitor.LoopStatistics;
+import io.kindb.server.StatusCollector.LoopStatistics;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;

@@ -5,8 +5,9 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.netty.LoopFutures;
 import io.kindb.server.ClusterState;
-import io.kindb.server.NodeMonitor;
+import io.kindb.server.StatusCollector;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Blocking access to a {@link NodeMonitor}. An empty result means no answer in time. Thread-safe.
+ * Blocking access to a {@link StatusCollector}. An empty result means no answer in time.
+ * Thread-safe.
  */
 public final class StatusSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatusSource.class);
@@ -32,7 +34,7 @@ public final class StatusSource {
   private static final Duration CACHE_LIFETIME = Duration.ofSeconds(1);
 
   private final NodeRuntime runtime;
-  private final NodeMonitor monitor;
+  private final StatusCollector collector;
   private final BooleanSupplier readiness;
   private final IntSupplier connectionCounter;
   private final CachedQuery<ClusterState> clusterState;
@@ -40,15 +42,15 @@ public final class StatusSource {
 
   public StatusSource(
       NodeRuntime runtime,
-      NodeMonitor monitor,
+      StatusCollector collector,
       BooleanSupplier readiness,
       IntSupplier connectionCounter) {
     this.runtime = runtime;
-    this.monitor = monitor;
+    this.collector = collector;
     this.readiness = readiness;
     this.connectionCounter = connectionCounter;
-    clusterState = new CachedQuery<>(monitor::collectClusterState);
-    cascades = new CachedQuery<>(monitor::listCascades);
+    clusterState = new CachedQuery<>(collector::collectClusterState);
+    cascades = new CachedQuery<>(collector::listCascades);
   }
 
   boolean isReady() {
@@ -67,8 +69,8 @@ public final class StatusSource {
     return queryAllLoops(_ -> Unit.VALUE).isPresent();
   }
 
-  Optional<List<NodeMonitor.LoopStatistics>> collectStatistics() {
-    return queryAllLoops(monitor::collectStatistics);
+  Optional<List<StatusCollector.LoopStatistics>> collectStatistics() {
+    return queryAllLoops(collector::collectStatistics);
   }
 
   Optional<ClusterState> collectClusterState() {
@@ -82,28 +84,11 @@ public final class StatusSource {
   private <T> Optional<List<T>> queryAllLoops(Function<EventLoop, T> query) {
     List<CompletableFuture<T>> results =
         runtime.getEventLoops().stream()
-            .map(loop -> startQuery(loop, _ -> Promise.of(query.apply(loop))))
+            .map(loop -> LoopFutures.startOperation(loop, () -> Promise.of(query.apply(loop))))
             .toList();
     return awaitResult(
         CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
             .thenApply(_ -> results.stream().map(CompletableFuture::join).toList()));
-  }
-
-  private static <T> CompletableFuture<T> startQuery(
-      EventLoop loop, Function<EventLoop, Promise<T>> query) {
-    var result = new CompletableFuture<T>();
-    loop.execute(
-        () ->
-            Promise.start(() -> query.apply(loop))
-                .onComplete(
-                    (value, failure) -> {
-                      if (failure == null) {
-                        result.complete(value);
-                      } else {
-                        result.completeExceptionally(failure);
-                      }
-                    }));
-    return result;
   }
 
   private static <T> Optional<T> awaitResult(CompletableFuture<T> result) {
@@ -135,7 +120,8 @@ public final class StatusSource {
       if (result == null
           || (result.isDone() && System.nanoTime() - startNanos > CACHE_LIFETIME.toNanos())) {
         startNanos = System.nanoTime();
-        result = startQuery(runtime.getEventLoop(0), query);
+        EventLoop loop = runtime.getEventLoop(0);
+        result = LoopFutures.startOperation(loop, () -> query.apply(loop));
       }
       return result;
     }

@@ -6,7 +6,7 @@ import io.kindb.pgwire.PgServer;
 import io.kindb.pgwire.PgServerOptions;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.Unit;
+import io.kindb.runtime.netty.LoopFutures;
 import io.kindb.runtime.netty.NettyRuntime;
 import io.kindb.runtime.netty.PeerSecurity;
 import io.kindb.runtime.netty.RuntimeOptions;
@@ -107,9 +107,7 @@ final class Server implements AutoCloseable {
     if (sqlServer != null) {
       sqlServer.drain(DRAIN_TIMEOUT_MILLIS);
     }
-    var handedOver = new CompletableFuture<Unit>();
-    runtime.getEventLoop(0).execute(() -> node.handOverLeaderships().onValue(handedOver::complete));
-    handedOver.join();
+    LoopFutures.startOperation(runtime.getEventLoop(0), node::handOverLeaderships).join();
   }
 
   @Override
@@ -156,7 +154,7 @@ final class Server implements AutoCloseable {
     var source =
         new StatusSource(
             runtime,
-            node.createMonitor(),
+            node.createStatusCollector(),
             () -> acceptingSessions && !draining,
             clients::getConnectionCount);
     adminServer =

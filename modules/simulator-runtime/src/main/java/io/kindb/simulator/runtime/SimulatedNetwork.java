@@ -31,10 +31,6 @@ public final class SimulatedNetwork {
     getBlockedDestinations(source).set(destination.getIndex());
   }
 
-  public void unblock(SimulatedNode source, SimulatedNode destination) {
-    getBlockedDestinations(source).clear(destination.getIndex());
-  }
-
   /** Blocks both directions between the nodes of {@code side} and all other current nodes. */
   public void partition(Collection<SimulatedNode> side) {
     for (SimulatedNode other : simulation.getNodes()) {

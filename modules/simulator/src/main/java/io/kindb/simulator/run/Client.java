@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** A client that does one thing at a time, and moves to another node when its node fails. */
+/** A client that sends one request at a time, and moves to another node when its node fails. */
 final class Client {
   private static final List<String> CASCADE_WAITS = List.of("0", "100ms", "5s");
   private static final long RETRY_DELAY_MILLIS = 100;

@@ -1,169 +1,42 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
 import io.kindb.integrity.StatementSettings;
-import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.sql.ast.DdlStatement;
-import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
-import io.kindb.sql.execution.SessionEvaluation;
-import io.kindb.sql.execution.SessionLocks;
+import java.time.ZoneId;
 import java.util.List;
-import java.util.ListIterator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the protocol's operations to statements and transaction boundaries. */
 final class ClientSession implements Session {
-  private static final @Nullable Object[] NO_PARAMETERS = {};
-  private static final int STATEMENTS_PER_TURN = 64;
-
   private final SqlEngine engine;
   private final SessionState state;
   private final TransactionBlock block;
   private final NamedObjects objects = new NamedObjects();
-  private final SessionCommands commands;
   private final InsertGroup insertGroup;
+  private final StatementDispatcher dispatcher;
+  private final StatementTimer timer;
 
   /** That of the operation in progress, or null between operations. */
   private @Nullable Interruption runningInterruption;
-
-  private EventLoop.@Nullable Timer timeoutTimer;
 
   ClientSession(SqlEngine engine, SessionState state) {
     this.engine = engine;
     this.state = state;
     block = state.getBlock();
-    commands = new SessionCommands(state, objects);
     insertGroup = new InsertGroup(engine.getServices(), state);
+    dispatcher = new StatementDispatcher(engine, state, objects, insertGroup);
+    timer = new StatementTimer(engine.getServices().loop(), state.getSettings());
   }
 
   @Override
   public Promise<Unit> executeQuery(String sql) {
     var interruption = new Interruption();
-    return runOperation(interruption, () -> executeStatements(sql, interruption));
-  }
-
-  private Promise<Unit> executeStatements(String sql, Interruption interruption) {
-    StatementTemplate template = StatementTemplate.extractTemplate(sql);
-    CachedStatement shared = template == null ? null : engine.getCache().findTemplate(template);
-    if (template != null && shared != null) {
-      var resolver = new TemplateResolver(sql, template, shared, engine.getCache(), state);
-      return executeSimple(shared.getStatement(), resolver, interruption, true);
-    }
-    return engine
-        .getCache()
-        .loadStatements(sql, null)
-        .then(statements -> executeInTurn(statements, interruption));
-  }
-
-  private Promise<Unit> executeInTurn(List<CachedStatement> statements, Interruption interruption) {
-    if (statements.isEmpty()) {
-      state.getClient().completeEmptyQuery();
-      return Promise.done();
-    }
-    ListIterator<CachedStatement> remaining = statements.listIterator();
-    return Promise.repeatWhile(
-        () -> {
-          if (statements.size() > 1) {
-            block.beginImplicit();
-            restartTimeout(interruption);
-          }
-          CachedStatement cached = remaining.next();
-          PlanRun.PlanResolver resolver =
-              schema -> new PlanRun.ResolvedPlan(cached.getPlan(schema), NO_PARAMETERS);
-          return executeSimple(cached.getStatement(), resolver, interruption, !remaining.hasNext())
-              .then(
-                  _ ->
-                      remaining.nextIndex() % STATEMENTS_PER_TURN == 0
-                          ? yieldLoop()
-                          : Promise.done())
-              .map(_ -> remaining.hasNext());
-        });
-  }
-
-  /** Lets other sessions run, and waits until the client has read enough of the results. */
-  private Promise<Unit> yieldLoop() {
-    var nextTurn = new Promise<Unit>();
-    engine.getServices().loop().executeNextTurn(() -> nextTurn.complete(Unit.VALUE));
-    return nextTurn.then(
-        _ -> state.isClosed() ? Promise.done() : state.getClient().awaitWritable());
-  }
-
-  /** The last statement of a query is reported as complete only after the commit. */
-  private Promise<Unit> executeSimple(
-      Statement statement, PlanRun.PlanResolver resolver, Interruption interruption, boolean last) {
-    return startStatement(statement, resolver, interruption)
-        .then(
-            sender ->
-                sender
-                    .sendRows(0)
-                    .then(_ -> last ? commitImplicit(interruption) : Promise.done())
-                    .map(
-                        unit -> {
-                          sender.completeCommand();
-                          return unit;
-                        }));
-  }
-
-  private Promise<ResultSender> startStatement(
-      Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
-    checkAllowed(statement);
-    SessionLocks locks = state.getAdvisoryLocks();
-    return locks.isEmpty() || statement instanceof SessionStatement.Rollback
-        ? dispatchStatement(statement, resolver, interruption)
-        : locks.confirmLocks().then(_ -> dispatchStatement(statement, resolver, interruption));
-  }
-
-  private Promise<ResultSender> dispatchStatement(
-      Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
-    interruption.getCancellation().throwIfCancelled();
-    Promise<StatementResult> result =
-        switch (statement) {
-          case SessionStatement command ->
-              commands.execute(command, interruption.getCancellation());
-          case DdlStatement ddl -> executeDdl(ddl, interruption);
-          default -> {
-            Promise<StatementResult> earlierResult = insertGroup.pollResult();
-            yield earlierResult != null
-                ? earlierResult
-                : new PlanRun(engine.getServices(), state, interruption, resolver).start();
-          }
-        };
-    return result.map(started -> new ResultSender(state, started));
-  }
-
-  private Promise<StatementResult> executeDdl(DdlStatement statement, Interruption interruption) {
-    state.checkWritable("a schema change");
-    objects.closePortals();
-    StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
-    return block
-        .executeSchemaChange(
-            settings,
-            () ->
-                engine
-                    .getDdlExecutor()
-                    .execute(
-                        statement,
-                        new SessionEvaluation(engine.getServices(), state),
-                        interruption.createSignal(),
-                        settings.noticeListener()))
-        .map(StatementResult::ofTag);
-  }
-
-  private void checkAllowed(@Nullable Statement statement) {
-    if (block.getStatus() == TransactionStatus.FAILED
-        && statement != null
-        && !(statement instanceof SessionStatement.Commit
-            || statement instanceof SessionStatement.Rollback
-            || statement instanceof SessionStatement.RollbackToSavepoint)) {
-      throw new SqlException(
-          SqlState.IN_FAILED_SQL_TRANSACTION,
-          "current transaction is aborted, commands ignored until end of transaction block");
-    }
+    var query = new SimpleQueryRun(engine, state, dispatcher, timer, interruption);
+    return runOperation(interruption, () -> query.executeStatements(sql));
   }
 
   @Override
@@ -180,7 +53,7 @@ final class ClientSession implements Session {
               .loadStatements(sql, parameterTypeOids)
               .then(
                   statements -> {
-                    checkAllowed(
+                    dispatcher.checkAllowed(
                         statements.isEmpty() ? null : statements.getFirst().getStatement());
                     return engine.prepareStatement(
                         !statementName.isEmpty(), statements, parameterTypeOids, settings);
@@ -207,7 +80,7 @@ final class ClientSession implements Session {
     abortOnFailure(
         () -> {
           PreparedStatement statement = objects.getStatement(statementName);
-          checkAllowed(statement.findStatement());
+          dispatcher.checkAllowed(statement.findStatement());
           objects.addPortal(portalName, new Portal(statement, parameters, resultFormats));
           return Unit.VALUE;
         });
@@ -251,61 +124,34 @@ final class ClientSession implements Session {
       state.getClient().completeEmptyQuery();
       return Promise.of(false);
     }
-    checkAllowed(statement);
+    dispatcher.checkAllowed(statement);
     if (!syncFollows) {
       block.beginImplicit();
     }
     return portal.sendRows(
-        rowLimit, () -> startStatement(statement, portal, portal.getInterruption()));
+        rowLimit, () -> dispatcher.startStatement(statement, portal, portal.getInterruption()));
   }
 
   @Override
   public Promise<Unit> sync() {
     var interruption = new Interruption();
     return block.isAutocommit()
-        ? commitImplicit(interruption)
-        : runOperation(interruption, () -> commitImplicit(interruption));
-  }
-
-  private Promise<Unit> commitImplicit(Interruption interruption) {
-    if (block.getStatus() != TransactionStatus.IDLE) {
-      return Promise.done();
-    }
-    objects.closePortals();
-    return block.commit(() -> state.createStatementSettings(interruption.getCancellation()));
+        ? dispatcher.commitImplicit(interruption)
+        : runOperation(interruption, () -> dispatcher.commitImplicit(interruption));
   }
 
   /** Runs {@code operation} under the statement timeout, and aborts the transaction if it fails. */
   private <T> Promise<T> runOperation(Interruption interruption, Supplier<Promise<T>> operation) {
     runningInterruption = interruption;
     state.startStatement(engine.getServices().wallClockMicros().getAsLong());
-    restartTimeout(interruption);
+    timer.restartTimeout(interruption);
     Promise<T> result = Promise.start(operation);
     result.onComplete((_, failure) -> finishOperation(interruption, failure));
     return result;
   }
 
-  private void restartTimeout(Interruption interruption) {
-    cancelTimeout();
-    long timeoutMillis = state.getSettings().getCurrent().getStatementTimeoutMillis();
-    if (timeoutMillis > 0) {
-      timeoutTimer =
-          engine
-              .getServices()
-              .loop()
-              .schedule(timeoutMillis, () -> interruption.cancel("statement timeout"));
-    }
-  }
-
-  private void cancelTimeout() {
-    if (timeoutTimer != null) {
-      timeoutTimer.cancel();
-      timeoutTimer = null;
-    }
-  }
-
   private void finishOperation(Interruption interruption, @Nullable RuntimeException failure) {
-    cancelTimeout();
+    timer.cancelTimeout();
     runningInterruption = null;
     if (failure != null) {
       interruption.cancel("an error");
@@ -353,7 +199,7 @@ final class ClientSession implements Session {
   }
 
   @Override
-  public java.time.ZoneId getTimeZone() {
+  public ZoneId getTimeZone() {
     return state.getTimeZone();
   }
 

@@ -31,7 +31,7 @@ public final class DdlFixture implements SchemaChanger {
   }
 
   private final List<SqlException> notices = new ArrayList<>();
-  private SchemaChange lastChange = SchemaChange.of(Catalog.INITIAL);
+  private SchemaChange lastChange = new SchemaChange(Catalog.INITIAL, List.of());
 
   /** Executes the statements, and throws the first failure. */
   public DdlFixture executeStatements(String sql) {

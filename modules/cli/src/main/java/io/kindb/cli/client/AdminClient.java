@@ -1,4 +1,4 @@
-package io.kindb.cli;
+package io.kindb.cli.client;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;

@@ -1,4 +1,4 @@
-package io.kindb.cli;
+package io.kindb.cli.client;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package io.kindb.cli;
+package io.kindb.cli.client;
 
 import io.kindb.runtime.NodeAddress;
 import java.sql.Connection;

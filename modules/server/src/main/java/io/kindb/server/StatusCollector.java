@@ -13,7 +13,7 @@ import io.kindb.txn.Gateway;
 import java.util.List;
 
 /** Reports the state of a node and its cluster. It works only on request. */
-public final class NodeMonitor {
+public final class StatusCollector {
   /**
    * The counters of one event loop.
    *
@@ -30,7 +30,7 @@ public final class NodeMonitor {
   private final List<Gateway> gateways;
   private final List<PartitionHost> partitionHosts;
 
-  NodeMonitor(ControlNode control, List<Gateway> gateways, List<PartitionHost> partitionHosts) {
+  StatusCollector(ControlNode control, List<Gateway> gateways, List<PartitionHost> partitionHosts) {
     this.control = control;
     this.gateways = gateways;
     this.partitionHosts = partitionHosts;

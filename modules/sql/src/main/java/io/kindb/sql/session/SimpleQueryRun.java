@@ -1,0 +1,79 @@
+package io.kindb.sql.session;
+
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.Statement;
+import java.util.List;
+import java.util.ListIterator;
+import org.jspecify.annotations.Nullable;
+
+/** One Query message, whose statements run in turn and share an implicit transaction. */
+record SimpleQueryRun(
+    SqlEngine engine,
+    SessionState state,
+    StatementDispatcher dispatcher,
+    StatementTimer timer,
+    Interruption interruption) {
+  private static final @Nullable Object[] NO_PARAMETERS = {};
+  private static final int STATEMENTS_PER_TURN = 64;
+
+  Promise<Unit> executeStatements(String sql) {
+    StatementTemplate template = StatementTemplate.extractTemplate(sql);
+    CachedStatement shared = template == null ? null : engine.getCache().findTemplate(template);
+    if (template != null && shared != null) {
+      var resolver = new TemplateResolver(sql, template, shared, engine.getCache(), state);
+      return executeSimple(shared.getStatement(), resolver, true);
+    }
+    return engine.getCache().loadStatements(sql, null).then(this::executeInTurn);
+  }
+
+  private Promise<Unit> executeInTurn(List<CachedStatement> statements) {
+    if (statements.isEmpty()) {
+      state.getClient().completeEmptyQuery();
+      return Promise.done();
+    }
+    ListIterator<CachedStatement> remaining = statements.listIterator();
+    return Promise.repeatWhile(
+        () -> {
+          if (statements.size() > 1) {
+            state.getBlock().beginImplicit();
+            timer.restartTimeout(interruption);
+          }
+          CachedStatement cached = remaining.next();
+          PlanRun.PlanResolver resolver =
+              schema -> new PlanRun.ResolvedPlan(cached.getPlan(schema), NO_PARAMETERS);
+          return executeSimple(cached.getStatement(), resolver, !remaining.hasNext())
+              .then(
+                  _ ->
+                      remaining.nextIndex() % STATEMENTS_PER_TURN == 0
+                          ? yieldLoop()
+                          : Promise.done())
+              .map(_ -> remaining.hasNext());
+        });
+  }
+
+  /** Lets other sessions run, and waits until the client has read enough of the results. */
+  private Promise<Unit> yieldLoop() {
+    var nextTurn = new Promise<Unit>();
+    engine.getServices().loop().executeNextTurn(() -> nextTurn.complete(Unit.VALUE));
+    return nextTurn.then(
+        _ -> state.isClosed() ? Promise.done() : state.getClient().awaitWritable());
+  }
+
+  /** The last statement of a query is reported as complete only after the commit. */
+  private Promise<Unit> executeSimple(
+      Statement statement, PlanRun.PlanResolver resolver, boolean last) {
+    return dispatcher
+        .startStatement(statement, resolver, interruption)
+        .then(
+            sender ->
+                sender
+                    .sendRows(0)
+                    .then(_ -> last ? dispatcher.commitImplicit(interruption) : Promise.done())
+                    .map(
+                        unit -> {
+                          sender.completeCommand();
+                          return unit;
+                        }));
+  }
+}

@@ -1,0 +1,98 @@
+package io.kindb.sql.session;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.integrity.StatementSettings;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.DdlStatement;
+import io.kindb.sql.ast.SessionStatement;
+import io.kindb.sql.ast.Statement;
+import io.kindb.sql.execution.SessionEvaluation;
+import io.kindb.sql.execution.SessionLocks;
+import org.jspecify.annotations.Nullable;
+
+/** Starts each statement of a session in the component that executes its kind. */
+final class StatementDispatcher {
+  private final SqlEngine engine;
+  private final SessionState state;
+  private final TransactionBlock block;
+  private final NamedObjects objects;
+  private final SessionCommands commands;
+  private final InsertGroup insertGroup;
+
+  StatementDispatcher(
+      SqlEngine engine, SessionState state, NamedObjects objects, InsertGroup insertGroup) {
+    this.engine = engine;
+    this.state = state;
+    this.objects = objects;
+    this.insertGroup = insertGroup;
+    block = state.getBlock();
+    commands = new SessionCommands(state, objects);
+  }
+
+  Promise<ResultSender> startStatement(
+      Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
+    checkAllowed(statement);
+    SessionLocks locks = state.getAdvisoryLocks();
+    return locks.isEmpty() || statement instanceof SessionStatement.Rollback
+        ? dispatchStatement(statement, resolver, interruption)
+        : locks.confirmLocks().then(_ -> dispatchStatement(statement, resolver, interruption));
+  }
+
+  private Promise<ResultSender> dispatchStatement(
+      Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
+    interruption.getCancellation().throwIfCancelled();
+    Promise<StatementResult> result =
+        switch (statement) {
+          case SessionStatement command ->
+              commands.execute(command, interruption.getCancellation());
+          case DdlStatement ddl -> executeDdl(ddl, interruption);
+          default -> {
+            Promise<StatementResult> earlierResult = insertGroup.pollResult();
+            yield earlierResult != null
+                ? earlierResult
+                : new PlanRun(engine.getServices(), state, interruption, resolver).start();
+          }
+        };
+    return result.map(started -> new ResultSender(state, started));
+  }
+
+  private Promise<StatementResult> executeDdl(DdlStatement statement, Interruption interruption) {
+    state.checkWritable("a schema change");
+    objects.closePortals();
+    StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
+    return block
+        .executeSchemaChange(
+            settings,
+            () ->
+                engine
+                    .getDdlExecutor()
+                    .execute(
+                        statement,
+                        new SessionEvaluation(engine.getServices(), state),
+                        interruption.createSignal(),
+                        settings.noticeListener()))
+        .map(StatementResult::ofTag);
+  }
+
+  void checkAllowed(@Nullable Statement statement) {
+    if (block.getStatus() == TransactionStatus.FAILED
+        && statement != null
+        && !(statement instanceof SessionStatement.Commit
+            || statement instanceof SessionStatement.Rollback
+            || statement instanceof SessionStatement.RollbackToSavepoint)) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  Promise<Unit> commitImplicit(Interruption interruption) {
+    if (block.getStatus() != TransactionStatus.IDLE) {
+      return Promise.done();
+    }
+    objects.closePortals();
+    return block.commit(() -> state.createStatementSettings(interruption.getCancellation()));
+  }
+}
