@@ -46,11 +46,11 @@ final class TestClient {
   Transaction transaction;
   private final Simulation simulation;
 
-  TestClient(Simulation simulation, Gateway gateway, RequestGate gate) {
+  TestClient(Simulation simulation, Gateway gateway, RequestGate gate, long writeMemoryBytes) {
     this.simulation = simulation;
     this.gateway = gateway;
     this.gate = gate;
-    database = new ClusterDatabase(gateway, new NodeResources(EVALUATOR, 1L << 30));
+    database = new ClusterDatabase(gateway, new NodeResources(EVALUATOR, writeMemoryBytes));
   }
 
   StatementSettings getSettings() {

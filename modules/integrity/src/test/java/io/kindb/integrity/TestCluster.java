@@ -101,6 +101,10 @@ final class TestCluster {
 
   /** Returns a gateway on a node of its own, which holds no replicas. */
   TestClient addClient() {
+    return addClient(1L << 30);
+  }
+
+  TestClient addClient(long writeMemoryBytes) {
     SimulatedProcess process = startProcess(simulation.addNode(1), ++lastNodeId);
     var view = new FixedView(new SchemaRegistry());
     view.requestRefresh();
@@ -108,7 +112,8 @@ final class TestCluster {
     return new TestClient(
         simulation,
         Gateway.create(gate.wrapLoop(process.getEventLoop(0)), process, view, new FollowedTerms()),
-        gate);
+        gate,
+        writeMemoryBytes);
   }
 
   /** Installs the next catalog version on the partitions and retires its predecessor. */

@@ -4,8 +4,6 @@ import static io.kindb.catalog.SqlState.SERIALIZATION_FAILURE;
 import static io.kindb.integrity.Statements.insertRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.integrity.transaction.ClusterDatabase;
-import io.kindb.integrity.transaction.NodeResources;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
@@ -44,7 +42,8 @@ class WriteMemoryTest extends IntegrityTestBase {
   /** The budget holds about 4,000 rows. */
   private Database startWithSmallBudget() {
     startCluster(new CatalogBuilder().addTable("users"));
-    return new ClusterDatabase(client.gateway, new NodeResources(TestClient.EVALUATOR, 2 << 20));
+    client = cluster.addClient(2 << 20);
+    return client.database;
   }
 
   /** Inserts batches as COPY does, with a pause in which other loads proceed. */
