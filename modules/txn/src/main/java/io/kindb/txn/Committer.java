@@ -87,6 +87,7 @@ public final class Committer {
       for (Participant participant : participants) {
         participantIds[index++] = participant.partitionId();
       }
+      ParticipantLists.selectPrimary(participantIds, loop.getRandom());
     }
 
     void sendPrepares(FenceTag tag, TransactionId age) {

@@ -1,5 +1,7 @@
 package io.kindb.control.image;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
@@ -12,13 +14,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /**
- * Pulls the image from other nodes on demand. It asks metadata voters and arbitrary members in
+ * Pulls the image from other nodes on demand. It asks metadata voters and a sample of the members in
  * turn, so a revision that reached any node spreads even while the metadata group is down.
  * Thread-safe.
  */
 public final class ImageFetcher implements ClusterView {
   private static final long FETCH_TIMEOUT_MILLIS = 5_000;
-  private static final long FETCH_INTERVAL_MILLIS = 25;
+  private static final long MIN_FETCH_INTERVAL_MILLIS = 25;
+  private static final int MAX_PEER_COUNT = 16;
   private static final long POLL_INTERVAL_MILLIS = 1;
 
   private final EventLoop loop;
@@ -26,6 +29,8 @@ public final class ImageFetcher implements ClusterView {
   private final AtomicBoolean fetchSuppressed = new AtomicBoolean();
   private final Set<Integer> calledNodeIds = new HashSet<>();
   private boolean askVoter;
+  private List<Integer> peerNodeIds = List.of();
+  private Set<Integer> sampledNodeIds = Set.of();
 
   public ImageFetcher(NodeRuntime runtime, ImageStore store) {
     loop = runtime.getEventLoop(0);
@@ -79,15 +84,30 @@ public final class ImageFetcher implements ClusterView {
         .map(_ -> reached.getAsBoolean());
   }
 
+  /** Keeps one sample while the members stay the same, so that fetches open few connections. */
+  private List<Integer> samplePeers(Set<Integer> nodeIds) {
+    if (!nodeIds.equals(sampledNodeIds)) {
+      sampledNodeIds = nodeIds;
+      var candidates = new ArrayList<>(nodeIds);
+      if (candidates.size() > MAX_PEER_COUNT) {
+        Collections.shuffle(candidates, loop.getRandom());
+      }
+      peerNodeIds = candidates.stream().limit(MAX_PEER_COUNT).toList();
+    }
+    return peerNodeIds;
+  }
+
   /** A silent node does not delay the next fetch, but has at most one call open. */
   private void fetchUpdate() {
-    loop.schedule(FETCH_INTERVAL_MILLIS, () -> fetchSuppressed.set(false));
     ClusterImage image = store.getImage();
+    // At one millisecond for each member, the voters get at most 500 fetches a second.
+    long intervalMillis = Math.max(MIN_FETCH_INTERVAL_MILLIS, image.topology().members().size());
+    loop.schedule(intervalMillis, () -> fetchSuppressed.set(false));
     askVoter = !askVoter;
     List<Integer> nodeIds =
         askVoter
             ? image.topology().listMetadataNodeIds()
-            : List.copyOf(image.topology().members().keySet());
+            : samplePeers(image.topology().members().keySet());
     int nodeId = nodeIds.get(loop.getRandom().nextInt(nodeIds.size()));
     if (calledNodeIds.add(nodeId)) {
       loop.getMessenger()

@@ -1,5 +1,7 @@
 package io.kindb.partition.protocol;
 
+import java.util.random.RandomGenerator;
+
 /**
  * The participant lists that prepares carry.
  *
@@ -12,6 +14,19 @@ public final class ParticipantLists {
   private static final int MAX_FULLY_LISTED_COUNT = 8;
 
   private ParticipantLists() {}
+
+  /**
+   * Moves a random participant to the front, if the list needs a primary. All others query the
+   * primary, so it must not be the same partition in every wide transaction.
+   */
+  public static void selectPrimary(int[] participantIds, RandomGenerator random) {
+    if (participantIds.length > MAX_FULLY_LISTED_COUNT) {
+      int index = random.nextInt(participantIds.length);
+      int primaryId = participantIds[index];
+      participantIds[index] = participantIds[0];
+      participantIds[0] = primaryId;
+    }
+  }
 
   /** Returns the list for {@code partitionId}, which is one of {@code participantIds}. */
   public static int[] createList(int[] participantIds, int partitionId) {
