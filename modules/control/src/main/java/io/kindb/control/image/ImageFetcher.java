@@ -1,12 +1,12 @@
 package io.kindb.control.image;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.ClusterView;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /**
- * Pulls the image from other nodes on demand. It asks metadata voters and a sample of the members in
- * turn, so a revision that reached any node spreads even while the metadata group is down.
+ * Pulls the image from other nodes on demand. It asks metadata voters and a sample of the members
+ * in turn, so a revision that reached any node spreads even while the metadata group is down.
  * Thread-safe.
  */
 public final class ImageFetcher implements ClusterView {
@@ -69,6 +69,10 @@ public final class ImageFetcher implements ClusterView {
     }
   }
 
+  public long getRequestIntervalMillis() {
+    return store.getTopology().computeRequestIntervalMillis();
+  }
+
   /** Yields, on {@code caller}, whether the node has reached catalog {@code version} in time. */
   public Promise<Boolean> waitForCatalog(EventLoop caller, long version, long timeoutMillis) {
     long deadlineMillis = caller.getMonotonicMillis() + timeoutMillis;
@@ -100,8 +104,7 @@ public final class ImageFetcher implements ClusterView {
   /** A silent node does not delay the next fetch, but has at most one call open. */
   private void fetchUpdate() {
     ClusterImage image = store.getImage();
-    // At one millisecond for each member, the voters get at most 500 fetches a second.
-    long intervalMillis = Math.max(MIN_FETCH_INTERVAL_MILLIS, image.topology().members().size());
+    long intervalMillis = Math.max(MIN_FETCH_INTERVAL_MILLIS, getRequestIntervalMillis());
     loop.schedule(intervalMillis, () -> fetchSuppressed.set(false));
     askVoter = !askVoter;
     List<Integer> nodeIds =

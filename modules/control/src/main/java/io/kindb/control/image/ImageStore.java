@@ -32,6 +32,7 @@ public final class ImageStore {
   private final ArrayDeque<ImageDelta> history = new ArrayDeque<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private volatile @Nullable Current current;
+  private long catalogRevision;
 
   /** Loads the cached image, if there is one. Blocks on the disk. */
   public ImageStore(NodeRuntime runtime, SchemaRegistry schemas) {
@@ -71,6 +72,11 @@ public final class ImageStore {
   public int[] getNodeIds(int groupId) {
     Current snapshot = current;
     return snapshot == null ? new int[0] : snapshot.nodeIdsByGroup()[groupId];
+  }
+
+  /** Returns the revision at which this node first had its catalog version. Called on loop 0. */
+  public long getCatalogRevision() {
+    return catalogRevision;
   }
 
   /** Calls {@code listener} on loop 0 after each change. */
@@ -135,6 +141,9 @@ public final class ImageStore {
   private void publishImage(ClusterImage image) {
     Current previous = current;
     Topology topology = image.topology();
+    if (previous == null || previous.image().catalog().version() != image.catalog().version()) {
+      catalogRevision = image.revision();
+    }
     schemas.install(image.catalog(), image.previousCatalog(), topology.getPartitionCount());
     if (previous != null && previous.image().topology().equals(topology)) {
       current = new Current(image, previous.nodeIdsByGroup());

@@ -24,6 +24,14 @@ public record Topology(
     return assignments.size() - 1;
   }
 
+  /**
+   * Returns the interval at which every member may repeat a request to the same node, so that this
+   * node gets about 1,000 a second in a cluster of any size.
+   */
+  public long computeRequestIntervalMillis() {
+    return members.size();
+  }
+
   public List<Integer> listMetadataNodeIds() {
     return assignments.get(Replica.METADATA_GROUP_ID).listNodeIds();
   }

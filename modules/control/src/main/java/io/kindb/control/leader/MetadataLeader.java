@@ -100,12 +100,26 @@ public final class MetadataLeader {
                     : Promise.of(new MetadataResponse.Rejected()));
   }
 
+  /**
+   * A new catalog version is delivered at once. Other revisions first collect for an interval,
+   * because joins and moves create several a second and each goes to every member.
+   */
   private Promise<MetadataResponse> watchImage(int nodeId, MetadataRequest.Watch watch) {
     topologyManager.recordHeartbeat(nodeId, watch.sender());
+    long intervalMillis =
+        Math.min(
+            MetadataRequest.MAX_WAIT_MILLIS,
+            imageStore.getTopology().computeRequestIntervalMillis());
     return leadership
         .waitUntil(
-            () -> !watch.awaitChange() || imageStore.getImage().revision() > watch.revision(),
-            MetadataRequest.MAX_WAIT_MILLIS)
+            () -> !watch.awaitChange() || imageStore.getCatalogRevision() > watch.revision(),
+            intervalMillis)
+        .then(
+            _ ->
+                leadership.waitUntil(
+                    () ->
+                        !watch.awaitChange() || imageStore.getImage().revision() > watch.revision(),
+                    MetadataRequest.MAX_WAIT_MILLIS - intervalMillis))
         .map(_ -> new MetadataResponse.Update(imageStore.createUpdate(watch.revision())));
   }
 }

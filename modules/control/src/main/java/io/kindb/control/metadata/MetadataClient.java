@@ -17,7 +17,7 @@ public final class MetadataClient {
   public static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
 
   private static final long CALL_TIMEOUT_MILLIS = MetadataRequest.MAX_WAIT_MILLIS + 1_000;
-  private static final long RETRY_DELAY_MILLIS = 50;
+  private static final long MIN_RETRY_DELAY_MILLIS = 50;
 
   private final EventLoop loop;
   private final ImageFetcher fetcher;
@@ -77,7 +77,8 @@ public final class MetadataClient {
       return Promise.of(Optional.empty());
     }
     fetcher.requestRefresh();
-    return loop.sleep(RETRY_DELAY_MILLIS).map(_ -> Optional.empty());
+    return loop.sleep(Math.max(MIN_RETRY_DELAY_MILLIS, fetcher.getRequestIntervalMillis()))
+        .map(_ -> Optional.empty());
   }
 
   private int selectNextVoter() {
