@@ -47,11 +47,31 @@ old cache zeroed a table four times as large on its loop, and started empty.
   successor's clock is above the read. It gains nothing where gateways rarely hold the partition, as on 48 nodes.
 - **Scans in the cache** are keyed by their bounds, and valid while they are newer than a marker that every write in their prefix
   removes. In the mix most lists are first reads of their parent, so RocksDB still had 5.5 of the scans' 6.0% of the CPU.
-- **Rows are cached when written**, on leaders only. With the ring alone, first reads of rows were still 5.9% of the mix.
+- **Rows are cached when written**, on leaders only. With the ring alone, first reads of rows were still 5.9% of the mix; now they are 1.5%.
 - **A short scan without the round of clocks** may restart, so statements with sequence or advisory lock calls keep the round.
 
 Reading this code also showed a hole: `Uncertain` was answered without confirming leadership, although the reader keeps the clock that
 it reports. A deposed leader's clock could so hide a successor's commit from the restarted read. No seed had found it; it is confirmed now.
+
+Removing the leader's test of the gateway's term was not caught by the simulator in seven minutes of seeds, since it needs a
+deposed leader that still gets requests from a node which follows its successor. `FailoverTest` and `ReadBatcherTest` cover that test directly.
+
+## Beside PostgreSQL
+
+Ratios of the statement table before and after. Other changes lie between the two commits, the runs were not alternated with each
+other, and the second had a busy host, so only large differences count.
+
+| Statement | 623a644 | ac23343 |
+|---|---|---|
+| Last 20 rows by key | 0.003 to 0.004 | 0.07 to 0.14 |
+| Newest 20 children | 0.04 to 0.2 | 0.15 to 0.21 |
+| Count of children | 0.04 to 0.18 | 0.14 to 0.18 |
+| `count(*)`, small table | 0.03 to 0.04 | 0.12 to 0.19 |
+| By key | 0.26 to 0.38 | 0.25 to 0.64 |
+| Filter without an index, large table | 0.13 to 0.15 | 0.07 to 0.08 |
+
+The last row got worse. Such a scan now makes one wasted round of 8,192 rows, which is 0.2% of it, so I suspect the host; that is not confirmed.
+The gain of these changes on the mix was not measured by itself.
 
 ## Considered, not built
 

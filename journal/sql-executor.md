@@ -46,7 +46,7 @@ A second run of 100 seeds, after those changes, had one failing seed: a window o
 
 ## Gaps found by the statement table
 
-The "before" figures are single runs on a machine with load average 63, and the "after" figures are the medians in docs/statement-performance.md, so only the ratios to PostgreSQL in the same run compare, and only roughly.
+The "before" figures are single runs on a machine with load average 63, and the "after" figures are the medians of the table at commit 623a644, so only the ratios to PostgreSQL in the same run compare, and only roughly.
 
 | Gap | Change | Ratio to PostgreSQL on the large table, before and after |
 |---|---|---|
@@ -56,7 +56,7 @@ The "before" figures are single runs on a machine with load average 63, and the 
 
 ## Not done
 
-There are no statistics and no spilling to disk. Aggregates are not computed in the partitions, and conditions are not pushed into derived tables or WITH items. `ORDER BY key LIMIT n` asks every partition, at 0.4% of PostgreSQL's rate.
+There are no statistics and no spilling to disk. Aggregates are not computed in the partitions, and conditions are not pushed into derived tables or WITH items. [The read path](read-path.md) has the later changes.
 
 ## Values that follow the sort
 
