@@ -7,21 +7,23 @@ import io.kindb.runtime.HybridClock;
 /**
  * Limits the share of an event loop that long cascades take while it serves clients. Each batch is
  * followed by a pause of a multiple of its duration. The multiple rises while the loop's turns are
- * long, since a request waits for several turns, and falls to 0 while they are short. Unlike commit
+ * long, since a request waits for several turns, and falls while they are short. Unlike commit
  * latency, that signal does not depend on the disk or the network.
  */
 final class StepPacer {
-  /** Evaluating a step is about a quarter of the work that it causes here and on the followers. */
-  private static final double MAX_PAUSE_FACTOR = 8;
+  /** Evaluating a step is about a seventh of the work that it causes here and on the followers. */
+  private static final double MAX_PAUSE_FACTOR = 20;
 
   /** An older cascade has missed its goal, and yields less. */
   private static final long LATE_AGE_MILLIS = 5_000;
 
-  private static final double MAX_LATE_PAUSE_FACTOR = 4;
+  private static final double MAX_LATE_PAUSE_FACTOR = 10;
 
-  private static final double PAUSE_FACTOR_INCREASE = 0.5;
-  private static final double PAUSE_FACTOR_DECREASE = 0.1;
-  private static final long MAX_TURN_NANOS = 3_000_000;
+  // The factor is steady when about one turn in nine is long.
+  private static final double LONG_TURN_MULTIPLIER = 1.25;
+  private static final double SHORT_TURN_MULTIPLIER = 0.97;
+  private static final double MIN_PAUSE_FACTOR = 1;
+  private static final long MAX_TURN_NANOS = 2_000_000;
   private static final long MAX_PAUSE_NANOS = 100_000_000;
   private static final long IDLE_MILLIS = 200;
 
@@ -39,7 +41,7 @@ final class StepPacer {
   private boolean readSinceTick;
   private long idleAtMillis = Long.MIN_VALUE;
   private long resumeNanos = Long.MIN_VALUE;
-  private double pauseFactor = 1;
+  private double pauseFactor = MIN_PAUSE_FACTOR;
   private boolean measuringTurn;
 
   StepPacer(EventLoop loop, HybridClock clock) {
@@ -104,7 +106,7 @@ final class StepPacer {
 
   private void adjustPauseFactor(long turnNanos) {
     measuringTurn = false;
-    double change = turnNanos > MAX_TURN_NANOS ? PAUSE_FACTOR_INCREASE : -PAUSE_FACTOR_DECREASE;
-    pauseFactor = Math.clamp(pauseFactor + change, 0, MAX_PAUSE_FACTOR);
+    double multiplier = turnNanos > MAX_TURN_NANOS ? LONG_TURN_MULTIPLIER : SHORT_TURN_MULTIPLIER;
+    pauseFactor = Math.clamp(pauseFactor * multiplier, MIN_PAUSE_FACTOR, MAX_PAUSE_FACTOR);
   }
 }
