@@ -53,7 +53,7 @@ old cache zeroed a table four times as large on its loop, and started empty.
 Reading this code also showed a hole: `Uncertain` was answered without confirming leadership, although the reader keeps the clock that
 it reports. A deposed leader's clock could so hide a successor's commit from the restarted read. No seed had found it; it is confirmed now.
 
-Removing the leader's test of the gateway's term was not caught by the simulator in seven minutes of seeds, since it needs a
+Removing the leader's test of the gateway's term was not caught by the simulator in about five minutes of seeds, since it needs a
 deposed leader that still gets requests from a node which follows its successor. `FailoverTest` and `ReadBatcherTest` cover that test directly.
 
 ## Beside PostgreSQL
