@@ -41,9 +41,45 @@ pace now depends on whether any worker's event loop has sent requests for someon
 1.5 s. With that, the statement took 41 s without clients, and with clients p99 was 27 ms against 16 ms
 without a backfill.
 
+## 4,096 partitions, under the mix
+
+Local runs: three nodes with three loops and the generator on 12 reserved vCPUs, while other jobs saturated the other 20
+and shared the disk. 10 million children of 1 million random parents. One run each.
+
+The fixed pace broke down here. A 128 KiB buffer holds 3,000 entries, so each request carried one entry, the task was
+slow, and the buffer never grew. I stopped that run unfinished. Three changes were made together, so their separate gains
+are unknown:
+
+- Buffers go from 512 KiB to 32 MiB, with one array per page instead of one per entry.
+- Each destination's entries are sorted as a whole before they are split into requests.
+- One window per loop admits reads and writes alike, and adapts to their latency, as LEDBAT does.
+
+| Window | Mix at 5,000 requests/s | Statement |
+|---|---|---|
+| No clients, 8,192 keys | | 28.6 s, 247 CPU-seconds |
+| Target of 10 ms, 64 connections | Fell behind by 9.8 s | 59 s and 63 s |
+| Target of 4 ms, 256 connections | p99 35 to 45 ms, and 73 ms in the first 6 s; 16 ms before | Cancelled after 26 s |
+
+My guess that a 10 ms target leaves room under a p99 of 50 ms was wrong. A request makes several rounds, and 64 connections
+at 5,000 requests/s need a mean below 13 ms. The two rows also differ in their connections, so they are no clean
+comparison. The target is 5 ms. Where a commit takes longer than that, the window stays at its old fixed size.
+
+An interrupted task is costly: the final pass took 33 s, more than the backfill itself, because it reads every row at random.
+Confirming only the entries of the interrupted partitions would cut that, and is not built.
+
 ## The miss
 
-PostgreSQL 15 adds the same key in 9.1 s, on one copy and without an index; the index takes it 5.2 s
-more. KinDB writes 30 million entries through Raft and RocksDB's memtable, and `RocksDB.write` was the
-largest item of the loops' profile. Sorting the entries and ingesting files on each replica is the
-obvious next step, and was not tried. If the reverse index exists already, only validation runs.
+The profile of the idle run is flat, and 60% of it is RocksDB:
+
+| Part | Share of CPU |
+|---|--:|
+| Compaction, flushes | 24%, 7% |
+| Memtable inserts | 16% |
+| Three scans: rows, their recheck, entries | 12% |
+| Parent lookups | 3% |
+| Raft, the WAL, codecs, sorting, the JVM | The rest |
+
+PostgreSQL sorts once and writes one copy of the index; its standbys replay pages. To match it on 12 cores, an entry may
+cost 10 µs on three replicas together, and the RocksDB rows above already take 14. Dropping the recheck would save about
+5%. Only ingesting sorted files would do, which needs a complete shuffle before the first write and 4,096 ingestions on
+each replica. That was not tried.

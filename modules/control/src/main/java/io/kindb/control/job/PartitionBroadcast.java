@@ -23,7 +23,7 @@ record PartitionBroadcast(Leadership leadership, PartitionRouter router) {
   /** Clients' requests queue behind these, so thousands at once would delay them by 100 ms. */
   private static final int FENCE_CONCURRENCY = 192;
 
-  /** Each drop deletes up to a thousand keys on every replica. */
+  /** Each drop deletes up to 200 keys, or a range, on every replica. */
   private static final int DROP_CONCURRENCY = 48;
 
   List<Integer> listPartitionIds() {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers a partition's requests for one period of leadership. */
 public final class PartitionLeader {
   /** A larger relation is dropped as a range, which slows reads for a while. */
-  private static final int MAX_POINT_DELETE_COUNT = 1_000;
+  private static final int MAX_POINT_DELETE_COUNT = 200;
 
   private final Leadership leadership;
   private final FenceKeeper fence;

@@ -1,0 +1,38 @@
+# Bulk work that stalled every event loop
+
+RocksDB delays all writes at three immutable memtables and stops them at four. An event loop writes synchronously, so a
+stall stops its clients too. Three kinds of background work caused pauses that the mix's p99 showed.
+
+| Work | Symptom | Evidence |
+|---|---|---|
+| 24 replicas of 731,000 rows move to one node | p99 926 ms at 5,000 requests/s, on a quiet 32-vCPU machine | 33 delays and 23 stops in the recipient's RocksDB log, in a local run of 36 s |
+| A cancelled or dropped index on 4,096 partitions | p99 2,040 ms, locally | Stops in the same log. A memtable is switched after 256 range deletions, so a drop makes 16 |
+| Any rollout on 4,096 partitions | p99 119 ms against 19 ms, locally | Not a stall: 4,096 log entries were queued at once ahead of the clients |
+
+## Options
+
+- **Ingest snapshots as SST files.** The recipient spent 5.7 CPU-seconds per replica: 31% compaction, 20% memtable
+  inserts, 18% flushes. Ingestion would remove most of that. But the rate was already above the required 30 moves a
+  minute, and the fault was the stall. Not built.
+- **A byte rate limit.** The right value depends on the disk and on the other writes.
+- **Wait for the store** (chosen). Snapshot chunks and drops wait while two memtables or more than 24 level-0 files are
+  pending. A checkpoint adds one memtable without waiting, so the limit went from four to five. `WriteBacklogTest` checks
+  that the order holds.
+
+The staged file is now synced every 4 MiB instead of once, as a precaution that was not measured separately.
+
+A rollout keeps 192 fence requests in progress. A version then takes about 190 ms instead of 65 ms on 4,096 partitions.
+
+## Results
+
+Local, on 12 reserved vCPUs of a busy machine, at 5,000 requests/s, one run each. No RocksDB log had a stall afterwards.
+
+| Change | p99 before | p99 after |
+|---|--:|--:|
+| Snapshots wait for the store (before: the quiet machine) | 926 ms, 46 moves a minute | 49 ms, 29 moves a minute |
+| Drops wait for the store, 48 at a time | 2,040 ms | 483 ms |
+| A drop deletes a range from 200 keys on, not 1,000 | 483 ms | 86 ms |
+| 192 fence requests at a time | 119 ms | 23 and 41 ms |
+
+I suspected the single flush thread of limiting the moves, and tried two. But flushes had been busy for only 28 of 49 s, and
+the trial (42 moves a minute, without the mix) was no better than the 40 before any change. It was not kept.
