@@ -46,6 +46,7 @@ class NettyRuntimeTest {
   private final LinkedBlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   private NettyRuntime caller;
   private int maxFramesPerSecond;
+  private long clusterId = 42;
 
   @BeforeEach
   void startCaller() throws IOException {
@@ -94,6 +95,13 @@ class NettyRuntimeTest {
     startPeer(2, 1, "other");
     assertThatThrownBy(call(0, ECHO, 2, 0, new byte[0])::join)
         .hasCauseInstanceOf(UnreachableException.class);
+  }
+
+  @Test
+  void refusesAnotherClusterWithTheSameSecret() throws IOException {
+    clusterId++;
+    startPeer(2, 1, "secret");
+    assertThatThrownBy(call(0, ECHO, 2, 0, new byte[0])::join).hasMessageContaining("refused");
   }
 
   @Test
@@ -191,7 +199,7 @@ class NettyRuntimeTest {
                 fatalErrors::add),
             disk);
     resources.addAll(List.of(disk, runtime));
-    runtime.getNetwork().setIdentity(42, nodeId);
+    runtime.getNetwork().setIdentity(clusterId, nodeId);
     for (EventLoop loop : runtime.getEventLoops()) {
       loop.getMessenger().serve(ECHO, (_, request) -> Promise.of(request));
       loop.getMessenger().serve(LOOP_INDEX, (_, _) -> Promise.of(loop.getIndex()));
