@@ -25,3 +25,10 @@ In a wider one, a prepared participant waits for the primary's partition even if
 
 The same load, with 300,000 rows requested instead of 500,000, finished in 8.9 s (340,114 rows, on a busy
 machine), and left 5 MB of `int[]` in a node's heap.
+
+## Many wide transactions at once
+
+With 512 MB nodes of one loop, 16 concurrent COPY statements into 4,096 partitions stalled and ended in 40001. The likely cause is that
+together they exceed the budget for prepared writes, and that each refusal costs two log entries in every participant before it is
+retried; I did not confirm that with a profile. Commits with more than 512 participants now take turns on each event loop. In one run of each, side by side at a load average
+near 80, the old code stayed at 10,486 rows until it was stopped after 110 s, and the new loaded 340,114 rows in 85 s.

@@ -41,6 +41,10 @@ public final class CommitRequest {
         .add(new Write.RemoveEntry(entryKey));
   }
 
+  int getParticipantCount() {
+    return participants.size();
+  }
+
   FenceTag getTag() {
     return tag;
   }

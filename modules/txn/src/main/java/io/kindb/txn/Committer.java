@@ -12,10 +12,12 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.txn.CommitRequest.Participant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class Committer {
   private static final int LOOP_INDEX_BITS = 8;
 
+  private static final int MAX_CONCURRENT_PARTICIPANT_COUNT = 512;
+
   private final EventLoop loop;
   private final NodeRuntime runtime;
   private final PartitionRouter router;
@@ -36,6 +40,7 @@ public final class Committer {
   private final TreeSet<Long> unresolvedTimestamps = new TreeSet<>();
 
   private long resolvedRangeStart;
+  private Promise<Unit> lastWideCommit = Promise.done();
 
   public Committer(EventLoop loop, NodeRuntime runtime, PartitionRouter router) {
     this.loop = loop;
@@ -48,6 +53,24 @@ public final class Committer {
   public TransactionId createTransactionId() {
     int origin = runtime.getNetwork().getLocalNodeId() << LOOP_INDEX_BITS | loop.getIndex();
     return new TransactionId(runtime.getClock().nextTimestamp(), origin);
+  }
+
+  /**
+   * Runs {@code attempt}, which commits {@code request}. Attempts with very many participants take
+   * turns: together they would exceed the partitions' budget for prepared writes, and each refusal
+   * costs log entries in all participants.
+   */
+  public Promise<CommitOutcome> runInTurn(
+      CommitRequest request, Supplier<Promise<CommitOutcome>> attempt) {
+    if (request.getParticipantCount() <= MAX_CONCURRENT_PARTICIPANT_COUNT) {
+      return attempt.get();
+    }
+    Promise<Unit> previous = lastWideCommit;
+    var finished = new Promise<Unit>();
+    lastWideCommit = finished;
+    return previous
+        .then(_ -> attempt.get())
+        .andFinally(() -> loop.execute(() -> finished.complete(Unit.VALUE)));
   }
 
   /** Makes one attempt to commit {@code request}, which must not be empty. Never fails. */

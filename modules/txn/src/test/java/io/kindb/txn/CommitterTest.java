@@ -30,6 +30,22 @@ class CommitterTest {
   }
 
   @Test
+  void wideCommitsTakeTurnsAndNarrowOnesPassThem() {
+    Committer committer = cluster.gateway.committer();
+    CommitRequest wide = ScriptedCluster.createCommit(IntStream.rangeClosed(1, 600).toArray());
+    var firstOutcome = new Promise<CommitOutcome>();
+    Promise<CommitOutcome> committed = Promise.of(new CommitOutcome.Committed(5, false));
+    committer.runInTurn(wide, () -> firstOutcome);
+    Promise<CommitOutcome> second = committer.runInTurn(wide, () -> committed);
+    assertThat(committer.runInTurn(ScriptedCluster.createCommit(1, 2), () -> committed).isDone())
+        .isTrue();
+    cluster.simulation.runFor(100);
+    assertThat(second.isDone()).isFalse();
+    firstOutcome.fail(new RetryException(RetryException.Reason.OVERLOADED));
+    assertThat(cluster.simulation.await(second)).isEqualTo(committed.getValue());
+  }
+
+  @Test
   void singleParticipantNeedsNoResolve() {
     assertThat(commit(new PartitionResponse.Committed(5, false)))
         .isEqualTo(new CommitOutcome.Committed(5, false));

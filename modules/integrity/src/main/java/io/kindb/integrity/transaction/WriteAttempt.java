@@ -180,13 +180,18 @@ final class WriteAttempt {
   private Promise<Unit> commit(CommitRequest request, List<RowDelta> deltas) {
     Gateway gateway = state.getGateway();
     return gateway
-        .router()
-        .awaitAdmission(request)
-        .then(
-            _ -> {
-              settings.cancellation().throwIfCancelled();
-              return gateway.committer().commit(request, state.getAge());
-            })
+        .committer()
+        .runInTurn(
+            request,
+            () ->
+                gateway
+                    .router()
+                    .awaitAdmission(request)
+                    .then(
+                        _ -> {
+                          settings.cancellation().throwIfCancelled();
+                          return gateway.committer().commit(request, state.getAge());
+                        }))
         .then(
             outcome ->
                 switch (outcome) {
