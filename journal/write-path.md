@@ -107,3 +107,31 @@ which RocksDB's eight puts alone nearly use up. A load would have to bypass the 
 In the mix, evaluating, replicating and syncing writes is now about a fifth of the profile, with no method of the protocol above 0.4%.
 
 A refused delete still takes five serial rounds, a moved task three, and a reassigned task two.
+
+## Measurements
+
+Three nodes on 12 virtual CPUs, 513,507 rows, commit a201a11. "Off" is the same commit with shared outcome entries, patches and grouped
+inserts disabled in the source. The runs alternated on an otherwise idle machine, but its host withheld 95 to 400 CPU-seconds from each,
+so only the hot row's gain exceeds the noise.
+
+| Measure | Off | On |
+|---|---|---|
+| Updates of one row a second, 64 pgbench clients (patches alone) | 378; 329; 516 | 28,847; 3,261; 24,573 |
+| Inserts under one parent a second, 64 clients (shared outcome entries alone) | 12,343; 6,802; 10,875 | 19,174; 2,110; 16,499 |
+| Mix at 40,000 offered, µs per request. No run kept up | 301; 311; 235 | 1,046; 618; 222 |
+
+The two bad mix runs could have meant that late outcomes collapse under overload, so I repeated the comparison on nine pinned cores of the
+busy local machine: 248 and 203 µs off, 186 and 192 µs on. That shows no collapse, and is too noisy to claim a gain. Neither change was
+measured alone in the mix. By count, they remove 3 of an insert's 6 log entries and 1 of a plain update's 2 calls.
+
+The remaining figures are local, from the busy machine at different times:
+
+| Measure | Before | After | PostgreSQL, three copies |
+|---|---|---|---|
+| JDBC batch of 2,000 inserts, warm, s | 2.6 to 3.0 | 0.88 | 0.07 |
+| Updates of one row a second, 64 clients | 210 to 241 | 7,226 to 9,768 | 410 to 506 |
+| Inserts a second under one parent; under 1,000 parents | | 5,203; 5,142 | 10,183; not measured |
+| Server CPU per loaded row, µs (with other changes too) | 81 | 62 to 65 | not measured |
+
+My first attempt to time grouped inserts used a pgbench pipeline and showed nothing. pgbench prepares each line of a script separately, so
+no two executions share a statement.
