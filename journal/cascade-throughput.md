@@ -82,7 +82,8 @@ directions only, and the changes of one row were not timed separately. "Quiet" i
 | A worker thread reads a long range ahead (timed with the previous row) | Local: direct 2.5 s. The root's loop had spent about 1 s in the scan, besides its share of the steps |
 | The linger follows the cascade's age instead of a fixed 50 ms; a row's delete and SET NULL in one batch no longer cost a 20 ms retry; 1,024 steps in replication instead of 256; cleanup shares log entries | Quiet, mix at 40,000 requests/s: `delete_workspace` p99 27 ms (all requests 10 ms). It had been 50 to 100 ms (others below 35 ms), but other parts changed too |
 | The pause follows the loop's turn length instead of a fixed factor of 6 | Quiet, at 20,000 requests/s: direct 1.3 to 1.8 s with p99 20 to 46 ms, against 1.2 s idle. It had been 6.7 s |
-| Batches bounded by cost instead of count; deepest steps first; a backlog is paced from its start | Aimed at the tree's p99 of 104 to 154 ms (quiet). Local runs could not separate it from noise; the result is in `docs/performance.md` |
+| Batches bounded by cost instead of count; deepest steps first; a backlog is paced from its start | Aimed at the tree's p99 of 104 to 154 ms (quiet). Local runs could not separate it from noise |
+| A pause of up to 20 times the evaluation instead of 8, adjusted by multiplication, above turns of 2 ms | Quiet, with the previous row, at only 10,000 requests/s: the tree's p99 was still 103 to 117 ms. **Neither change fixed it** |
 
 ### What did not help
 
@@ -97,13 +98,26 @@ directions only, and the changes of one row were not timed separately. "Quiet" i
 - **Back-off after an outage** was my suspect for cascades that took over a minute in a fault run. There is none: steps are sent
   again after 20 ms. `LargeCascadeTest` takes a majority away for 70 s, and the cascade must end within 3 s of its return.
 
-### Small nodes
+### The tree's tail is unexplained
+
+Locally, ZGC lowered the p99 from 196 to 134 ms and left the p50 near 20 ms, so collector pauses are only a part. The cores stayed
+nearly saturated with the widest pause. The pause covers evaluation alone: not the followers' writes, the driver, the cleanup, or the
+JIT compiler, which was 27% to 40% of a process's first tree. The measured trees under traffic were each the first in their process.
+The next step is a trace of turn lengths on a quiet machine.
+
+### Large and small nodes
+
+10,000,000 direct children took 5.1 µs each, against 3.1 µs for 3,000,000, on 2 GB nodes of the loaded machine. I did not find out
+whether the load or the larger store caused that.
+
 
 On three 512 MB nodes of the loaded machine, 1,000,000 direct children took 5.9 s and a chain of 10,000 rows 32.5 s, with at
-most 430 MB resident. A chain takes one replication round per row: 17 s on less loaded cores.
+most 420 MiB resident. At half that load average they took 2.7 s and 17.9 s. A chain takes one replication round per row.
 
 ## Not tried
 
 - Running a co-located subtree inside one log entry, for the tenant layout. It saves rounds, but no storage operation.
 - Sending a row's steps once leadership is confirmed, before its deletion is durable. It saves one sync per inner level.
 - Splitting the scan of one range among the followers. One thread's scan bounds a direct delete on any number of nodes.
+- Relaying steps through a few nodes. Every loop sends to every partition, so on 1,000 nodes a request carries about one step and
+  every pair of nodes exchanges packets (see `docs/scale.md`).
