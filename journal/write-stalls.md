@@ -21,7 +21,7 @@ stall stops its clients too. Three kinds of background work caused pauses that t
 
 The staged file is now synced every 4 MiB instead of once, as a precaution that was not measured separately.
 
-A rollout keeps 192 fence requests in progress. A version then takes about 190 ms instead of 65 ms on 4,096 partitions.
+A rollout keeps 192 fence requests in progress. Locally, ADD COLUMN on 4,096 partitions then took 0.3 s instead of 0.13 s.
 
 ## Results
 
