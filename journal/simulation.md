@@ -81,6 +81,13 @@ narrow set of actions. Half of the seeds under faults draw such a profile; the s
 | Draw a write up to 20 times, until the latest responses suggest that it applies | 56% change a row. Two new faults in about 1,300 seeds of half the length |
 | Derive each codec once, not at each start of a node | The JIT compiler had 35% of the samples of 100 seeds, and 24% of 250 afterwards; the lengths differ, so the gain is not isolated. The rest of the profile is flat |
 
+## A false alarm after a dropped key
+
+Seeds 7148380 and 7166583 of 910f039 were the model's fault. A delete nulled a reference, the foreign key was dropped, and an
+UPDATE stored the same parent key again, as it may without a constraint. The model had not yet seen the NULL, and took the
+UPDATE for one that left a stale value unchanged. It now expects the stored key, and rejects NULL. Both seeds pass with
+only that change.
+
 ## What the model still accepts
 
 A doomed row may appear among the children of any parent. A 40001 needs no cause. Once a block has changed a row, its

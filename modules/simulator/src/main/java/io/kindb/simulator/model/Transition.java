@@ -115,8 +115,10 @@ final class Transition {
       return !rows.get(row).equals(RowState.ABSENT)
           && mayViolate(row, update.slot(), update.parent());
     }
+    // Without a foreign key, the update stores the reference although its parent is gone.
     boolean keepsStaleReference =
         update.parent() != NO_ROW
+            && state.actions().get(schema.getColumn(row, update.slot())) != Action.NONE
             && rows.get(row).staleParents().get(update.slot()) == update.parent();
     return setTag(row, update.tag())
         && (rows.get(row).isDoomed()

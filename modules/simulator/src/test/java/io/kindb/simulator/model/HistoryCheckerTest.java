@@ -63,6 +63,18 @@ class HistoryCheckerTest {
     assertRejected(history, new Operation.ReadRow(2), GRANDCHILD);
   }
 
+  @Test
+  void requiresNulledReferenceThatIsSetAgainAfterItsKeyWasDropped() {
+    History history = createChain(Action.SET_NULL);
+    recordCall(history, new Operation.Delete(1), STILL_CASCADING);
+    recordCall(history, new Operation.SetAction(4, Action.NONE), STILL_CASCADING);
+    recordCall(history, new Operation.SetReference(2, 2, 0, 1), APPLIED);
+    recordCall(history, new Operation.ObserveNoCascades(), APPLIED);
+    recordCall(history, new Operation.ReadRow(2), GRANDCHILD);
+    HistoryChecker.checkHistory(history);
+    assertRejected(history, new Operation.ReadRow(2), new Outcome.RowFound(2, List.of(-1, -1)));
+  }
+
   private static History createChain(Action lastAction) {
     var schema = new ModelSchema(3, 1, List.of(0, 0, 0, 0, 1, 0));
     var history =
