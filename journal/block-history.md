@@ -40,6 +40,16 @@ Seeds of the scenario `RACES` ([simulation](simulation.md#contended-profiles)) f
 | 6 in about 1,300 | A block inserted a UNIQUE key, another client inserted it too, and a cascade of the block removed that row. Only released keys had been checked |
 | 1 in about 1,300 | A reference began between two of the block's own parents with that key. The check had looked only before the first |
 
+## What a sweep of 100,000 seeds added
+
+Four of its first 57,000 seeds failed on 910f039, with two causes. Each let a block commit a delete that a reference
+should have refused; neither left an orphan.
+
+| Seeds | Fault |
+|---|---|
+| 7003659, 7161740, 7222803 | A delete cascaded in the buffer to a row that the block had written. That row's RESTRICT reference was checked only at the statement, and another client then moved its parent below the deleted row. The buffer now marks cascaded deletes, and the commit's probe and the expansion both check their references |
+| 7144858 | In a cycle of tables the probe visited each row once, under whichever of two deletes reached it first. The later delete excuses more references. It now visits a row again for an earlier statement |
+
 ## Not checked
 
 A deferrable NO ACTION constraint is judged by the net effect even while it is immediate. The simulator draws no

@@ -93,6 +93,47 @@ class BlockRaceTest extends IntegrityTestBase {
     client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ownCascadedRowRestrictsParentMovedBelowDelete(boolean expandsDelete) {
+    startTracker(
+        CatalogBuilder.createTracker()
+            .addTable("links", "workspace_id", "task_id")
+            .addForeignKey("links", "workspace_id", "workspaces", CASCADE)
+            .addForeignKey("links", "task_id", "tasks", RESTRICT));
+    client.begin();
+    client.execute(insertRow("links", 1, 2, 111));
+    client.execute(deleteRow("workspaces", 2));
+    otherClient.execute(setColumn("projects", 11, "workspace_id", 2));
+    if (expandsDelete) {
+      client.awaitError(FOREIGN_KEY_VIOLATION, client.start(deleteRow("tasks", 999)));
+    } else {
+      client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    }
+  }
+
+  /** The later delete reaches node 3 in one step, and the earlier one in two. */
+  @Test
+  void rowBelowTwoDeletesIsJudgedByTheEarlier() {
+    startCluster(
+        new CatalogBuilder()
+            .addTable("nodes", "parent_id", "owner_id")
+            .addTable("owners", "node_id")
+            .addForeignKey("nodes", "parent_id", "nodes", CASCADE)
+            .addForeignKey("nodes", "owner_id", "owners", CASCADE)
+            .addForeignKey("owners", "node_id", "nodes", NO_ACTION));
+    client.execute(insertRow("owners", 7));
+    client.execute(insertRow("nodes", 1));
+    client.execute(insertRow("nodes", 2));
+    client.execute(insertRow("nodes", 3, 2, 7));
+    client.execute(setColumn("owners", 7, "node_id", 3));
+    client.begin();
+    client.execute(deleteRow("nodes", 1));
+    client.execute(deleteRow("owners", 7));
+    otherClient.execute(setColumn("nodes", 2, "parent_id", 1));
+    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+  }
+
   @Test
   void expansionExcusesBlockerInCascadeOfEarlierStatement() {
     startWithGrants(RESTRICT);

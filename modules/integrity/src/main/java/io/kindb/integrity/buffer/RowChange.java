@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *     free, or after a blind delete
  * @param row the current row, or null if it is deleted
  * @param rekeyed whether a primary-key update moved a row to or from this key
+ * @param cascaded whether a referential action deleted the row, which the statement did not name
  * @param statementNumber the statement that caused the change; for an expanded cascade, its delete
  * @param position the index of this change in the buffer
  * @param previous the preceding change of the same key
@@ -22,6 +23,7 @@ public record RowChange(
     @Nullable Row row,
     byte @Nullable [] payload,
     boolean rekeyed,
+    boolean cascaded,
     int statementNumber,
     int position,
     @Nullable RowChange previous) {

@@ -117,6 +117,22 @@ public final class WriteBuffer {
       @Nullable Row observedRow,
       RowWrite.@Nullable Put put,
       boolean rekeyed) {
+    appendChange(kind, tableId, key, observedRow, put, rekeyed, false);
+  }
+
+  /** Appends the delete of {@code row}, by the statement itself or by its cascade. */
+  public void appendDelete(Kind kind, int tableId, Row row, boolean cascaded) {
+    appendChange(kind, tableId, row.key(), row, null, false, cascaded);
+  }
+
+  private void appendChange(
+      Kind kind,
+      int tableId,
+      byte[] key,
+      @Nullable Row observedRow,
+      RowWrite.@Nullable Put put,
+      boolean rekeyed,
+      boolean cascaded) {
     RowChange previous = findChange(key);
     Row row = put != null ? put.row() : kind == Kind.LOCK ? observedRow : null;
     var change =
@@ -128,6 +144,7 @@ public final class WriteBuffer {
             row,
             put == null ? null : put.payload(),
             rekeyed || (put != null && previous != null && previous.rekeyed()),
+            cascaded,
             statementNumber,
             log.size(),
             previous);

@@ -64,7 +64,8 @@ final class BlockHistory {
 
   /**
    * Throws if a statement after {@code statementNumber} released a blocking reference to {@code
-   * parent}, which that statement's cascade deletes.
+   * parent}, which that statement's cascade deletes, or if that cascade itself released a RESTRICT
+   * reference.
    */
   void checkCascadedParent(Edge edge, Row parent, int statementNumber) {
     Map<byte[], List<KeySpan>> releases = getReleases(edge);
@@ -72,9 +73,16 @@ final class BlockHistory {
     if (key != null
         && !Edges.mayDeferRemoval(edge, edge.getDeleteBehavior())
         && releases.getOrDefault(key, List.of()).stream()
-            .anyMatch(reference -> reference.contains(statementNumber))) {
+            .anyMatch(reference -> isBlocker(edge, reference, statementNumber))) {
       throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
     }
+  }
+
+  private static boolean isBlocker(Edge edge, KeySpan reference, int statementNumber) {
+    return reference.contains(statementNumber)
+        || (edge.getDeleteBehavior() == DeleteBehavior.RESTRICT
+            && reference.getEnd() == statementNumber
+            && requireNonNull(reference.release()).cascaded());
   }
 
   /** Visits the parent keys that one statement referenced and a later one released. */

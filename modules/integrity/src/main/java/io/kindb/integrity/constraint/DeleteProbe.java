@@ -18,9 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +45,7 @@ final class DeleteProbe {
   private final RowReader reader;
   private final Deque<Task> tasks = new ArrayDeque<>();
   private final Map<Integer, Boolean> cyclicByTableId = new HashMap<>();
-  private final Set<ByteBuffer> visitedKeys = new HashSet<>();
+  private final Map<ByteBuffer, Integer> statementNumbersByVisitedKey = new HashMap<>();
 
   DeleteProbe(WriteScope scope, CheckRequest request, BlockHistory history) {
     this.history = history;
@@ -117,24 +115,32 @@ final class DeleteProbe {
           .checkBlockers(task.edge, behavior, task.parent, page.getRows(), task.statementNumber);
     }
     for (Row child : page.getRows()) {
-      if (markVisited(task.edge.getChild(), child)) {
+      if (markVisited(task.edge.getChild(), child, task.statementNumber)) {
         addPath(task.edge.getChild(), new RowPath(child, task.parent), task.statementNumber);
       }
     }
     return Promise.done();
   }
 
-  /** Returns whether {@code row} still has to be searched. */
-  private boolean markVisited(TableSchema table, Row row) {
+  /**
+   * Returns whether {@code row} still has to be searched. It is searched again for an earlier
+   * statement, for which fewer references are excused.
+   */
+  private boolean markVisited(TableSchema table, Row row, int statementNumber) {
     if (!cyclicByTableId.computeIfAbsent(table.getId(), _ -> Edges.isCyclic(table))) {
       return true;
     }
-    if (visitedKeys.size() >= MAX_VISITED_KEY_COUNT) {
+    if (statementNumbersByVisitedKey.size() >= MAX_VISITED_KEY_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "delete must search more than %d rows of self-referencing tables for blocking references"
               .formatted(MAX_VISITED_KEY_COUNT));
     }
-    return visitedKeys.add(ByteBuffer.wrap(row.key()));
+    ByteBuffer key = ByteBuffer.wrap(row.key());
+    if (statementNumbersByVisitedKey.getOrDefault(key, Integer.MAX_VALUE) <= statementNumber) {
+      return false;
+    }
+    statementNumbersByVisitedKey.put(key, statementNumber);
+    return true;
   }
 }

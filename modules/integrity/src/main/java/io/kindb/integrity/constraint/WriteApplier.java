@@ -51,6 +51,7 @@ public final class WriteApplier {
   private final boolean expandsDeletes;
   private final CascadedBlockerCheck blockerCheck;
   private List<RowWrite> wave;
+  private boolean cascading;
 
   private WriteApplier(WriteScope scope, List<RowWrite> writes, boolean expandsDeletes) {
     this.scope = scope;
@@ -89,7 +90,14 @@ public final class WriteApplier {
    */
   public static Promise<Unit> expandCascades(WriteScope scope) {
     var deletesByStatement = new TreeMap<Integer, List<RowWrite>>();
+    var cascadedByStatement = new TreeMap<Integer, List<RowWrite.Delete>>();
     for (RowDelta delta : scope.buffer().collectDeltas(scope.schema(), 0)) {
+      RowChange previous = delta.change().previous();
+      if (delta.change().cascaded() && previous != null && previous.row() != null) {
+        cascadedByStatement
+            .computeIfAbsent(delta.change().statementNumber(), _ -> new ArrayList<>())
+            .add(new RowWrite.Delete(delta.table(), previous.row()));
+      }
       if (delta.change().kind() == Kind.DELETE && Edges.hasCascadeSteps(delta.table())) {
         deletesByStatement
             .computeIfAbsent(delta.change().statementNumber(), _ -> new ArrayList<>())
@@ -104,6 +112,10 @@ public final class WriteApplier {
           }
           scope.buffer().resumeStatement(deletes.getKey());
           var applier = new WriteApplier(scope, deletes.getValue(), true);
+          for (RowWrite.Delete delete :
+              cascadedByStatement.getOrDefault(deletes.getKey(), List.of())) {
+            applier.blockerCheck.addRow(delete.table(), delete.row());
+          }
           return applier
               .applyWaves()
               .then(_ -> applier.blockerCheck.checkReferences())
@@ -158,7 +170,7 @@ public final class WriteApplier {
       blockerCheck.addUncommittedRow(table, row);
     }
     boolean expanded = expandsDeletes || !hasCommittedKeys;
-    buffer.append(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row.key(), row, null, false);
+    buffer.appendDelete(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row, cascading);
     if (expanded || buffer.hasLiveRows()) {
       for (Edge edge : table.getChildEdges()) {
         byte[] prefix = edge.computeChildrenPrefix(row.values());
@@ -213,6 +225,7 @@ public final class WriteApplier {
             action -> findChildren(action).map(children -> addOutcomes(action, children, outcomes)))
         .map(
             _ -> {
+              cascading = true;
               wave = outcomes.values().stream().map(this::createWrite).toList();
               return !wave.isEmpty();
             });
