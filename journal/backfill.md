@@ -62,7 +62,12 @@ are unknown:
 
 My guess that a 10 ms target leaves room under a p99 of 50 ms was wrong. A request makes several rounds, and 64 connections
 at 5,000 requests/s need a mean below 13 ms. The two rows also differ in their connections, so they are no clean
-comparison. The target is 5 ms. Where a commit takes longer than that, the window stays at its old fixed size.
+comparison. The target is 5 ms. Where a commit takes longer than that, the window stays at 128 keys.
+
+That floor is lower than the old one for small requests, because each is charged 16 keys more: 7 requests of one key run at
+once, not 128. I saw the effect only in a last run, at a load average of 79, with one loop a node and 4,096 partitions. The
+first tasks were interrupted, probably by their 12 s timeout, and the final pass over 1 million rows was unfinished when I
+stopped it after two minutes. A smaller charge should help there, and was not measured.
 
 An interrupted task is costly: the final pass took 33 s, more than the backfill itself, because it reads every row at random.
 Confirming only the entries of the interrupted partitions would cut that, and is not built.
