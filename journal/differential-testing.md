@@ -77,3 +77,6 @@ The three changes were read again, separately, for defects that they could excus
 | Deferring, not only dropping, the constraint that PostgreSQL reports | As strict. Both systems must refuse the statement, and PostgreSQL must raise KinDB's SQLSTATE with every constraint still in place |
 | A RESTRICT or NOT NULL refusal behind another violation | As strict. Both must refuse it, so no rows differ, and the reference to a removed row must exist. Dropping a foreign key only removes fewer rows |
 | Reordering the tuples of an INSERT | Too loose. Unlike the order of stored rows, that of VALUES is defined. With DO NOTHING, keeping the second of two equal keys would have been excused whenever the first violated another UNIQUE key. Only an update can free a value, so the rule now requires DO UPDATE |
+
+A second run, on 910f039, was stopped halfway for a third defect. A block deleted a parent by a cascade and then inserted a
+deferred reference to it. The commit took that child for another transaction's, and answered 40001 instead of 23503.

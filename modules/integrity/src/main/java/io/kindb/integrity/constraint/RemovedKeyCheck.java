@@ -168,7 +168,8 @@ final class RemovedKeyCheck {
                         || wasOrphaned(key, child, removal)
                         || !mayChangeParent(key, child, successor))
             .toList();
-    if (!blockers.isEmpty() && Edges.isCascadeStep(key.behavior)) {
+    if (Edges.isCascadeStep(key.behavior)
+        && !blockers.stream().allMatch(child -> isReferencedAfterRemoval(key, child))) {
       // Another transaction has added these children since the action was applied.
       return Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT));
     }
@@ -210,13 +211,15 @@ final class RemovedKeyCheck {
     }
     return Edges.isCascadeStep(key.behavior)
         ? change.position() >= request.startPosition()
-        : isReferencedAfterRemoval(key, change);
+        : isReferencedAfterRemoval(key, child);
   }
 
-  /** A RESTRICT reference to a key's new row must be set by a later statement than the removal. */
-  private boolean isReferencedAfterRemoval(RemovedKey key, RowChange child) {
+  /**
+   * Returns whether a later statement than the key's removal set the reference of {@code child}.
+   */
+  private boolean isReferencedAfterRemoval(RemovedKey key, Row child) {
     return request.isCommit()
-        && BlockHistory.findReferenceStart(key.edge, child)
+        && BlockHistory.findReferenceStart(key.edge, scope.buffer().findChange(child.key()))
             > BlockHistory.findStoredKeyRelease(key.edge, key.delta.change());
   }
 
