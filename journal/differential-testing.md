@@ -80,3 +80,5 @@ The three changes were read again, separately, for defects that they could excus
 
 A second run, on 910f039, was stopped halfway for a third defect. A block deleted a parent by a cascade and then inserted a
 deferred reference to it. The commit took that child for another transaction's, and answered 40001 instead of 23503.
+It also showed a fourth: two foreign keys shared a tenant column, and one's ON UPDATE CASCADE moved a child before the other's
+ON UPDATE RESTRICT was checked. RESTRICT now refuses first, as it does for deletes.

@@ -14,14 +14,19 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * Checks the RESTRICT references of rows that a statement's cascade removes in the buffer. No probe
  * finds those rows, but such a reference refuses the statement if it also deletes the parent. So
- * the result is the same whether or not a delete is expanded.
+ * the result is the same whether or not a delete is expanded. Likewise, an ON UPDATE action that
+ * changes a shared column does not excuse an ON UPDATE RESTRICT reference.
  */
 final class CascadedBlockerCheck {
   private record Reference(Edge edge, Row child, byte[] parentKey) {}
@@ -29,6 +34,7 @@ final class CascadedBlockerCheck {
   private final WriteScope scope;
   private final List<Reference> references = new ArrayList<>(0);
   private final List<RowWrite.Delete> uncommittedDeletes = new ArrayList<>(0);
+  private final Map<Integer, Set<byte[]>> updatedKeysByForeignKeyId = new HashMap<>();
 
   CascadedBlockerCheck(WriteScope scope) {
     this.scope = scope;
@@ -49,6 +55,30 @@ final class CascadedBlockerCheck {
   /** Adds a deleted row whose keys are not the committed ones, so that no lookup finds it. */
   void addUncommittedRow(TableSchema table, Row row) {
     uncommittedDeletes.add(new RowWrite.Delete(table, row));
+  }
+
+  /** Remembers the old key of an updated parent, if {@code edge} restricts its change. */
+  void addKeyUpdate(Edge edge, Row oldRow, Row newRow) {
+    byte[] oldKey =
+        Edges.getUpdateBehavior(edge) == DeleteBehavior.RESTRICT
+            ? Edges.computeReferencedKey(edge, oldRow)
+            : null;
+    if (oldKey != null && !Arrays.equals(oldKey, Edges.computeReferencedKey(edge, newRow))) {
+      updatedKeysByForeignKeyId
+          .computeIfAbsent(edge.getForeignKey().id(), _ -> new TreeSet<>(Bytes.ORDER))
+          .add(oldKey);
+    }
+  }
+
+  /** Throws if {@code row}, which an action is about to change, restricts a key update. */
+  void checkUpdatedRow(TableSchema table, Row row) {
+    for (Edge edge : table.getParentEdges()) {
+      Set<byte[]> updatedKeys = updatedKeysByForeignKeyId.get(edge.getForeignKey().id());
+      byte[] parentKey = updatedKeys == null ? null : Edges.computeParentKey(edge, row);
+      if (updatedKeys != null && parentKey != null && updatedKeys.contains(parentKey)) {
+        throw scope.errors().createStillReferencedBy(edge, row);
+      }
+    }
   }
 
   /** Runs after all of the statement's writes are in the buffer. */

@@ -206,6 +206,7 @@ public final class WriteApplier {
         put.changesPrimaryKey());
     if (oldRow != null && oldRow.keyStamp() != row.keyStamp()) {
       for (Edge edge : scope.schema().getTable(put.table().getId()).getChildEdges()) {
+        blockerCheck.addKeyUpdate(edge, oldRow, row);
         byte[] prefix =
             Edges.isCascadeStep(Edges.getUpdateBehavior(edge))
                 ? edge.computeChildrenPrefix(oldRow.values())
@@ -276,6 +277,7 @@ public final class WriteApplier {
       blockerCheck.addRow(outcome.table, outcome.row);
       return new RowWrite.Delete(outcome.table, outcome.row);
     }
+    blockerCheck.checkUpdatedRow(outcome.table, outcome.row);
     scope.errors().checkActionResult(outcome.table.getTable(), outcome.values);
     return RowWrite.createPut(outcome.table, outcome.row, outcome.values, scope.random());
   }
