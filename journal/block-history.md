@@ -50,6 +50,13 @@ should have refused; neither left an orphan.
 | 7003659, 7161740, 7222803 | A delete cascaded in the buffer to a row that the block had written. That row's RESTRICT reference was checked only at the statement, and another client then moved its parent below the deleted row. The buffer now marks cascaded deletes, and the commit's probe and the expansion both check their references |
 | 7144858 | In a cycle of tables the probe visited each row once, under whichever of two deletes reached it first. The later delete excuses more references. It now visits a row again for an earlier statement |
 
+On later commits, 14,000 local seeds under faults and 9,700 of `RACES` passed, but two larger sweeps on many machines did not.
+
+| Seeds | Fault |
+|---|---|
+| 5 of 103,481 on 910f039 | The commit did not check again the RESTRICT references of rows that the block's cascade had removed in its buffer, and the probe judged a row below two deletes by the later one. The second was seen during the design and wrongly dismissed as only lenient |
+| 2 of the first 26,000 on 60b4205 | An UPDATE of a doomed row's primary key got 23503 when the cascade had already removed its NO ACTION parent. It now waits for the cascade (I10) |
+
 ## Not checked
 
 A deferrable NO ACTION constraint is judged by the net effect even while it is immediate. The simulator draws no

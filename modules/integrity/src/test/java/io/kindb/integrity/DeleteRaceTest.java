@@ -99,6 +99,27 @@ class DeleteRaceTest extends IntegrityTestBase {
   }
 
   @Test
+  void newKeyOfDoomedRowIsNotRefusedForParentThatCascadeRemoved() {
+    startTracker(
+        CatalogBuilder.createTracker()
+            .addTable("labels", "workspace_id")
+            .addTable("marks", "label_id", "task_id")
+            .addForeignKey("labels", "workspace_id", "workspaces", CASCADE)
+            .addForeignKey("marks", "label_id", "labels", ReferentialAction.NO_ACTION)
+            .addForeignKey("marks", "task_id", "tasks", CASCADE));
+    client.execute(insertRow("labels", 3, 1));
+    client.execute(insertRow("marks", 4, 3, 111));
+    cluster.cascadeGate.holdRequests(
+        request -> request instanceof PartitionRequest.ApplySteps steps && steps.depth() > 1);
+    otherClient.cascadeWaitMillis = 500;
+    otherClient.execute(deleteRow("workspaces", 1));
+    assertThat(selectAll("labels")).isEmpty();
+    Promise<Integer> rekey = client.start(setColumn("marks", 4, "id", 5));
+    releaseCascadeFor(rekey);
+    assertThat(await(rekey)).isZero();
+  }
+
+  @Test
   void keysOfDeletedAndDoomedRowsAreInsertedAfterCascade() {
     startTracker();
     deleteWithoutCascade("workspaces", 1);

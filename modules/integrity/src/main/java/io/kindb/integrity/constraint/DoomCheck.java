@@ -49,6 +49,16 @@ final class DoomCheck {
    * cascade that ends during the walk leaves no tombstone, so the row is read again afterwards.
    */
   Promise<Unit> failUnlessDoomed(TableSchema table, Row row, SqlException violation) {
+    return failUnlessDoomed(table, row, violation, List.of(row));
+  }
+
+  /** The same for a row with a buffered new primary key, whose old row the caller reads again. */
+  Promise<Unit> failUnlessMovedRowIsDoomed(TableSchema table, Row row, SqlException violation) {
+    return failUnlessDoomed(table, row, violation, List.of());
+  }
+
+  private Promise<Unit> failUnlessDoomed(
+      TableSchema table, Row row, SqlException violation, List<Row> storedRows) {
     AncestorGraph graph = createGraph();
     List<Node> parents = graph.addAncestors(table, row);
     if (parents.isEmpty()) {
@@ -60,7 +70,7 @@ final class DoomCheck {
             _ -> {
               RetryException retry = findDoom(parents).retry;
               return retry == null
-                  ? failUnlessChanged(List.of(row), violation)
+                  ? failUnlessChanged(storedRows, violation)
                   : Promise.failed(retry);
             });
   }

@@ -6,6 +6,7 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowChange.Kind;
@@ -56,13 +57,18 @@ final class ReferenceCheck {
         ? Promise.done()
         : neededGraph
             .load()
-            .map(
+            .then(
                 unit -> {
-                  references.forEach(this::verifyParent);
+                  for (Reference reference : references) {
+                    if (!hasParent(reference)) {
+                      return refuseReference(reference);
+                    }
+                  }
                   transientParents.forEach(ReferenceCheck::verifyTransientParent);
-                  return request.isCommit()
-                      ? AncestorCheck.lockNodes(neededGraph, scope.buffer(), plan)
-                      : unit;
+                  return Promise.of(
+                      request.isCommit()
+                          ? AncestorCheck.lockNodes(neededGraph, scope.buffer(), plan)
+                          : unit);
                 });
   }
 
@@ -177,7 +183,7 @@ final class ReferenceCheck {
     }
   }
 
-  private void verifyParent(Reference reference) {
+  private static boolean hasParent(Reference reference) {
     Node parent = reference.parent;
     RowChange removal = parent.getOwnRemoval();
     // The probe of a later delete has already judged this reference.
@@ -185,15 +191,24 @@ final class ReferenceCheck {
         removal != null
             && removal.kind().createsTombstone()
             && removal.position() > reference.child.position();
-    if (parent.assumedLive || parent.getRow() != null || deletedLater) {
-      return;
+    return parent.assumedLive || parent.getRow() != null || deletedLater;
+  }
+
+  /**
+   * A row with a new primary key keeps its references. A running cascade may be about to null one,
+   * or may have removed one parent already and be about to delete the row through another.
+   */
+  private Promise<Unit> refuseReference(Reference reference) {
+    Row row = requireNonNull(reference.child.row());
+    SqlException violation = scope.errors().createMissingParent(reference.edge, row);
+    if (!reference.child.rekeyed()) {
+      return Promise.failed(violation);
     }
-    // A moved row keeps its references, which the running cascade is about to delete or null.
-    if (reference.child.rekeyed() && parent.matches.getTombstoneKey() != null) {
-      throw new RetryException(
-          RetryException.Reason.CASCADE_RUNNING, parent.matches.getTombstoneKey());
-    }
-    throw scope.errors().createMissingParent(reference.edge, requireNonNull(reference.child.row()));
+    byte[] tombstoneKey = reference.parent.matches.getTombstoneKey();
+    return tombstoneKey != null
+        ? Promise.failed(new RetryException(RetryException.Reason.CASCADE_RUNNING, tombstoneKey))
+        : new DoomCheck(scope)
+            .failUnlessMovedRowIsDoomed(reference.edge.getChild(), row, violation);
   }
 
   private AncestorGraph getGraph() {
