@@ -60,3 +60,44 @@ The workload had been narrowed to avoid a UNIQUE value that a transaction takes 
 
 The first fix for a cascade across an action change refused a transaction when any foreign key changed, which ended 713 of 800
 differential cases. It now compares only the keys below the deleted tables.
+
+## The release candidate
+
+The work on speed and scale had changed the protocols, so both checks were repeated from 910f039. A reading of the checker
+against the promises found a rule for each. It does not verify that faults or moves took place, or the SQLSTATE of failed DDL,
+and a cascade that no read confirms within 60 s is counted but does not fail the run.
+
+### History
+
+Five two-core servers started, and the workload had its default rate. Moves were limited to 40 a minute, so that each change of
+membership overlapped several faults.
+
+| Kind | In 30 minutes on 910f039 |
+|---|---|
+| Power loss | 8 of one node, 1 of two nodes, 3 of all |
+| Partitions | 5 two-way and 4 one-way, of 15 to 25 s |
+| Pauses | 4 of one node, up to 80 s; 1 of all |
+| Network and disk | Delay up to 200 ms; 5%, 10% and 25% loss; reordering and duplicates; a disk at 100 operations a second |
+| Clock steps | +300 s, -3,600 s and +3 s, each undone later |
+| Membership | A join, a destroyed and replaced machine, and a decommission |
+| Schema | 780 acknowledged changes |
+
+There was no violation, no node halted, and the logs that were kept had no error. The slowest cascade of thousands of rows took 24 s,
+against 97 s on 5adbe1d, where 6 were not confirmed within 60 s. The two runs had different machines and fault schedules.
+
+### Seeds
+
+Each machine ran consecutive seeds from its own first seed until a deadline. A seed cost about 0.57 core-seconds in JVMs that ran
+8,000 each, with the parallel collector.
+
+| Commit | First seeds | Failing seeds | Cause |
+|---|---|---|---|
+| 910f039 | 7,000,001 + 20,000 i, on 12 machines | 7003659, 7144858, 7161740, 7165392, 7222803 | [Two faults in a block's deletes](block-history.md) |
+| | | 7148380, 7166583 | The model ignored an update that set a nulled reference again after its foreign key was dropped. It now requires the stored value, and rejects NULL |
+| 56fab5a | 8,000,001 + 30,000 i, on 6 | None | |
+| 60b4205 | 9,000,001 + 30,000 i, on 6 | 9003184, 9062337 | [A doomed row's new primary key](block-history.md) |
+| 05804d7 | 9,300,001 + 30,000 i, on 6 | None | |
+
+The seven seeds of 910f039 pass on 60b4205. That is weaker evidence than the scripted tests, because a change of the code can change a
+seed's trace. The fault of 60b4205 did not appear in the 123,546 seeds before it, so a clean sweep of 15,000 seeds says little about
+faults of that frequency. The sweep of 05804d7 ended with the machine budget.
