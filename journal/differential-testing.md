@@ -82,3 +82,6 @@ A second run, on 910f039, was stopped halfway for a third defect. A block delete
 deferred reference to it. The commit took that child for another transaction's, and answered 40001 instead of 23503.
 It also showed a fourth: two foreign keys shared a tenant column, and one's ON UPDATE CASCADE moved a child before the other's
 ON UPDATE RESTRICT was checked. RESTRICT now refuses first, as it does for deletes.
+
+The same seeds, and ten more, then passed on 43af98b. Each of the four defects had needed a multi-row key update or a deferred
+reference, and appeared about once in 300,000 statements, so another million may well find more.

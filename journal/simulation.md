@@ -69,6 +69,10 @@ A reviewer that had written neither the system nor the checks (a model, like the
 | A lost store may stay listed | Valid as documented, but the check also accepted one that still had a metadata vote | That is now refused. 3 of 150 seeds end with a lost store listed, none with a vote |
 | `RandomQueryTest` draws windows only over groups | Hid no wrong answer, since 54000 is the documented limit, but no window over ungrouped rows was drawn any more | Drawn again for joins of up to three items; 12 scripts pass |
 
+Seed 9506050 of 05804d7 ended with replicas still assigned to a lost store. A late heartbeat had made it active again, and its
+successor at the same address was decommissioned before the leader noticed. The repair then waited for the dead-node timeout of
+300 s. Decommissioning a live node now also removes every older member at its address.
+
 ## Contended profiles
 
 The broad workload failed in about 1 of 3,500 seeds, too rarely to check a fix on one machine. Its blocks were 8% of the

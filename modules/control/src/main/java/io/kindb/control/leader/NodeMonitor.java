@@ -6,6 +6,7 @@ import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.image.Topology;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.runtime.NodeAddress;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,20 @@ final class NodeMonitor {
     Heartbeat heartbeat = heartbeats.get(nodeId);
     return heartbeat != null
         && clock.getAsLong() - heartbeat.timeMillis() < LIVENESS_TIMEOUT_MILLIS;
+  }
+
+  /**
+   * Returns the members that {@code member} has replaced, which would otherwise outlast it. A late
+   * heartbeat may have made one active again, but it cannot run while {@code member} is live.
+   */
+  List<Member> listPredecessors(Collection<Member> members, Member member) {
+    return members.stream()
+        .filter(
+            older ->
+                older.nodeId() < member.nodeId()
+                    && older.descriptor().address().equals(member.descriptor().address())
+                    && (older.state() == Member.State.DEAD || isLive(member.nodeId())))
+        .toList();
   }
 
   /** Adds to {@code change} the members that have died, returned, moved or become removable. */

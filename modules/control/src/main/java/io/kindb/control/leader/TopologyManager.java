@@ -11,7 +11,6 @@ import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -87,7 +86,8 @@ final class TopologyManager {
                   && member.state() != Member.State.LEAVING
                   && canDecommission(topology, nodeId)) {
                 change.members().add(member.withState(Member.State.LEAVING));
-                listPredecessors(topology, member)
+                monitor
+                    .listPredecessors(topology.members().values(), member)
                     .forEach(older -> change.members().add(older.withState(Member.State.LEAVING)));
               }
               return change;
@@ -113,16 +113,6 @@ final class TopologyManager {
     return new AdminResponse.Refused(
         "without node %d, fewer than %d nodes would remain for the replicas; add a node or lower the replica count first"
             .formatted(nodeId, topology.settings().replicaCount()));
-  }
-
-  /** Returns the members that {@code member} has replaced, which would otherwise outlast it. */
-  private static List<Member> listPredecessors(Topology topology, Member member) {
-    return topology.members().headMap(member.nodeId()).values().stream()
-        .filter(
-            older ->
-                older.state() == Member.State.DEAD
-                    && older.descriptor().address().equals(member.descriptor().address()))
-        .toList();
   }
 
   private static boolean canDecommission(Topology topology, int nodeId) {

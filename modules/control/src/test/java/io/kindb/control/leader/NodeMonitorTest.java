@@ -40,6 +40,16 @@ class NodeMonitorTest {
     assertThat(collectChangedMembers()).isEmpty();
   }
 
+  @Test
+  void activeMemberIsAPredecessorOnlyOfALiveSuccessor() {
+    List<Member> members = List.of(REPLACED, SUCCESSOR);
+    assertThat(monitor.listPredecessors(members, SUCCESSOR)).isEmpty();
+
+    monitor.recordHeartbeat(SUCCESSOR.nodeId(), SUCCESSOR.descriptor());
+    assertThat(monitor.listPredecessors(members, SUCCESSOR)).containsExactly(REPLACED);
+    assertThat(monitor.listPredecessors(members, REPLACED)).isEmpty();
+  }
+
   private List<Member> collectChangedMembers() {
     var members = new TreeMap<>(Map.of(REPLACED.nodeId(), REPLACED, SUCCESSOR.nodeId(), SUCCESSOR));
     var change = ImageDelta.TopologyChange.create(null);
