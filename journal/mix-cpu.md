@@ -81,6 +81,18 @@ one or two seconds, and every request needs several nodes. Workspace deletes had
 after the changes to the cascade it was 27 ms. The compiler used 16 to 18 s of CPU on each node in the first minute, so a trial in that
 time starts with a backlog. A comparison of p99 under G1 and ZGC near saturation was spoiled by other load on the host, and is still open.
 
+## The sustained rate is half of the saturated one
+
+I had expected the search on 5f3492f to find 50,000 to 65,000 requests/s. It found 25,000 to 38,000. Passing was not monotonic: one
+search failed at 25,896 with a worst p99 of 101 ms, and another passed at 37,872 with 28 ms. A first search on the loaded machine gave
+16,740 beside PostgreSQL's 33,144; I stopped that series after one pair, and moved it to the idle machine.
+
+In the loaded machine's failing trials, `delete_workspace` was usually the slowest type, often at 104 to 119 ms. That is
+`cascade_wait` plus a little, so the delete's cascade had not finished. My guess, not tested: a workspace of more than about 1,000
+rows exceeds `StepPacer.MAX_UNPACED_COST`, is paced, and makes its client wait the whole 100 ms. Workspace sizes give that a chance of
+one in 200, which a p99 tolerates, but not the maximum of the 50 deletes in a trial of 10 s. Trials of 60 s would tell. In the tenant
+layout one cascade took 5.7 s at only 13,333 requests/s, which also points at the pacing.
+
 ## What is left
 
 1. Fewer cache misses in the 70 µs of Java code: flat per-partition objects, and fewer promise steps for each statement.
