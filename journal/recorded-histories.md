@@ -85,6 +85,9 @@ membership overlapped several faults.
 There was no violation, no node halted, and the logs that were kept had no error. The slowest cascade of thousands of rows took 24 s,
 against 97 s on 5adbe1d, where 6 were not confirmed within 60 s. The two runs had different machines and fault schedules.
 
+After the fixes below, the nodes lost power and restarted on 05804d7 for another 4 minutes, with a join, power loss of one node and of
+all, both kinds of partition, a pause, delay, loss and a clock step. There was no violation. The 30 minutes were not repeated.
+
 ### Seeds
 
 Each machine ran consecutive seeds from its own first seed until a deadline. A seed cost about 0.57 core-seconds in JVMs that ran
