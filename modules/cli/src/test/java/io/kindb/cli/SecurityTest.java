@@ -62,6 +62,9 @@ class SecurityTest {
     for (int index = 0; index < 3; index++) {
       startNode("secret");
     }
+    for (TestNode node : nodes) {
+      node.waitForLog("listening on");
+    }
     runAdminCommand("init", "--partitions=8");
     for (TestNode node : nodes) {
       node.waitForLog("accepts SQL");
