@@ -78,9 +78,6 @@
         <configuration>
           <!-- A test class starts several node processes, so one runs for every eight cores. -->
           <forkCount>0.125C</forkCount>
-          <systemPropertyVariables>
-            <surefire.forkNumber>${surefire.forkNumber}</surefire.forkNumber>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -21,7 +21,6 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,11 +30,9 @@ final class TestCluster {
   record Result(int exitStatus, String output) {}
 
   private static final int RESERVED_NODE_COUNT = 8;
-  private static final int PORTS_PER_FORK = 50;
 
-  /** Test classes run in parallel JVMs, and each JVM has its own range of ports. */
-  private static final int FIRST_PORT =
-      20_000 + Integer.getInteger("surefire.forkNumber", 0) * PORTS_PER_FORK;
+  /** Each socket reserves a block of ports against parallel test JVMs, until this one exits. */
+  private static final List<ServerSocket> PORT_RESERVATIONS = new ArrayList<>();
 
   private final Path directory;
   private final int basePort = findFreePorts();
@@ -136,14 +133,22 @@ final class TestCluster {
   }
 
   /** Stays below the ephemeral range, whose ports an outgoing connection may take at any time. */
-  static int findFreePorts() {
-    while (true) {
-      int port =
-          FIRST_PORT + ThreadLocalRandom.current().nextInt(PORTS_PER_FORK - RESERVED_NODE_COUNT);
-      if (IntStream.range(port, port + RESERVED_NODE_COUNT)
-          .allMatch(TestCluster::areNodePortsFree)) {
+  static synchronized int findFreePorts() {
+    for (int port = 20_000; port < 21_000 - RESERVED_NODE_COUNT; port += RESERVED_NODE_COUNT + 1) {
+      if (tryReservePort(port + RESERVED_NODE_COUNT)
+          && IntStream.range(port, port + RESERVED_NODE_COUNT)
+              .allMatch(TestCluster::areNodePortsFree)) {
         return port;
       }
+    }
+    throw new IllegalStateException("no block of ports from 20000 to 20999 is free");
+  }
+
+  private static boolean tryReservePort(int port) {
+    try {
+      return PORT_RESERVATIONS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
+    } catch (IOException _) {
+      return false;
     }
   }
 
