@@ -42,6 +42,14 @@ public final class Edge {
     return deleteBehavior;
   }
 
+  /** Returns whether each child lies in the partition of its reverse-index entry. */
+  public boolean isColocated() {
+    return foreignKey
+        .childColumnIds()
+        .getFirst()
+        .equals(child.getTable().primaryKeyColumnIds().getFirst());
+  }
+
   /** Returns whether writers check the parent of a new reference. */
   public boolean isEnforcedOnWrites() {
     return foreignKey.state() != ForeignKey.State.DELETE_ONLY;

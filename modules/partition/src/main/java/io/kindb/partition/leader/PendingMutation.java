@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
+import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
@@ -61,6 +62,11 @@ final class PendingMutation {
   /** Sets the value that the mutation replaces, in place of the one in storage. */
   void setBeforeImage(byte[] key, byte[] value) {
     rowsByKey.put(key, value);
+  }
+
+  /** Holds {@code locks}, which have no conflicts, for as long as the mutation's other locks. */
+  void addLocks(List<RowLock> locks) {
+    leadership.locks.addClaims(owner, locks);
   }
 
   Promise<Unit> awaitRelease() {

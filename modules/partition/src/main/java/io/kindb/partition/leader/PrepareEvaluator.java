@@ -101,24 +101,39 @@ final class PrepareEvaluator {
   }
 
   private void addWrites(PartitionRequest.Prepare request, Schema schema, PendingMutation pending) {
-    RowDeleter deleter = null;
+    var deletedKeys = new ArrayList<byte[]>(0);
     for (Write write : request.writes()) {
       if (write instanceof Write.DeleteRow(byte[] key)) {
-        if (deleter == null) {
-          boolean addsEntries =
-              request.writes().stream().anyMatch(Write.PutEntry.class::isInstance);
-          deleter =
-              new RowDeleter(
-                  leadership, schema, request.id(), 0, addsEntries, pending.getMutation());
-        }
-        TableSchema table = schema.getTable(Keys.getRelationId(key));
-        byte[] storedValue =
-            requireNonNull(pending.readRow(key), "DeleteRow without a RowLive condition");
-        deleter.deleteRow(
-            table, table.getRowCodec().decodeRow(key, storedValue), RowDeleter.NO_CREATOR);
+        deletedKeys.add(key);
       } else {
         pending.getMutation().writes().add(write);
       }
     }
+    if (deletedKeys.isEmpty()) {
+      return;
+    }
+    var writes = new CascadeWrites(leadership, pending);
+    var deleter =
+        new RowDeleter(
+            leadership, schema.getVersion(), request.id(), selectRangeAccess(request), writes);
+    for (byte[] key : deletedKeys) {
+      TableSchema table = schema.getTable(Keys.getRelationId(key));
+      byte[] storedValue =
+          requireNonNull(pending.readRow(key), "DeleteRow without a RowLive condition");
+      deleter.deleteRow(
+          table, table.getRowCodec().decodeRow(key, storedValue), RowDeleter.NO_CREATOR, 0);
+    }
+    writes.finishMutation();
+  }
+
+  private static RowDeleter.RangeAccess selectRangeAccess(PartitionRequest.Prepare request) {
+    for (Write write : request.writes()) {
+      if (write instanceof Write.PutEntry) {
+        return RowDeleter.RangeAccess.NONE;
+      }
+    }
+    return request.participantIds().length == 1
+        ? RowDeleter.RangeAccess.LOCAL_STEPS
+        : RowDeleter.RangeAccess.READ;
   }
 }

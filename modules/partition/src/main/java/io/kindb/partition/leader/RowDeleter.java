@@ -7,89 +7,132 @@ import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
-import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.partition.protocol.Write;
-import io.kindb.partition.state.Mutation;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Adds the deletion of rows to a mutation. A row becomes a tombstone only if it may have children.
+ * Adds the deletion of rows to a mutation, together with their <em>local steps</em>: the steps of
+ * co-located children that are not locked, until the budget is used up. A row becomes a tombstone
+ * only if it may have other children.
  *
- * @param mayAddChildren whether the same mutation adds entries, which storage does not show yet
+ * <p>Invariant: an entry is removed only if its step left no tombstone. Otherwise the parent keeps
+ * that child range, and its driver repeats the step and waits, as it does after a leader change.
  */
-record RowDeleter(
-    Leadership leadership,
-    Schema schema,
-    TransactionId cascadeId,
-    int depth,
-    boolean mayAddChildren,
-    Mutation mutation) {
-
+final class RowDeleter {
   /** The creator of a root tombstone. */
   static final int NO_CREATOR = 0;
 
+  /** The budget for the local steps of one log entry, in the unit of {@link RowStep#getCost}. */
+  private static final int MAX_LOCAL_COST = 512;
+
+  private static final int ROW_BYTES_PER_COST = 1_024;
+
   /** Most rows have no more children, so their ranges are read once. */
   private static final int FIRST_PAGE_SIZE = 16;
+
+  private static final int LOCAL_PAGE_SIZE = 64;
+
+  /** What the deleter may do with the child ranges in its partition. */
+  enum RangeAccess {
+    /** The same mutation adds entries, which storage does not show yet. */
+    NONE,
+    /** The mutation is prepared, and a new leader would not inherit the locks of local steps. */
+    READ,
+    LOCAL_STEPS
+  }
+
+  private final Leadership leadership;
+  private final long catalogVersion;
+  private final TransactionId cascadeId;
+  private final RangeAccess rangeAccess;
+  private final CascadeWrites writes;
+  private int localCost;
+  private int localRowCount;
+
+  RowDeleter(
+      Leadership leadership,
+      long catalogVersion,
+      TransactionId cascadeId,
+      RangeAccess rangeAccess,
+      CascadeWrites writes) {
+    this.leadership = leadership;
+    this.catalogVersion = catalogVersion;
+    this.cascadeId = cascadeId;
+    this.rangeAccess = rangeAccess;
+    this.writes = writes;
+  }
+
+  int getLocalCost() {
+    return localCost;
+  }
+
+  /** Returns how many local steps have deleted or nulled a row. */
+  int getLocalRowCount() {
+    return localRowCount;
+  }
 
   /**
    * The row must be locked exclusively. The sender of a step removes the row's entry in the index
    * {@code creatorIndexId}.
    *
-   * @return the entries that were read, for each child range of the tombstone
+   * @return the first entries of each child range of the tombstone; empty if there is no tombstone
    */
-  List<EntryPage> deleteRow(TableSchema table, Row row, int creatorIndexId) {
-    mutation.writes().add(new Write.RemoveRow(row.key()));
+  List<EntryPage> deleteRow(TableSchema table, Row row, int creatorIndexId, int depth) {
+    writes.removeRow(row.key());
+    // The entries go first, so that a cycle of references ends at this row.
+    List<byte[]> uniqueEntryKeys = removeNonUniqueEntries(table, row, creatorIndexId);
     var childRanges = new ArrayList<Tombstone.ChildRange>(0);
     var firstPages = new ArrayList<EntryPage>(0);
     for (Edge edge : table.getChildEdges()) {
       byte[] prefix = hasSteps(edge) ? edge.computeChildrenPrefix(row.values()) : null;
-      EntryPage page = prefix == null ? null : readFirstPage(prefix);
-      if (prefix != null && page != null) {
-        childRanges.add(new Tombstone.ChildRange(edge.getForeignKey().id(), prefix));
-        firstPages.add(page);
+      if (prefix != null) {
+        EntryPage page = processRange(edge, prefix, depth);
+        if (page.hasMore() || !page.entryKeys().isEmpty()) {
+          childRanges.add(new Tombstone.ChildRange(edge.getForeignKey().id(), prefix));
+          firstPages.add(page);
+        }
       }
     }
-    boolean leavesTombstone = !childRanges.isEmpty();
-    byte[] creatorEntryKey = {};
-    var uniqueEntryKeys = new ArrayList<byte[]>(0);
-    for (IndexSchema index : table.getIndexes()) {
-      boolean isCreator = index.getIndex().id() == creatorIndexId;
-      byte[] entryKey = isCreator && !leavesTombstone ? null : index.computeEntryKey(row);
-      if (entryKey == null) {
-        continue;
-      }
-      if (isCreator) {
-        creatorEntryKey = entryKey;
-      } else if (leavesTombstone && index.getIndex().kind() == Index.Kind.UNIQUE) {
-        uniqueEntryKeys.add(entryKey);
-      } else {
-        mutation.writes().add(new Write.RemoveEntry(entryKey));
-      }
-    }
-    if (leavesTombstone) {
-      mutation
-          .tombstones()
-          .add(
-              new Tombstone(
-                  row.key(),
-                  schema.getVersion(),
-                  cascadeId,
-                  depth,
-                  creatorEntryKey,
-                  depth == 0 ? encodePrimaryKey(table, row) : new byte[0],
-                  childRanges,
-                  uniqueEntryKeys));
+    if (childRanges.isEmpty()) {
+      uniqueEntryKeys.forEach(writes::removeEntry);
+    } else {
+      boolean isRoot = creatorIndexId == NO_CREATOR;
+      writes.addTombstone(
+          new Tombstone(
+              row.key(),
+              catalogVersion,
+              cascadeId,
+              depth,
+              isRoot
+                  ? new byte[0]
+                  : requireNonNull(table.getIndex(creatorIndexId).computeEntryKey(row)),
+              isRoot ? encodePrimaryKey(table, row) : new byte[0],
+              childRanges,
+              uniqueEntryKeys));
     }
     return firstPages;
+  }
+
+  /** Returns the row's UNIQUE entries, which a tombstone keeps. */
+  private List<byte[]> removeNonUniqueEntries(TableSchema table, Row row, int creatorIndexId) {
+    var uniqueEntryKeys = new ArrayList<byte[]>(0);
+    for (IndexSchema index : table.getIndexes()) {
+      byte[] entryKey = index.getIndex().id() == creatorIndexId ? null : index.computeEntryKey(row);
+      if (entryKey != null && index.getIndex().kind() == Index.Kind.UNIQUE) {
+        uniqueEntryKeys.add(entryKey);
+      } else if (entryKey != null) {
+        writes.removeEntry(entryKey);
+      }
+    }
+    return uniqueEntryKeys;
   }
 
   private static boolean hasSteps(Edge edge) {
@@ -97,15 +140,65 @@ record RowDeleter(
     return behavior == DeleteBehavior.CASCADE || behavior == DeleteBehavior.SET_NULL;
   }
 
-  /** Returns null if the range is known to be empty. The row's lock excludes new entries. */
-  private @Nullable EntryPage readFirstPage(byte[] prefix) {
-    if (mayAddChildren || !leadership.isLocal(prefix)) {
+  /** Returns the first entries that are left to the driver. The row's lock excludes new entries. */
+  private EntryPage processRange(Edge edge, byte[] prefix, int depth) {
+    if (rangeAccess == RangeAccess.NONE || !leadership.isLocal(prefix)) {
       return EntryPage.UNREAD;
     }
+    if (rangeAccess == RangeAccess.LOCAL_STEPS && edge.isColocated() && hasBudget()) {
+      return runLocalSteps(edge, prefix, depth + 1);
+    }
     int limit = depth == 0 ? 1 : FIRST_PAGE_SIZE;
-    EntryPage page =
-        EntryPage.read(leadership.storage, prefix, Bytes.computePrefixEnd(prefix), limit);
-    return page.entryKeys().isEmpty() ? null : page;
+    return EntryPage.read(leadership.storage, prefix, Bytes.computePrefixEnd(prefix), limit);
+  }
+
+  private EntryPage runLocalSteps(Edge edge, byte[] prefix, int depth) {
+    byte[] endKey = Bytes.computePrefixEnd(prefix);
+    var remainingKeys = new ArrayList<byte[]>(0);
+    for (byte[] startKey = prefix; ; ) {
+      EntryPage page = EntryPage.read(leadership.storage, startKey, endKey, LOCAL_PAGE_SIZE);
+      for (byte[] entryKey : page.entryKeys()) {
+        if (writes.isRemoved(entryKey) || (hasBudget() && runLocalStep(edge, entryKey, depth))) {
+          writes.removeEntry(entryKey);
+        } else {
+          remainingKeys.add(entryKey);
+        }
+      }
+      if (!page.hasMore() || !hasBudget()) {
+        return new EntryPage(remainingKeys, page.hasMore());
+      }
+      startKey = Bytes.computeSuccessor(page.entryKeys().getLast());
+    }
+  }
+
+  /** Returns whether the step is done, with all its descendants. */
+  private boolean runLocalStep(Edge edge, byte[] entryKey, int depth) {
+    TableSchema table = edge.getChild();
+    byte[] rowKey = Keys.getRowKey(entryKey, table.getId());
+    localCost += RowStep.computeCost(edge);
+    if (!leadership.isLocal(rowKey) || !writes.tryLockRow(rowKey)) {
+      return false;
+    }
+    byte[] storedValue = writes.readRow(rowKey);
+    if (storedValue == null) {
+      return leadership.state.findTombstone(rowKey) == null;
+    }
+    localCost += storedValue.length / ROW_BYTES_PER_COST;
+    Row row = table.getRowCodec().decodeRow(rowKey, storedValue);
+    if (!edge.getReverseIndex().confirmEntry(entryKey, row)) {
+      return true;
+    }
+    if (edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
+      localRowCount++;
+      return deleteRow(table, row, edge.getForeignKey().reverseIndexId(), depth).isEmpty();
+    }
+    boolean cleared = writes.tryClearReference(edge, row);
+    localRowCount += cleared ? 1 : 0;
+    return cleared;
+  }
+
+  private boolean hasBudget() {
+    return localCost < MAX_LOCAL_COST;
   }
 
   private static byte[] encodePrimaryKey(TableSchema table, Row row) {

@@ -19,6 +19,9 @@ final class RowStep {
   PartitionResponse.StepStatus status = PartitionResponse.StepStatus.DONE;
   boolean changedRow;
 
+  /** The descendants that were changed in the same log entry. */
+  int localRowCount;
+
   /** The entries that were read for each range of the tombstone that the step creates. */
   List<EntryPage> firstPages = List.of();
 
@@ -38,7 +41,12 @@ final class RowStep {
 
   /** Returns the work of the evaluation, in point reads. Each child range takes a seek. */
   int getCost() {
-    return 1 + (deletesRow() ? SEEK_COST * edge.getChild().getChildEdges().size() : 0);
+    return computeCost(edge);
+  }
+
+  static int computeCost(Edge edge) {
+    boolean deletesRow = edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
+    return 1 + (deletesRow ? SEEK_COST * edge.getChild().getChildEdges().size() : 0);
   }
 
   boolean isCreatorOf(Tombstone tombstone) {
@@ -49,6 +57,6 @@ final class RowStep {
   }
 
   void finish(long descendantCount) {
-    run.finishStep(index, status, descendantCount + (changedRow ? 1 : 0));
+    run.finishStep(index, status, descendantCount + localRowCount + (changedRow ? 1 : 0));
   }
 }

@@ -7,8 +7,6 @@ import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.partition.protocol.SetNullWrites;
-import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
@@ -39,6 +37,7 @@ final class StepBatch {
   private final PartitionRequest.ApplySteps firstRequest;
   private final List<byte[]> rowKeys;
   private final Promise<Unit> applied = new Promise<>();
+  private int localCost;
 
   /** {@code steps} is not empty, and has one catalog version. */
   StepBatch(
@@ -78,6 +77,11 @@ final class StepBatch {
     return applied;
   }
 
+  /** Includes the local steps once the batch has been evaluated. */
+  int computeCost() {
+    return localCost + steps.stream().mapToInt(RowStep::getCost).sum();
+  }
+
   private void evaluateSteps(LockOwner owner) {
     if (!leadership.isActive()) {
       return;
@@ -90,54 +94,48 @@ final class StepBatch {
       return;
     }
     pending.prefetchRows(rowKeys);
+    var writes = new CascadeWrites(leadership, pending);
+    var deleter =
+        new RowDeleter(
+            leadership,
+            firstRequest.catalogVersion(),
+            firstRequest.cascadeId(),
+            RowDeleter.RangeAccess.LOCAL_STEPS,
+            writes);
     RowStep writer = null;
     for (RowStep step : steps) {
       if (writer != null && Arrays.equals(writer.rowKey, step.rowKey)) {
         // A row is written once per log entry, so its second SET NULL is sent again.
         step.status = writer.deletesRow() ? step.status : PartitionResponse.StepStatus.PENDING;
       } else {
-        evaluateStep(step, pending);
+        evaluateStep(step, writes, deleter);
         writer = step.changedRow ? step : null;
       }
     }
+    writes.finishMutation();
+    localCost = deleter.getLocalCost();
     replicateMutation(owner, pending);
   }
 
-  private void evaluateStep(RowStep step, PendingMutation pending) {
+  private void evaluateStep(RowStep step, CascadeWrites writes, RowDeleter deleter) {
     TableSchema table = step.edge.getChild();
-    byte[] storedValue = pending.readRow(step.rowKey);
+    byte[] storedValue = writes.readRow(step.rowKey);
     Row row = storedValue == null ? null : table.getRowCodec().decodeRow(step.rowKey, storedValue);
     if (row == null || !step.edge.getReverseIndex().confirmReference(step.referenceId, row)) {
       return;
     }
     if (step.deletesRow()) {
-      PartitionRequest.ApplySteps request = step.run.request;
+      int previousRowCount = deleter.getLocalRowCount();
       step.firstPages =
-          new RowDeleter(
-                  leadership,
-                  step.run.schema,
-                  request.cascadeId(),
-                  request.depth(),
-                  false,
-                  pending.getMutation())
-              .deleteRow(table, row, step.edge.getForeignKey().reverseIndexId());
+          deleter.deleteRow(
+              table, row, step.edge.getForeignKey().reverseIndexId(), firstRequest.depth());
+      step.localRowCount = deleter.getLocalRowCount() - previousRowCount;
+      step.changedRow = true;
+    } else if (writes.tryClearReference(step.edge, row)) {
       step.changedRow = true;
     } else {
-      clearReference(step, row, pending.getMutation());
+      step.status = PartitionResponse.StepStatus.NEEDS_TRANSACTION;
     }
-  }
-
-  private void clearReference(RowStep step, Row row, Mutation mutation) {
-    long stamp = Row.generateStamp(leadership.context.loop().getRandom());
-    List<Write> writes = SetNullWrites.computeWrites(step.edge, row, stamp);
-    for (Write write : writes) {
-      if (!(write instanceof Write.RemoveEntry) && !leadership.isLocal(write.key())) {
-        step.status = PartitionResponse.StepStatus.NEEDS_TRANSACTION;
-        return;
-      }
-    }
-    mutation.writes().addAll(writes);
-    step.changedRow = true;
   }
 
   private void replicateMutation(LockOwner owner, PendingMutation pending) {
@@ -153,8 +151,6 @@ final class StepBatch {
               });
       return;
     }
-    // Storage and the pending writes are both faster with keys in order.
-    pending.getMutation().writes().sort(Write.KEY_ORDER);
     long timestamp = leadership.nextTimestamp();
     pending.publish(timestamp);
     owner.markDecided();

@@ -106,11 +106,12 @@ final class StepHandler {
     }
     // A repeated step that has already created its tombstone only has to wait for it.
     steps.removeIf(tombstones::attachCreator);
-    return steps.isEmpty()
-        ? StepScheduler.Batch.EMPTY
-        : new StepScheduler.Batch(
-            steps.stream().mapToInt(RowStep::getCost).sum(),
-            new StepBatch(leadership, fence, tombstones, steps).start(intents));
+    if (steps.isEmpty()) {
+      return StepScheduler.Batch.EMPTY;
+    }
+    var batch = new StepBatch(leadership, fence, tombstones, steps);
+    Promise<Unit> applied = batch.start(intents);
+    return new StepScheduler.Batch(batch.computeCost(), applied);
   }
 
   private List<RowStep> takeSteps(ArrayDeque<StepRun> queue) {

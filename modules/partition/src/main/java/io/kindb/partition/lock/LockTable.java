@@ -5,6 +5,7 @@ import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -52,15 +53,7 @@ public final class LockTable {
 
   /** Adds the claims of {@code owner}, and grants them once all {@code blockers} are released. */
   public void enqueue(LockOwner owner, List<LockOwner> blockers) {
-    owner.claims = new Claim[owner.locks.size()];
-    for (int index = 0; index < owner.claims.length; index++) {
-      var claim = new Claim(owner, owner.locks.get(index));
-      owner.claims[index] = claim;
-      claim.older = getClaims(claim.lock).put(claim.lock.key(), claim);
-      if (claim.older != null) {
-        claim.older.newer = claim;
-      }
-    }
+    addClaims(owner, owner.locks);
     owner.blockerCount = blockers.size() + 1;
     for (LockOwner blocker : blockers) {
       if (!blocker.canBeAwaitedBy(owner.effectiveAge)) {
@@ -69,6 +62,20 @@ public final class LockTable {
       blocker.requestRelease().onValue(_ -> removeBlocker(owner));
     }
     removeBlocker(owner);
+  }
+
+  /** Adds claims without a wait. Once {@code owner} is enqueued, they must have no conflicts. */
+  public void addClaims(LockOwner owner, List<RowLock> locks) {
+    int claimCount = owner.claims.length;
+    owner.claims = Arrays.copyOf(owner.claims, claimCount + locks.size());
+    for (RowLock lock : locks) {
+      var claim = new Claim(owner, lock);
+      owner.claims[claimCount++] = claim;
+      claim.older = getClaims(lock).put(lock.key(), claim);
+      if (claim.older != null) {
+        claim.older.newer = claim;
+      }
+    }
   }
 
   /** Removes the claims of a holding or waiting owner. */

@@ -89,7 +89,7 @@ public final class ClusterRun {
     if (scenario == Scenario.FAULTS) {
       TransferWorkload.listCreateStatements().forEach(connection::query);
       CounterWorkload.listCreateStatements().forEach(connection::query);
-      TenantWorkload.listCreateStatements().forEach(connection::query);
+      TenantWorkload.listCreateStatements(random.nextInt(4) == 0).forEach(connection::query);
     }
   }
 

@@ -40,12 +40,23 @@ final class TenantWorkload {
     random = cluster.getSimulation().getRandom();
   }
 
-  static List<String> listCreateStatements() {
+  /** With {@code colocated}, all rows of a tenant are in one partition. */
+  static List<String> listCreateStatements(boolean colocated) {
+    String keyPrefix = colocated ? "tenant_id, " : "";
     return List.of(
         "CREATE TABLE tenants (id bigint PRIMARY KEY)",
-        "CREATE TABLE projects (id bigint PRIMARY KEY, tenant_id bigint NOT NULL REFERENCES tenants ON DELETE CASCADE)",
-        "CREATE TABLE tasks (id bigint PRIMARY KEY, project_id bigint NOT NULL REFERENCES projects ON DELETE CASCADE)",
-        "CREATE TABLE invoices (id bigint PRIMARY KEY, task_id bigint NOT NULL REFERENCES tasks ON DELETE RESTRICT)");
+        """
+        CREATE TABLE projects (id bigint, tenant_id bigint NOT NULL REFERENCES tenants ON DELETE CASCADE,
+          PRIMARY KEY (%sid))"""
+            .formatted(keyPrefix),
+        """
+        CREATE TABLE tasks (id bigint, tenant_id bigint, project_id bigint NOT NULL, PRIMARY KEY (%1$sid),
+          FOREIGN KEY (%1$sproject_id) REFERENCES projects ON DELETE CASCADE)"""
+            .formatted(keyPrefix),
+        """
+        CREATE TABLE invoices (id bigint, tenant_id bigint, task_id bigint NOT NULL, PRIMARY KEY (%1$sid),
+          FOREIGN KEY (%1$stask_id) REFERENCES tasks ON DELETE RESTRICT)"""
+            .formatted(keyPrefix));
   }
 
   Promise<Unit> runOperation(Client client) {
@@ -72,7 +83,7 @@ final class TenantWorkload {
         """
         INSERT INTO tenants VALUES (%1$d);
         INSERT INTO projects SELECT %1$d + n, %1$d FROM generate_series(0, %2$d - 1) n;
-        INSERT INTO tasks SELECT %1$d + n, %1$d + n %% %2$d FROM generate_series(0, %3$d - 1) n"""
+        INSERT INTO tasks SELECT %1$d + n, %1$d, %1$d + n %% %2$d FROM generate_series(0, %3$d - 1) n"""
             .formatted(tenant.id(), tenant.projectCount(), tenant.taskCount());
     return changeTenant(client, tenant, sql, State.DELETED, State.PRESENT).map(_ -> Unit.VALUE);
   }
@@ -137,7 +148,7 @@ final class TenantWorkload {
     SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
     int taskId = tenant.id() + random.nextInt(tenant.taskCount());
     return connection
-        .execute("INSERT INTO invoices VALUES (%d, %d)".formatted(tenant.id(), taskId))
+        .execute("INSERT INTO invoices VALUES (%1$d, %1$d, %2$d)".formatted(tenant.id(), taskId))
         .andFinally(connection::close);
   }
 
@@ -168,7 +179,7 @@ final class TenantWorkload {
   private static Promise<Unit> checkChildren(Client client, Tenant tenant) {
     return checkCount(
         client,
-        "SELECT count(*) FROM projects JOIN tasks ON project_id = projects.id WHERE tenant_id = "
+        "SELECT count(*) FROM projects JOIN tasks ON project_id = projects.id AND tasks.tenant_id = projects.tenant_id WHERE projects.tenant_id = "
             + tenant.id(),
         tenant.taskCount());
   }

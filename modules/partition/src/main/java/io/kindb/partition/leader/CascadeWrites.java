@@ -1,0 +1,98 @@
+package io.kindb.partition.leader;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Row;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.SetNullWrites;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.partition.state.RowLock;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the writes of the deletes and steps of one mutation, so that a key is written once
+ * however many edges lead to it. It is used, and finished, within one task of the event loop.
+ */
+final class CascadeWrites {
+  private final Leadership leadership;
+  private final PendingMutation pending;
+  private final List<Write> writes;
+
+  /** The rows and the entries of this partition that the mutation removes. Never iterated. */
+  private final Set<byte[]> removedKeys = Collections.newSetFromMap(KeyMap.createLookupMap());
+
+  private final Map<byte[], List<Write>> setNullWritesByRowKey = KeyMap.createMap();
+  private final List<RowLock> addedLocks = new ArrayList<>(0);
+
+  CascadeWrites(Leadership leadership, PendingMutation pending) {
+    this.leadership = leadership;
+    this.pending = pending;
+    writes = pending.getMutation().writes();
+  }
+
+  /**
+   * Locks the row of a local step. Returns false if the row is already removed, or if any owner,
+   * that of the mutation included, holds or awaits a lock on it.
+   */
+  boolean tryLockRow(byte[] rowKey) {
+    var lock = new RowLock(rowKey, LockMode.EXCLUSIVE);
+    return !isRemoved(rowKey)
+        && leadership.locks.findConflicts(lock).isEmpty()
+        && addedLocks.add(lock);
+  }
+
+  /** Returns a locked row as it was before the mutation. */
+  byte @Nullable [] readRow(byte[] rowKey) {
+    return pending.readRow(rowKey);
+  }
+
+  boolean isRemoved(byte[] key) {
+    return removedKeys.contains(key);
+  }
+
+  /** Replaces a SET NULL of the same row. */
+  void removeRow(byte[] rowKey) {
+    setNullWritesByRowKey.remove(rowKey);
+    removedKeys.add(rowKey);
+    writes.add(new Write.RemoveRow(rowKey));
+  }
+
+  void removeEntry(byte[] entryKey) {
+    if (!leadership.isLocal(entryKey) || removedKeys.add(entryKey)) {
+      writes.add(new Write.RemoveEntry(entryKey));
+    }
+  }
+
+  void addTombstone(Tombstone tombstone) {
+    pending.getMutation().tombstones().add(tombstone);
+  }
+
+  /**
+   * Applies SET NULL to a locked row. Returns false, with no change, if the mutation has already
+   * cleared another of its references, or if that adds an entry in another partition.
+   */
+  boolean tryClearReference(Edge edge, Row row) {
+    long stamp = Row.generateStamp(leadership.context.loop().getRandom());
+    List<Write> setNullWrites = SetNullWrites.computeWrites(edge, row, stamp);
+    for (Write write : setNullWrites) {
+      if (!(write instanceof Write.RemoveEntry) && !leadership.isLocal(write.key())) {
+        return false;
+      }
+    }
+    return setNullWritesByRowKey.putIfAbsent(row.key(), setNullWrites) == null;
+  }
+
+  /** Completes the mutation, and gives it the locks of its local steps. */
+  void finishMutation() {
+    setNullWritesByRowKey.values().forEach(writes::addAll);
+    // Storage and the pending writes are both faster with keys in order.
+    writes.sort(Write.KEY_ORDER);
+    pending.addLocks(addedLocks);
+  }
+}
