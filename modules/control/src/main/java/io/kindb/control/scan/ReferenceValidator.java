@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry is read, then its parent is found missing, and then the entry is confirmed at its
  * row; so the reference existed while the parent did not. Under a guarded edge a parent with a
  * tombstone counts as missing, since its cascade ignores the edge; otherwise the cascade will act.
+ *
+ * <p>An entry may be stale because its row has taken a new primary key and kept the reference. So a
+ * key without a parent is scanned again, until it has a parent or no entries.
  */
 final class ReferenceValidator implements PageProcessor {
   private final PartitionAccess access;
@@ -61,15 +64,23 @@ final class ReferenceValidator implements PageProcessor {
               byte[] lastPrefix = entriesByPrefix.lastKey();
               return removeSatisfiedPrefixes(entriesByPrefix)
                   .then(
-                      _ ->
-                          rejectValidEntries(
-                              entriesByPrefix.values().stream().flatMap(List::stream).toList()))
-                  .map(
-                      _ ->
-                          page.hasMore() && !entriesByPrefix.containsKey(lastPrefix)
-                              ? Optional.of(
-                                  PartitionAccess.createCursor(Bytes.computePrefixEnd(lastPrefix)))
-                              : PartitionAccess.findNextCursor(page));
+                      _ -> {
+                        if (!entriesByPrefix.isEmpty()) {
+                          return removeEntriesUnlessValid(
+                                  entriesByPrefix.values().stream().flatMap(List::stream).toList())
+                              .map(
+                                  _ ->
+                                      Optional.of(
+                                          PartitionAccess.createCursor(
+                                              entriesByPrefix.firstKey())));
+                        }
+                        return Promise.of(
+                            page.hasMore()
+                                ? Optional.of(
+                                    PartitionAccess.createCursor(
+                                        Bytes.computePrefixEnd(lastPrefix)))
+                                : Optional.empty());
+                      });
             });
   }
 
@@ -150,16 +161,16 @@ final class ReferenceValidator implements PageProcessor {
             });
   }
 
-  private Promise<Unit> rejectValidEntries(List<byte[]> entryKeys) {
+  private Promise<Unit> removeEntriesUnlessValid(List<byte[]> entryKeys) {
     return childConfirmer
         .confirmEntries(entryKeys)
-        .map(
+        .then(
             confirmation -> {
               if (!confirmation.rows().isEmpty()) {
                 throw violations.createMissingParentError(
                     constraintName, edge, confirmation.rows().getFirst());
               }
-              return Unit.VALUE;
+              return access.removeEntries(confirmation.staleEntryKeys());
             });
   }
 }

@@ -19,6 +19,7 @@ import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -119,6 +120,25 @@ class SchemaChangeTest {
     cluster.await(node.deleteRow("t", -1));
     cluster.changeSchema(editor -> editor.setValidated("k", true));
     assertThat(cluster.getSchema().getCatalog().foreignKeys()).allMatch(ForeignKey::validated);
+  }
+
+  @Test
+  void validationFindsADanglingRowWhosePrimaryKeyKeepsChanging() {
+    var rowId = new AtomicLong(-1);
+    cluster.await(node.insertRow("t", rowId.get(), -7L));
+    cluster.changeSchema(
+        editor -> editor.addForeignKey("k", "t.a", "p.id", RESTRICT).setValidated("k", false));
+    for (int attempt = 0; attempt < 20; attempt++) {
+      Promise<Unit> validation = node.changeSchema(editor -> editor.setValidated("k", true));
+      Promise<Unit> updates =
+          Promise.repeatWhile(
+              () ->
+                  node.updateRow("t", rowId.get(), 0, rowId.decrementAndGet())
+                      .map(_ -> !validation.isDone()));
+      assertThat(cluster.awaitError(validation).getSqlState())
+          .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+      cluster.await(updates);
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.kindb.integrity.buffer;
 
 import io.kindb.catalog.Row;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     free, or after a blind delete
  * @param row the current row, or null if it is deleted
  * @param rekeyed whether a primary-key update moved a row to or from this key
+ * @param keptForeignKeyIds for a row that this change moves here, the unvalidated foreign keys
+ *     whose references are still those of the committed row
  * @param cascaded whether a referential action deleted the row, which the statement did not name
  * @param statementNumber the statement that caused the change; for an expanded cascade, its delete
  * @param position the index of this change in the buffer
@@ -23,6 +26,7 @@ public record RowChange(
     @Nullable Row row,
     byte @Nullable [] payload,
     boolean rekeyed,
+    List<Integer> keptForeignKeyIds,
     boolean cascaded,
     int statementNumber,
     int position,

@@ -99,6 +99,16 @@ public final class WriteBuffer {
     return change;
   }
 
+  /** Returns the last change that wrote or locked {@code row}, whose key it may since have lost. */
+  public @Nullable RowChange findChange(Row row) {
+    RowChange change = findChange(row.key());
+    while (change != null
+        && (change.row() == null || change.row().creationStamp() != row.creationStamp())) {
+      change = change.previous();
+    }
+    return change;
+  }
+
   /** Returns the tables in which the commit would create tombstones. */
   public Set<Integer> getTombstoneTableIds() {
     return tombstoneCountsByTableId.keySet();
@@ -117,12 +127,18 @@ public final class WriteBuffer {
       @Nullable Row observedRow,
       RowWrite.@Nullable Put put,
       boolean rekeyed) {
-    appendChange(kind, tableId, key, observedRow, put, rekeyed, false);
+    appendChange(kind, tableId, key, observedRow, put, rekeyed, List.of(), false);
+  }
+
+  /** Appends the row that a primary-key update has removed from its old key. */
+  public void appendMove(RowWrite.Put put, List<Integer> keptForeignKeyIds) {
+    appendChange(
+        Kind.PUT, put.table().getId(), put.row().key(), null, put, true, keptForeignKeyIds, false);
   }
 
   /** Appends the delete of {@code row}, by the statement itself or by its cascade. */
   public void appendDelete(Kind kind, int tableId, Row row, boolean cascaded) {
-    appendChange(kind, tableId, row.key(), row, null, false, cascaded);
+    appendChange(kind, tableId, row.key(), row, null, false, List.of(), cascaded);
   }
 
   private void appendChange(
@@ -132,6 +148,7 @@ public final class WriteBuffer {
       @Nullable Row observedRow,
       RowWrite.@Nullable Put put,
       boolean rekeyed,
+      List<Integer> keptForeignKeyIds,
       boolean cascaded) {
     RowChange previous = findChange(key);
     Row row = put != null ? put.row() : kind == Kind.LOCK ? observedRow : null;
@@ -144,6 +161,7 @@ public final class WriteBuffer {
             row,
             put == null ? null : put.payload(),
             rekeyed || (put != null && previous != null && previous.rekeyed()),
+            keptForeignKeyIds,
             cascaded,
             statementNumber,
             log.size(),

@@ -169,7 +169,10 @@ final class BlockHistory {
   }
 
   private static List<KeySpan> listReferences(Edge edge, RowChange change) {
-    return KeySpan.listSpans(change, row -> Edges.computeParentKey(edge, row));
+    return KeySpan.listSpans(
+        change,
+        row -> Edges.computeParentKey(edge, row),
+        move -> move.keptForeignKeyIds().contains(edge.getForeignKey().id()));
   }
 
   private static List<KeySpan> listHeldKeys(Edge edge, RowChange change) {

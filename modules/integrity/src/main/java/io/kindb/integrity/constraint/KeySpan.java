@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,12 @@ record KeySpan(byte[] key, int start, @Nullable RowChange release) {
 
   /** Returns the spans of the row key whose last change is {@code lastChange}, in order. */
   static List<KeySpan> listSpans(RowChange lastChange, KeyFunction function) {
+    return listSpans(lastChange, function, _ -> false);
+  }
+
+  /** A span that begins with a change that {@code keepsStoredKey} starts at {@link #STORED}. */
+  static List<KeySpan> listSpans(
+      RowChange lastChange, KeyFunction function, Predicate<RowChange> keepsStoredKey) {
     var changes = new ArrayDeque<RowChange>(2);
     for (RowChange change = lastChange; change != null; change = change.previous()) {
       changes.push(change);
@@ -47,7 +54,7 @@ record KeySpan(byte[] key, int start, @Nullable RowChange release) {
           spans.add(new KeySpan(key, start, change));
         }
         key = newKey;
-        start = change.statementNumber();
+        start = keepsStoredKey.test(change) ? STORED : change.statementNumber();
       }
     }
     if (key != null) {

@@ -60,7 +60,7 @@ final class ReferenceCheck {
             .then(
                 unit -> {
                   for (Reference reference : references) {
-                    if (!hasParent(reference)) {
+                    if (!hasParent(reference) && !isKeptDanglingReference(reference)) {
                       return refuseReference(reference);
                     }
                   }
@@ -192,6 +192,14 @@ final class ReferenceCheck {
             && removal.kind().createsTombstone()
             && removal.position() > reference.child.position();
     return parent.assumedLive || parent.getRow() != null || deletedLater;
+  }
+
+  /** A committed reference that dangles may stay with its row when the primary key changes. */
+  private static boolean isKeptDanglingReference(Reference reference) {
+    return reference.edge.allowsDanglingReferences()
+        && reference.parent.matches.isAbsent()
+        && reference.parent.matches.getTombstoneKey() == null
+        && BlockHistory.findReferenceStart(reference.edge, reference.child) == KeySpan.STORED;
   }
 
   /**

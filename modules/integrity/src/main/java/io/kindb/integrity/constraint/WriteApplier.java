@@ -197,13 +197,11 @@ public final class WriteApplier {
     if (existing != null && existing.row() != null) {
       throw scope.errors().createDuplicateKey(put.table(), null, row);
     }
-    buffer.append(
-        Kind.PUT,
-        put.table().getId(),
-        row.key(),
-        takesKey ? null : oldRow,
-        put,
-        put.changesPrimaryKey());
+    if (put.changesPrimaryKey()) {
+      buffer.appendMove(put, listKeptForeignKeyIds(put.table(), requireNonNull(oldRow), row));
+    } else {
+      buffer.append(Kind.PUT, put.table().getId(), row.key(), oldRow, put, false);
+    }
     if (oldRow != null && oldRow.keyStamp() != row.keyStamp()) {
       for (Edge edge : scope.schema().getTable(put.table().getId()).getChildEdges()) {
         blockerCheck.addKeyUpdate(edge, oldRow, row);
@@ -216,6 +214,21 @@ public final class WriteApplier {
         }
       }
     }
+  }
+
+  private List<Integer> listKeptForeignKeyIds(TableSchema table, Row oldRow, Row newRow) {
+    RowChange oldChange = buffer.findChange(oldRow);
+    return table.getParentEdges().stream()
+        .filter(Edge::allowsDanglingReferences)
+        .filter(
+            edge -> {
+              byte[] parentKey = Edges.computeParentKey(edge, oldRow);
+              return parentKey != null
+                  && Arrays.equals(parentKey, Edges.computeParentKey(edge, newRow))
+                  && BlockHistory.findReferenceStart(edge, oldChange) == KeySpan.STORED;
+            })
+        .map(edge -> edge.getForeignKey().id())
+        .toList();
   }
 
   /** Finds all children before changing any, so that no child is moved twice by one wave. */

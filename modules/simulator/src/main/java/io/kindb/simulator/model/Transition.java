@@ -93,15 +93,10 @@ final class Transition {
     return slots.allMatch(slot -> setReference(row, slot, insert.parents().get(slot), true));
   }
 
-  /**
-   * A new primary key checks all references, also one that dangles while its key is being added.
-   */
   private boolean applySetTag(Operation.SetTag update, Outcome outcome) {
     int row = update.row();
     if (outcome instanceof Outcome.ForeignKeyViolation) {
-      return update.setsId()
-          && IntStream.range(0, ModelSchema.COLUMNS_PER_TABLE)
-              .anyMatch(slot -> mayViolate(row, slot, rows.get(row).parents().get(slot)));
+      return false;
     }
     return outcome instanceof Outcome.NoRow ? observeAbsent(row) : setTag(row, update.tag());
   }
