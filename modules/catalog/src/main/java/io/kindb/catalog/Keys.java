@@ -49,8 +49,8 @@ public final class Keys {
   }
 
   /** Returns a hash for tables in memory. It is never stored. */
-  public static int computeHash(byte[] key) {
-    return HASHER.hashBytesToInt(key);
+  public static long computeHash(byte[] key) {
+    return HASHER.hashBytesToLong(key);
   }
 
   /** Returns the prefix of all keys of a table, index or sequence in one partition. */

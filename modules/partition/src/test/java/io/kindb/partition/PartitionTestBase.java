@@ -12,7 +12,9 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Builds the requests that a gateway would send for a parent table and its cascading child table.
@@ -44,6 +46,19 @@ abstract class PartitionTestBase {
     TransactionId id = partition.createId();
     return new Prepare(
         id, id, TAG, participantIds, conditions, writes, new PartitionRequest.ResolvedRange(0, 0));
+  }
+
+  /** Returns one multi-partition transaction with the content of {@code partCount} prepares. */
+  Prepare mergePrepares(int partCount, IntFunction<Prepare> partFactory) {
+    var conditions = new ArrayList<Condition>();
+    var writes = new ArrayList<Write>();
+    for (int index = 0; index < partCount; index++) {
+      Prepare part = partFactory.apply(index);
+      conditions.addAll(part.conditions());
+      writes.addAll(part.writes());
+    }
+    writes.sort(Write.KEY_ORDER);
+    return createPrepare(WITH_OTHERS, conditions, writes);
   }
 
   Prepare insertParent(int[] participantIds, long id, long value) {

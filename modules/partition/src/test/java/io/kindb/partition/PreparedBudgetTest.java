@@ -3,12 +3,9 @@ package io.kindb.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.AbortReason;
-import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.partition.protocol.Write;
-import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 /** The test partition's budget is 1 MiB, and a row of these transactions counts as 350 bytes. */
@@ -77,14 +74,7 @@ class PreparedBudgetTest extends PartitionTestBase {
   }
 
   private Prepare insertRows(int rowCount) {
-    var conditions = new ArrayList<Condition>();
-    var writes = new ArrayList<Write>();
-    for (int index = 0; index < rowCount; index++) {
-      Prepare insert = insertParent(WITH_OTHERS, nextRowId++, 0);
-      conditions.addAll(insert.conditions());
-      writes.addAll(insert.writes());
-    }
-    return createPrepare(WITH_OTHERS, conditions, writes);
+    return mergePrepares(rowCount, _ -> insertParent(WITH_OTHERS, nextRowId++, 0));
   }
 
   private Prepare createRetry(Prepare first) {

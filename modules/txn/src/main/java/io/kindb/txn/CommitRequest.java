@@ -4,19 +4,31 @@ import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.EncodedList;
+import io.kindb.runtime.RecordCodec;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 
-/** The conditions and writes of one transaction, grouped by the partitions of their keys. */
+/**
+ * The conditions and writes of one transaction, grouped by the partitions of their keys. A large
+ * request holds them encoded, because it outlives several garbage collections.
+ */
 public final class CommitRequest {
   /** The part of a transaction that one partition votes on. */
   record Participant(int partitionId, List<Condition> conditions, List<Write> writes) {}
 
+  private static final int MIN_ENCODED_WRITE_COUNT = 512;
+  private static final Codec<Condition> CONDITION_CODEC = RecordCodec.create(Condition.class);
+  private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
+
   private final FenceTag tag;
-  private final SortedMap<Integer, Participant> participants = new TreeMap<>();
+  private final Int2ObjectMap<Participant> participants = new Int2ObjectLinkedOpenHashMap<>(3);
+  private int writeCount;
 
   public CommitRequest(FenceTag tag) {
     this.tag = tag;
@@ -28,6 +40,13 @@ public final class CommitRequest {
 
   public void addWrite(Write write) {
     getParticipant(write.key()).writes().add(write);
+    if (++writeCount == MIN_ENCODED_WRITE_COUNT) {
+      List.copyOf(participants.values()).forEach(this::encodeParticipant);
+    }
+  }
+
+  public void forEachWrite(Consumer<Write> consumer) {
+    participants.values().forEach(participant -> participant.writes().forEach(consumer));
   }
 
   /**
@@ -54,8 +73,24 @@ public final class CommitRequest {
   }
 
   private Participant getParticipant(byte[] key) {
-    return participants.computeIfAbsent(
-        Keys.getPartitionId(key),
-        partitionId -> new Participant(partitionId, new ArrayList<>(), new ArrayList<>()));
+    int partitionId = Keys.getPartitionId(key);
+    Participant participant = participants.get(partitionId);
+    return participant != null ? participant : putEmptyParticipant(partitionId);
+  }
+
+  private Participant putEmptyParticipant(int partitionId) {
+    Participant participant =
+        writeCount < MIN_ENCODED_WRITE_COUNT
+            ? new Participant(partitionId, new ArrayList<>(2), new ArrayList<>(2))
+            : new Participant(
+                partitionId, new EncodedList<>(CONDITION_CODEC), new EncodedList<>(WRITE_CODEC));
+    participants.put(partitionId, participant);
+    return participant;
+  }
+
+  private void encodeParticipant(Participant decoded) {
+    Participant encoded = putEmptyParticipant(decoded.partitionId());
+    encoded.conditions().addAll(decoded.conditions());
+    encoded.writes().addAll(decoded.writes());
   }
 }

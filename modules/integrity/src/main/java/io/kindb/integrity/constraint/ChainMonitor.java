@@ -62,7 +62,7 @@ public final class ChainMonitor {
             });
   }
 
-  private boolean isCyclic(Schema schema, TableSchema table) {
+  boolean isCyclic(Schema schema, TableSchema table) {
     if (schema.getVersion() != catalogVersion) {
       catalogVersion = schema.getVersion();
       cyclicByTableId.clear();

@@ -35,8 +35,7 @@ final class CommitPlan {
 
   /** Requires a live row, with {@code keyStamp} unless that is {@link Condition#ANY}. */
   void requireLive(byte[] key, long keyStamp) {
-    var condition =
-        new Condition.RowLive(key, LockMode.KEY_SHARE, Condition.ANY, keyStamp, Condition.ANY);
+    Condition condition = createParentCondition(key, keyStamp);
     Condition existing = keyShareConditions.putIfAbsent(key, condition);
     if (existing instanceof Condition.RowLive live && live.keyStamp() == Condition.ANY) {
       keyShareConditions.put(key, condition);
@@ -45,6 +44,10 @@ final class CommitPlan {
             && (keyStamp == Condition.ANY || keyStamp == live.keyStamp()))) {
       throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
     }
+  }
+
+  static Condition createParentCondition(byte[] key, long keyStamp) {
+    return new Condition.RowLive(key, LockMode.KEY_SHARE, Condition.ANY, keyStamp, Condition.ANY);
   }
 
   void requireAbsent(byte[] key) {

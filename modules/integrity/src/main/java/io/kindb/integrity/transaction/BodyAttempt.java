@@ -17,6 +17,7 @@ import io.kindb.integrity.ValueCursor;
 import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.constraint.Edges;
+import io.kindb.integrity.constraint.InsertPlan;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -58,7 +59,7 @@ final class BodyAttempt implements RowAccess {
         new KeyReader(
             state.getGateway(), schema, snapshot, state.createCancellationCheck(cancellation));
     reader = new RowReader(keys, state.getBuffer());
-    writes = new StatementWrites(state.getBuffer());
+    writes = new StatementWrites(state.getBuffer(), this::createInsertPlan);
   }
 
   @Override
@@ -233,6 +234,13 @@ final class BodyAttempt implements RowAccess {
   /** Returns whether the writes would be the same whatever rows a cascade has removed since. */
   boolean hasOnlyPlainInserts() {
     return writes.hasOnlyInserts() && !keys.isVersionConfirmed();
+  }
+
+  private @Nullable InsertPlan createInsertPlan(TableSchema table) {
+    return allowsBlindWrites
+            && InsertPlan.supportsTable(schema, table, state.getResources().chains())
+        ? new InsertPlan(schema, table)
+        : null;
   }
 
   private Promise<Unit> prepareRead(TableSchema table) {

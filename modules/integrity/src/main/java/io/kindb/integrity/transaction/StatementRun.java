@@ -8,6 +8,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.buffer.RowWrite;
+import io.kindb.integrity.constraint.InsertPlan;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -126,6 +127,10 @@ final class StatementRun<T> {
       return getWriteAttempt(schema).commitPatch(patch);
     }
     StatementWrites writes = attempt.getWrites();
+    InsertPlan insertPlan = writes.findInsertPlan();
+    if (insertPlan != null && optimistic) {
+      return getWriteAttempt(schema).commitInserts(insertPlan);
+    }
     if (writes.mixesBlindDeletes()) {
       throw new RetryException(Reason.WRITE_CONFLICT);
     }
@@ -206,7 +211,9 @@ final class StatementRun<T> {
     if (reason == Reason.READ_RESTART) {
       return canRunBody && !isRepeatableRead();
     }
-    optimistic &= reason != Reason.CHECK_CONFLICT && reason != Reason.ROW_BUSY;
+    if (writeAttempt == null || !writeAttempt.wasAbortedByRecovery()) {
+      optimistic &= reason != Reason.CHECK_CONFLICT && reason != Reason.ROW_BUSY;
+    }
     if (reason == Reason.WRITE_CONFLICT) {
       allowsBlindWrites = false;
       contendedRows =

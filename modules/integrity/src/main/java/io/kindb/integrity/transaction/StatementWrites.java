@@ -7,6 +7,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.buffer.WriteBuffer;
 import io.kindb.integrity.constraint.Edges;
+import io.kindb.integrity.constraint.InsertPlan;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,48 +17,68 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The writes that one run of a statement's body has asked for. They are not buffered yet. */
+/**
+ * The writes that one run of a statement's body has asked for. They are not buffered yet. They are
+ * all in an {@link InsertPlan} until one does not fit it or they are listed or looked up.
+ */
 final class StatementWrites {
+  /** Creates the plan for inserts into a table, or returns null if they need the buffer. */
+  interface InsertPlanner {
+    @Nullable InsertPlan createPlan(TableSchema table);
+  }
+
   private final WriteBuffer buffer;
+  private final InsertPlanner planner;
   private final List<RowWrite> writes = new ArrayList<>();
   private final Set<byte[]> writtenKeys = new TreeSet<>(Bytes.ORDER);
   private final Map<byte[], Row> newRowsByUniqueKey = new TreeMap<>(Bytes.ORDER);
+  private @Nullable InsertPlan insertPlan;
+  private int writeCount;
   private int indexedWriteCount;
   private long byteCount;
   private int insertCount;
   private int blindDeleteCount;
   private int lockCount;
 
-  StatementWrites(WriteBuffer buffer) {
+  StatementWrites(WriteBuffer buffer, InsertPlanner planner) {
     this.buffer = buffer;
+    this.planner = planner;
+  }
+
+  /** Returns the plan that holds all the writes, if there is one. */
+  @Nullable InsertPlan findInsertPlan() {
+    return insertPlan;
   }
 
   List<RowWrite> getWrites() {
+    discardInsertPlan();
     return writes;
   }
 
   void addWrite(RowWrite write) {
     if (write instanceof RowWrite.Put put) {
-      byteCount += put.payload().length;
+      byteCount += put.row().key().length + put.payload().length;
       insertCount += put.oldRow() == null ? 1 : 0;
     }
     blindDeleteCount += write instanceof RowWrite.BlindDelete ? 1 : 0;
     lockCount += write instanceof RowWrite.Lock ? 1 : 0;
-    writes.add(write);
-    buffer.checkCapacity(writes.size(), byteCount);
+    if (!addToInsertPlan(write)) {
+      getWrites().add(write);
+    }
+    buffer.checkCapacity(++writeCount, byteCount);
   }
 
   boolean changesRows() {
-    return lockCount < writes.size();
+    return lockCount < writeCount;
   }
 
   boolean hasOnlyInserts() {
-    return insertCount == writes.size();
+    return insertCount == writeCount;
   }
 
   /** Returns whether blind deletes are combined with writes that may depend on the deleted rows. */
   boolean mixesBlindDeletes() {
-    return blindDeleteCount > 0 && blindDeleteCount < writes.size();
+    return blindDeleteCount > 0 && blindDeleteCount < writeCount;
   }
 
   boolean isWritten(byte[] rowKey) {
@@ -71,8 +92,26 @@ final class StatementWrites {
     return newRowsByUniqueKey.get(uniqueKey);
   }
 
+  private boolean addToInsertPlan(RowWrite write) {
+    if (!(write instanceof RowWrite.Put put && put.oldRow() == null)) {
+      return false;
+    }
+    if (writeCount == 0) {
+      insertPlan = planner.createPlan(put.table());
+    }
+    return insertPlan != null && insertPlan.addRow(put);
+  }
+
+  private void discardInsertPlan() {
+    if (insertPlan != null) {
+      writes.addAll(insertPlan.listWrites());
+      insertPlan = null;
+    }
+  }
+
   /** Most statements never look up their own writes, so the lookup maps are filled on demand. */
   private void indexWrites() {
+    discardInsertPlan();
     for (; indexedWriteCount < writes.size(); indexedWriteCount++) {
       RowWrite write = writes.get(indexedWriteCount);
       if (!(write instanceof RowWrite.Lock)) {

@@ -14,6 +14,7 @@ import io.kindb.integrity.constraint.CheckMode;
 import io.kindb.integrity.constraint.CheckRequest;
 import io.kindb.integrity.constraint.ConstraintChecker;
 import io.kindb.integrity.constraint.Edges;
+import io.kindb.integrity.constraint.InsertPlan;
 import io.kindb.integrity.constraint.WriteApplier;
 import io.kindb.integrity.constraint.WriteScope;
 import io.kindb.partition.protocol.AbortReason;
@@ -46,6 +47,7 @@ final class WriteAttempt {
   private int startPosition = NOT_APPLIED;
   private @Nullable ConstraintChecker checker;
   private boolean committed;
+  private boolean abortedByRecovery;
 
   WriteAttempt(
       TransactionState state, StatementKind kind, StatementSettings settings, Schema schema) {
@@ -97,6 +99,15 @@ final class WriteAttempt {
             patch.key(), LockMode.PATCH, Condition.ANY, Condition.ANY, Condition.ANY));
     request.addWrite(patch);
     return commit(request, List.of());
+  }
+
+  Promise<Unit> commitInserts(InsertPlan plan) {
+    return commit(plan.getRequest(), List.of());
+  }
+
+  /** Returns whether the commit failed only because a vote was overdue. */
+  boolean wasAbortedByRecovery() {
+    return abortedByRecovery;
   }
 
   boolean isVersionConfirmed() {
@@ -228,6 +239,7 @@ final class WriteAttempt {
 
   /** A refusal at a row that the transaction read, or assumed to exist, invalidates its writes. */
   private RetryException createRetry(CommitOutcome.Aborted aborted) {
+    abortedByRecovery = aborted.reason() == AbortReason.ALREADY_ABORTED;
     Condition condition = aborted.condition();
     byte[] key =
         condition == null || condition instanceof Condition.NoEntries ? null : condition.key();

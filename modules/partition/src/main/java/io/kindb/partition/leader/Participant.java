@@ -34,6 +34,7 @@ final class Participant {
   private static final long RECOVERY_DELAY_MILLIS = 1_000;
   private static final long RECOVERY_DELAY_MILLIS_PER_PARTICIPANT = 5;
   private static final int RECOVERY_WRITES_PER_MILLI = 40;
+  private static final int MIN_ENCODED_WRITE_COUNT = 16;
   private static final PartitionResponse.Aborted ALREADY_ABORTED =
       new PartitionResponse.Aborted(AbortReason.ALREADY_ABORTED, -1);
 
@@ -250,8 +251,17 @@ final class Participant {
               request.tag().version(),
               timestamp,
               attempt.participantIds,
-              PreparedContent.of(mutation, locks)));
+              createContent(attempt.pending, locks)));
     }
+  }
+
+  private static PreparedContent createContent(PendingMutation pending, List<RowLock> locks) {
+    var content = PreparedContent.of(pending.getMutation(), locks);
+    if (pending.getMutation().writes().size() < MIN_ENCODED_WRITE_COUNT) {
+      return content;
+    }
+    pending.discardPayloads();
+    return content.toEncoded();
   }
 
   private void proposeYesVote(Attempt attempt, Effect.Prepare prepare) {

@@ -7,7 +7,10 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.EncodedList;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Unit;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A mutation on the leader, from its evaluation under locks until it is applied or aborted. */
 final class PendingMutation {
+  private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
+  private static final byte[] NO_PAYLOAD = {};
+
   private final Leadership leadership;
   private final LockOwner owner;
-  private final Mutation mutation;
   private final Map<byte[], byte @Nullable []> rowsByKey = KeyMap.createLookupMap();
+  private Mutation mutation;
   private boolean conditionsChecked;
   private long voteTimestamp;
 
@@ -79,6 +85,15 @@ final class PendingMutation {
     for (int index = 0; index < keys.size(); index++) {
       rowsByKey.put(keys.get(index), values.get(index));
     }
+  }
+
+  /** Reduces the writes to their encoded kinds and keys, once the effect has its own copy. */
+  void discardPayloads() {
+    var writes = new EncodedList<>(WRITE_CODEC, mutation.writes().size());
+    for (Write write : mutation.writes()) {
+      writes.add(write instanceof Write.PutRow ? new Write.PutRow(write.key(), NO_PAYLOAD) : write);
+    }
+    mutation = new Mutation(writes, mutation.tombstones());
   }
 
   /** Makes reads at or after {@code timestamp} wait for this mutation. */

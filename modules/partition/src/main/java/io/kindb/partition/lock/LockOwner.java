@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * conflicting owners that arrived before it are released, and then holds all its locks.
  */
 public final class LockOwner {
-  final List<RowLock> locks;
   final Promise<Unit> granted = new Promise<>();
   final Promise<Unit> released = new Promise<>();
 
   /** The oldest age among this owner and the owners that it waits for, directly or not. */
   TransactionId effectiveAge;
+
+  /** Emptied when the table keeps only the hashes of the keys. */
+  List<RowLock> locks;
 
   boolean intent;
   boolean decided;

@@ -1,9 +1,12 @@
 package io.kindb.partition.lock;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.Unit;
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +31,22 @@ public final class LockTable {
     }
   }
 
+  /**
+   * All locks of a large owner, as a bit for each mode under the 64-bit hash of each key. A hash
+   * collision can only add a conflict.
+   */
+  private record HashedClaims(LockOwner owner, Long2IntOpenHashMap modesByKeyHash) {}
+
   static final Claim[] NO_CLAIMS = {};
+
+  private static final int MIN_HASHED_LOCK_COUNT = 16;
+
+  /** Bounds the lookups of {@link #findConflicts}. */
+  private static final int MAX_HASHED_OWNER_COUNT = 32;
+
+  private static final LockMode[] MODES = LockMode.values();
+
+  private final List<HashedClaims> hashedClaims = new ArrayList<>(0);
 
   // Each map holds the newest claim of a key. A hot parent has many key-share claims, which another
   // key-share request never examines.
@@ -42,10 +60,12 @@ public final class LockTable {
         !sharersByKey.isEmpty() && lock.mode().conflictsWith(LockMode.KEY_SHARE)
             ? sharersByKey.get(lock.key())
             : null;
+    List<LockOwner> hashedConflicts =
+        hashedClaims.isEmpty() ? List.of() : findHashedConflicts(lock);
     if (writer == null && sharer == null) {
-      return List.of();
+      return hashedConflicts;
     }
-    var conflicts = new ArrayList<LockOwner>();
+    var conflicts = new ArrayList<>(hashedConflicts);
     collectConflicts(writer, lock.mode(), conflicts);
     collectConflicts(sharer, lock.mode(), conflicts);
     return conflicts;
@@ -53,7 +73,12 @@ public final class LockTable {
 
   /** Adds the claims of {@code owner}, and grants them once all {@code blockers} are released. */
   public void enqueue(LockOwner owner, List<LockOwner> blockers) {
-    addClaims(owner, owner.locks);
+    if (owner.locks.size() >= MIN_HASHED_LOCK_COUNT
+        && hashedClaims.size() < MAX_HASHED_OWNER_COUNT) {
+      addHashedClaims(owner);
+    } else {
+      addClaims(owner, owner.locks);
+    }
     owner.blockerCount = blockers.size() + 1;
     for (LockOwner blocker : blockers) {
       if (!blocker.canBeAwaitedBy(owner.effectiveAge)) {
@@ -83,8 +108,41 @@ public final class LockTable {
     for (Claim claim : owner.claims) {
       removeClaim(claim);
     }
+    if (!hashedClaims.isEmpty()) {
+      hashedClaims.removeIf(claims -> claims.owner == owner);
+    }
     owner.claims = NO_CLAIMS;
     owner.released.complete(Unit.VALUE);
+  }
+
+  private void addHashedClaims(LockOwner owner) {
+    var modesByKeyHash = new Long2IntOpenHashMap(owner.locks.size(), Hash.FAST_LOAD_FACTOR);
+    for (RowLock lock : owner.locks) {
+      long keyHash = Keys.computeHash(lock.key());
+      modesByKeyHash.put(keyHash, modesByKeyHash.get(keyHash) | getBit(lock.mode()));
+    }
+    hashedClaims.add(new HashedClaims(owner, modesByKeyHash));
+    owner.locks = List.of();
+  }
+
+  private List<LockOwner> findHashedConflicts(RowLock lock) {
+    long keyHash = Keys.computeHash(lock.key());
+    int conflictingModes = 0;
+    for (LockMode mode : MODES) {
+      conflictingModes |= mode.conflictsWith(lock.mode()) ? getBit(mode) : 0;
+    }
+    var conflicts = new ArrayList<LockOwner>(0);
+    for (HashedClaims claims : hashedClaims) {
+      if ((claims.modesByKeyHash.get(keyHash) & conflictingModes) != 0) {
+        conflicts.add(claims.owner);
+      }
+    }
+    return conflicts;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The bits are never stored.
+  private static int getBit(LockMode mode) {
+    return 1 << mode.ordinal();
   }
 
   private void removeClaim(Claim claim) {

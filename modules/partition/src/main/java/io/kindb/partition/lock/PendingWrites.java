@@ -36,8 +36,8 @@ public final class PendingWrites {
     }
   }
 
-  private static final int MIN_RUN_LENGTH = 64;
-  private static final int MAX_RUN_COUNT = 16;
+  private static final int MIN_RUN_LENGTH = 16;
+  private static final int MAX_RUN_COUNT = 32;
 
   private static final Comparator<PendingWrite> ORDER =
       (first, second) -> {
@@ -101,10 +101,12 @@ public final class PendingWrites {
   }
 
   private static boolean isSorted(List<Write> writes) {
-    for (int index = 1; index < writes.size(); index++) {
-      if (Write.KEY_ORDER.compare(writes.get(index - 1), writes.get(index)) >= 0) {
+    Write previous = null;
+    for (Write write : writes) {
+      if (previous != null && Write.KEY_ORDER.compare(previous, write) >= 0) {
         return false;
       }
+      previous = write;
     }
     return true;
   }

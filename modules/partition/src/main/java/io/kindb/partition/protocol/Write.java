@@ -1,13 +1,14 @@
 package io.kindb.partition.protocol;
 
 import io.kindb.catalog.RowPatch;
-import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Tag;
+import java.util.Arrays;
 import java.util.Comparator;
 
 /** A change to one key. A write to a row needs a {@link Condition} that locks that row. */
 public sealed interface Write {
-  Comparator<Write> KEY_ORDER = Comparator.comparing(Write::key, Bytes.ORDER);
+  Comparator<Write> KEY_ORDER =
+      (first, second) -> Arrays.compareUnsigned(first.key(), second.key());
 
   byte[] key();
 

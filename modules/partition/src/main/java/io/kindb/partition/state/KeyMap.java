@@ -4,8 +4,10 @@ import io.kindb.catalog.Keys;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Set;
 
 /** Creates hash maps whose keys are byte arrays. */
 public final class KeyMap {
@@ -14,7 +16,7 @@ public final class KeyMap {
       new Hash.Strategy<>() {
         @Override
         public int hashCode(byte[] key) {
-          return Keys.computeHash(key);
+          return (int) Keys.computeHash(key);
         }
 
         @Override
@@ -24,6 +26,11 @@ public final class KeyMap {
       };
 
   private KeyMap() {}
+
+  /** Like {@link #createLookupMap}, for keys without values. */
+  public static Set<byte[]> createLookupSet() {
+    return new ObjectOpenCustomHashSet<>(4, STRATEGY);
+  }
 
   /**
    * Returns an empty map that compares keys by content, for lookups only: its order is arbitrary.

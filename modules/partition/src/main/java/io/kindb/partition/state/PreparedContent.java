@@ -12,9 +12,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The mutation and the locks of a prepared transaction. A follower keeps them encoded, as one
- * array, and decodes the mutation only to apply it. Otherwise the collector would copy a dozen
- * objects per row of a large transaction while its other participants vote.
+ * The mutation and the locks of a prepared transaction. A follower, and the leader if they are
+ * many, keeps them encoded, as one array, and decodes the mutation only to apply it. Otherwise the
+ * collector would copy a dozen objects per row of a large transaction while its other participants
+ * vote.
  */
 public final class PreparedContent {
   private record Decoded(Mutation mutation, List<RowLock> locks) {}
@@ -75,6 +76,13 @@ public final class PreparedContent {
         locks.size() + mutation.writes().size(), dataBytes, new Decoded(mutation, locks), null);
   }
 
+  /** Returns the same content as one array. */
+  public PreparedContent toEncoded() {
+    var writer = new ByteWriter(estimateEncodedBytes());
+    DECODED_CODEC.write(writer, requireNonNull(decoded));
+    return new PreparedContent(keyCount, dataBytes, null, writer.toByteArray());
+  }
+
   /** Returns the number of locks and writes. */
   public int getKeyCount() {
     return keyCount;
@@ -85,7 +93,7 @@ public final class PreparedContent {
     return dataBytes;
   }
 
-  /** On a follower, each call decodes the mutation again. */
+  /** If the content is encoded, each call decodes the mutation again. */
   public Mutation readMutation() {
     return decoded != null ? decoded.mutation : MUTATION_CODEC.decode(requireNonNull(encoded));
   }
