@@ -89,8 +89,8 @@ final class RingCache implements AutoCloseable {
   }
 
   /** Replaces the item of {@code hash}, or removes it if the new one is too large. */
-  void putItem(int hash, byte[] key, byte[] value, int valueLength) {
-    long sizeBytes = (long) HEADER_BYTES + key.length + valueLength;
+  void putItem(int hash, byte[] key, byte[] value) {
+    long sizeBytes = (long) HEADER_BYTES + key.length + value.length;
     if (sizeBytes > MAX_ITEM_BYTES) {
       removeHash(hash);
       return;
@@ -99,9 +99,10 @@ final class RingCache implements AutoCloseable {
     MemorySegment chunk = getChunk(position);
     long offset = getOffset(position);
     chunk.set(JAVA_SHORT, offset, (short) key.length);
-    chunk.set(JAVA_SHORT, offset + Short.BYTES, (short) valueLength);
+    chunk.set(JAVA_SHORT, offset + Short.BYTES, (short) value.length);
     MemorySegment.copy(key, 0, chunk, JAVA_BYTE, offset + HEADER_BYTES, key.length);
-    MemorySegment.copy(value, 0, chunk, JAVA_BYTE, offset + HEADER_BYTES + key.length, valueLength);
+    MemorySegment.copy(
+        value, 0, chunk, JAVA_BYTE, offset + HEADER_BYTES + key.length, value.length);
     insertEntry((long) hash << Integer.SIZE | ((position >> ALIGNMENT_BITS) & 0xFFFF_FFFFL));
   }
 

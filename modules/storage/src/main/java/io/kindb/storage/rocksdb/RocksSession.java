@@ -102,9 +102,7 @@ final class RocksSession implements StorageSession {
   }
 
   private void scanStore(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
-    if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
-      return;
-    }
+
     byte[] limit = prefixLimit.findEndWithinPrefix(startKey, endKey);
     if (limit == null || Math.max(startKey.length, limit.length) > PrefixScanner.MAX_BOUND_LENGTH) {
       batches.submitRange(startKey, endKey);

@@ -3,7 +3,6 @@ package io.kindb.storage.rocksdb;
 import static io.kindb.storage.Storage.getGroupId;
 
 import io.kindb.runtime.Bytes;
-import io.kindb.storage.Storage;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -12,24 +11,19 @@ import org.jspecify.annotations.Nullable;
  * One session's recently read or written values and short scans. A hit touches a few cache lines;
  * RocksDB, even from its block cache, touches dozens.
  *
- * <p>A scan lies within a <i>scope</i>: a filter prefix, or one relation of one group. Its result
- * is valid while it is newer than the scope's marker, which every write in the scope removes.
+ * <p>Invariant: a write updates or removes its value, and every {@link CachedRange} with its key.
  */
 final class ValueCache implements AutoCloseable {
-  /** A group id and a relation id. */
-  static final int RELATION_PREFIX_LENGTH = 6;
-
   private static final int MAX_UNREAD_VALUE_BYTES = 1 << 10;
   private static final long NO_ITEMS = Long.MAX_VALUE;
-  private static final byte[] EMPTY = {};
 
   /** The kinds of item. They are the low bits of the hash, so no two kinds share one. */
   private static final int VALUE = 1;
 
-  private static final int SCAN = 2;
-  private static final int MARKER = 3;
+  private static final int RANGE = 2;
 
   private final RingCache ring;
+  private final ScopeLengths scopeLengths = new ScopeLengths();
 
   /**
    * Earlier items of a group are invalid. A group that is only written, on a follower, has none.
@@ -46,37 +40,35 @@ final class ValueCache implements AutoCloseable {
     long position = ring.findPosition(hash);
     byte[] value = position < getStartPosition(key) ? null : ring.readValue(position, key);
     if (value != null && ring.isExpiring(position)) {
-      ring.putItem(hash, key, value, value.length);
+      ring.putItem(hash, key, value);
     }
     return value;
   }
 
   /** Adds a value that {@link #findValue} has just missed. */
   void addValue(byte[] key, byte[] value) {
-    ring.putItem(computeHash(VALUE, key, key.length), key, value, value.length);
+    ring.putItem(computeHash(VALUE, key, key.length), key, value);
   }
 
-  /**
-   * {@code scanKey} identifies a scan, and starts with the {@code scopeLength} bytes of its scope.
-   */
-  byte @Nullable [] findScan(byte[] scanKey, int scopeLength) {
-    long markerPosition = ring.findPosition(computeHash(MARKER, scanKey, scopeLength));
-    if (markerPosition == RingCache.ABSENT) {
-      return null;
-    }
-    long position = ring.findPosition(computeHash(SCAN, scanKey, scanKey.length));
-    return position < Math.max(markerPosition, getStartPosition(scanKey))
-        ? null
-        : ring.readValue(position, scanKey);
+  /** Returns the scope under which a range is cached, which is empty if it cannot be. */
+  byte[] chooseScope(byte[] startKey, byte[] endKey) {
+    return Arrays.copyOf(startKey, scopeLengths.chooseLength(startKey, endKey));
   }
 
-  void addScan(byte[] scanKey, int scopeLength, byte[] result, int resultLength) {
-    openGroup(scanKey);
-    int markerHash = computeHash(MARKER, scanKey, scopeLength);
-    if (ring.findPosition(markerHash) == RingCache.ABSENT) {
-      ring.putItem(markerHash, EMPTY, EMPTY, 0);
-    }
-    ring.putItem(computeHash(SCAN, scanKey, scanKey.length), scanKey, result, resultLength);
+  /** Returns the range whose scope is the first {@code scopeLength} bytes of {@code key}. */
+  @Nullable CachedRange findRange(byte[] key, int scopeLength) {
+    long position = ring.findPosition(computeHash(RANGE, key, scopeLength));
+    byte[] encoding =
+        position < getStartPosition(key)
+            ? null
+            : ring.readValue(position, Arrays.copyOf(key, scopeLength));
+    return encoding == null ? null : new CachedRange(encoding, scopeLength);
+  }
+
+  /** Replaces the range of {@code scope}, which is a result of {@link #chooseScope}. */
+  void addRange(byte[] scope, byte[] encoding) {
+    openGroup(scope);
+    ring.putItem(computeHash(RANGE, scope, scope.length), scope, encoding);
   }
 
   /**
@@ -91,10 +83,11 @@ final class ValueCache implements AutoCloseable {
     boolean wasCached = ring.removeHash(hash);
     if (value != null
         && (wasCached || (value.length > 0 && value.length <= MAX_UNREAD_VALUE_BYTES))) {
-      ring.putItem(hash, key, value, value.length);
+      ring.putItem(hash, key, value);
     }
-    removeMarker(key, RELATION_PREFIX_LENGTH);
-    removeMarker(key, Storage.FILTER_PREFIX_LENGTH);
+    for (int scopeLength : scopeLengths.getLengths(key)) {
+      updateRange(key, scopeLength, value);
+    }
   }
 
   /** Forgets all items of the groups that overlap {@code [startKey, endKey)}. */
@@ -110,9 +103,16 @@ final class ValueCache implements AutoCloseable {
     ring.close();
   }
 
-  private void removeMarker(byte[] key, int scopeLength) {
-    if (key.length >= scopeLength) {
-      ring.removeHash(computeHash(MARKER, key, scopeLength));
+  private void updateRange(byte[] key, int scopeLength, byte @Nullable [] value) {
+    CachedRange range = key.length < scopeLength ? null : findRange(key, scopeLength);
+    if (range == null) {
+      return;
+    }
+    byte[] encoding = range.encodeUpdate(key, value);
+    if (encoding == null) {
+      ring.removeHash(computeHash(RANGE, key, scopeLength));
+    } else {
+      addRange(Arrays.copyOf(key, scopeLength), encoding);
     }
   }
 

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CachingScannerTest {
-  private static final int STEP_COUNT = 30_000;
+  private static final int STEP_COUNT = 200_000;
+  private static final int[] PREFIX_LENGTHS = {6, 7, 9, 13, 14, 14, 14, 15};
 
   private final NavigableMap<byte[], byte[]> stored = new TreeMap<>(Bytes.ORDER);
   private final Random random = new Random(1);
@@ -38,13 +39,15 @@ class CachingScannerTest {
         if (random.nextInt(20) == 0) {
           applyRandomWrite(cache);
         }
-        int scopeLength =
-            random.nextBoolean() ? Storage.FILTER_PREFIX_LENGTH : ValueCache.RELATION_PREFIX_LENGTH;
-        byte[] startKey = Arrays.copyOf(drawKey(), scopeLength);
+        byte[] prefix =
+            Arrays.copyOf(drawKey(), PREFIX_LENGTHS[random.nextInt(PREFIX_LENGTHS.length)]);
+        byte[] startKey = random.nextInt(8) == 0 ? drawKeyWithPrefix(prefix) : prefix;
+        byte[] endKey =
+            random.nextInt(8) == 0 ? drawKeyWithPrefix(prefix) : Bytes.computePrefixEnd(prefix);
         boolean descending = random.nextBoolean();
         int limit = 1 + random.nextInt(12);
-        assertThat(listPairs(scanner::scan, startKey, descending, limit))
-            .isEqualTo(listPairs(this::scanStore, startKey, descending, limit));
+        assertThat(listPairs(scanner::scan, startKey, endKey, descending, limit))
+            .isEqualTo(listPairs(this::scanStore, startKey, endKey, descending, limit));
       }
     }
     assertThat(storeScanCount).isLessThan(STEP_COUNT / 2);
@@ -68,6 +71,9 @@ class CachingScannerTest {
 
   private void scanStore(
       byte[] startKey, byte[] endKey, boolean descending, StorageReader.Visitor visitor) {
+    if (Bytes.ORDER.compare(startKey, endKey) > 0) {
+      return;
+    }
     NavigableMap<byte[], byte[]> range = stored.subMap(startKey, true, endKey, false);
     for (Map.Entry<byte[], byte[]> pair : (descending ? range.reversed() : range).entrySet()) {
       if (!visitor.visit(pair.getKey(), pair.getValue())) {
@@ -77,21 +83,27 @@ class CachingScannerTest {
   }
 
   private static List<String> listPairs(
-      CachingScanner.Source source, byte[] prefix, boolean descending, int limit) {
+      CachingScanner.Source source, byte[] startKey, byte[] endKey, boolean descending, int limit) {
     var pairs = new ArrayList<String>();
     source.scan(
-        prefix,
-        Bytes.computePrefixEnd(prefix),
+        startKey,
+        endKey,
         descending,
         (key, value) ->
             pairs.add(Bytes.formatHex(key) + "=" + Arrays.hashCode(value)) && pairs.size() < limit);
     return pairs;
   }
 
+  private byte[] drawKeyWithPrefix(byte[] prefix) {
+    byte[] key = drawKey();
+    System.arraycopy(prefix, 0, key, 0, prefix.length);
+    return key;
+  }
+
   private byte[] drawKey() {
     byte[] key = new byte[Storage.FILTER_PREFIX_LENGTH + 1];
     key[1] = (byte) (1 + random.nextInt(2));
-    key[ValueCache.RELATION_PREFIX_LENGTH - 1] = (byte) random.nextInt(2);
+    key[ScopeLengths.RELATION_PREFIX_LENGTH - 1] = (byte) random.nextInt(2);
     key[Storage.FILTER_PREFIX_LENGTH - 1] = (byte) random.nextInt(-1, 3);
     key[Storage.FILTER_PREFIX_LENGTH] = (byte) random.nextInt(12);
     return key;
