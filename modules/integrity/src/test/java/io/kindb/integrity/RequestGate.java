@@ -1,8 +1,11 @@
 package io.kindb.integrity;
 
+import io.kindb.catalog.Keys;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Records a gateway's requests, and holds back chosen ones to script an interleaving. */
 final class RequestGate {
@@ -88,21 +92,38 @@ final class RequestGate {
   private Promise<ReadBatch.Answers> callBatch(
       EventLoop loop, Object[] arguments, ReadBatch batch) {
     List<PartitionRequest.Envelope> envelopes =
-        batch.items().stream()
-            .map(item -> new PartitionRequest.Envelope(item.partitionId(), item.request()))
+        Stream.concat(
+                batch.items().stream()
+                    .map(item -> new PartitionRequest.Envelope(item.partitionId(), item.request())),
+                batch.rowReads().stream().map(RequestGate::convertRowRead))
             .toList();
     if (envelopes.stream().anyMatch(isHeld)) {
-      return Promise.of(new ReadBatch.Answers(1, Collections.nCopies(envelopes.size(), null)));
+      return Promise.of(
+          new ReadBatch.Answers(
+              1,
+              Collections.nCopies(batch.items().size(), null),
+              Collections.nCopies(batch.rowReads().size(), null)));
     }
     return loop.getMessenger()
         .call(ReadBatch.SERVICE, (int) arguments[1], (int) arguments[2], batch, (long) arguments[4])
         .map(
             answers -> {
+              var results = new ArrayList<Object>(answers.responses());
+              results.addAll(answers.rows());
               IntStream.range(0, envelopes.size())
-                  .filter(index -> answers.responses().get(index) != null)
+                  .filter(index -> results.get(index) != null)
                   .forEach(index -> sentRequests.add(envelopes.get(index)));
               return answers;
             });
+  }
+
+  private static PartitionRequest.Envelope convertRowRead(ReadBatch.RowRead read) {
+    return new PartitionRequest.Envelope(
+        Keys.getPartitionId(read.key()),
+        new PartitionRequest.GetRows(
+            FenceTag.forTransaction(read.catalogVersion()),
+            new ReadTime.Snapshot(read.timestamp(), 0),
+            List.of(read.key())));
   }
 
   private Promise<PartitionResponse> callAlone(

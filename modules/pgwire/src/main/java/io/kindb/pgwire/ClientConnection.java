@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drives an open session from its channel's events. It processes one message at a time, in constant
  * stack depth, and flushes only when it can make no further progress.
+ *
+ * <p>A turn writes to its clients last, so those system calls do not delay the messages to peers.
+ * See journal/transport.md.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
@@ -23,6 +26,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final SessionEndpoint endpoint;
   private final Session session;
   private final QueryProcessor processor;
+
+  private final Runnable flushTask;
   private boolean isMessageRunning;
   private boolean isInProcessingLoop;
   private boolean isDraining;
@@ -42,6 +47,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     endpoint = new SessionEndpoint(channel, writer, input);
     session = openSession.apply(endpoint);
     processor = new QueryProcessor(session, endpoint, writer, input);
+    flushTask = writer.output()::flush;
   }
 
   @Override
@@ -112,7 +118,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       startMessage(message);
     }
     isInProcessingLoop = false;
-    processor.flushIfNeeded();
+    if (processor.takeFlushRequest()) {
+      loop.executeAfterFlush(flushTask);
+    }
     if (isDraining && !isMessageRunning && !isClosed && processor.isIdle()) {
       terminate(
           new SqlException(

@@ -80,12 +80,11 @@ final class QueryProcessor {
     }
   }
 
-  /** Sends the buffered responses if the client is waiting for any of them. */
-  void flushIfNeeded() {
-    if (needsFlush) {
-      needsFlush = false;
-      writer.output().flush();
-    }
+  /** Returns whether the client waits for a response that was written since the last call. */
+  boolean takeFlushRequest() {
+    boolean requested = needsFlush;
+    needsFlush = false;
+    return requested;
   }
 
   /** Returns whether the last response was ReadyForQuery outside a transaction block. */

@@ -23,6 +23,9 @@ public interface EventLoop {
   /** Runs {@code task} after the current turn's I/O and tasks, before messages are flushed. */
   void executeAtEndOfTurn(Runnable task);
 
+  /** Runs {@code task} last in the current turn, after messages are flushed. */
+  void executeAfterFlush(Runnable task);
+
   /** Runs {@code task} in a later turn, after the loop has polled for I/O again. */
   void executeNextTurn(Runnable task);
 

@@ -1,11 +1,14 @@
 package io.kindb.txn;
 
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
@@ -17,9 +20,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ public final class PartitionRouter {
   /** The routes that have had a request since the last sweep, or still have one. */
   private List<PartitionRoute> activeRoutes = new ArrayList<>();
 
-  private final Map<Integer, NodeActivity> activityByNodeId = new HashMap<>();
+  private final Int2ObjectMap<NodeActivity> activityByNodeId = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<ReadBatcher> batchersByNodeId = new Int2ObjectOpenHashMap<>();
   private boolean sweepScheduled;
   private long requestCount;
@@ -87,14 +88,31 @@ public final class PartitionRouter {
   /** As {@link #sendOrRefuse}. A small read shares a call with the other reads of this turn. */
   public Promise<PartitionResponse> sendRead(int partitionId, PartitionRequest.Read request) {
     int nodeId = findBatchNodeId(partitionId);
-    if (nodeId != Network.NO_NODE) {
-      ReadBatcher batcher = getBatcher(nodeId);
-      if (batcher.acceptsRead(request)) {
-        requestCount++;
-        return batcher.addRead(partitionId, request);
-      }
+    if (nodeId != Network.NO_NODE && ReadBatcher.acceptsRead(request)) {
+      requestCount++;
+      return getBatcher(nodeId).addRead(partitionId, request);
     }
     return sendOrRefuse(partitionId, request);
+  }
+
+  /**
+   * Reads one or more {@code keys} as {@link ReadBatch.RowRead}s. Yields their rows in order, with
+   * null for each key that got no answer and needs {@link #sendRead}.
+   */
+  public Promise<@Nullable StoredRow[]> readUnchangedRows(
+      long catalogVersion, long timestamp, List<byte[]> keys) {
+    var fetch = new RowFetch(catalogVersion, timestamp, keys.size());
+    requestCount++;
+    for (int position = 0; position < keys.size(); position++) {
+      byte[] key = keys.get(position);
+      int nodeId = findBatchNodeId(Keys.getPartitionId(key));
+      if (nodeId == Network.NO_NODE) {
+        fetch.setRow(position, null);
+      } else {
+        getBatcher(nodeId).addRowRead(key, fetch, position);
+      }
+    }
+    return fetch.result;
   }
 
   /**
@@ -106,7 +124,7 @@ public final class PartitionRouter {
     var partitionsByNodeId = new Int2ObjectLinkedOpenHashMap<IntList>();
     for (int partitionId = 1; partitionId <= partitionCount; partitionId++) {
       int nodeId = findBatchNodeId(partitionId);
-      if (nodeId == Network.NO_NODE || !getBatcher(nodeId).isAvailable()) {
+      if (nodeId == Network.NO_NODE) {
         return Promise.of(Optional.empty());
       }
       partitionsByNodeId.computeIfAbsent(nodeId, _ -> new IntArrayList()).add(partitionId);
@@ -178,10 +196,13 @@ public final class PartitionRouter {
     return route;
   }
 
-  /** Returns the presumed leader's node, or {@link Network#NO_NODE} while it is being sought. */
+  /**
+   * Returns the presumed leader's node, or {@link Network#NO_NODE} if it accepts no batches now.
+   */
   private int findBatchNodeId(int partitionId) {
     PartitionRoute route = getRoute(partitionId);
-    return route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
+    int nodeId = route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
+    return nodeId != Network.NO_NODE && getBatcher(nodeId).isAvailable() ? nodeId : Network.NO_NODE;
   }
 
   private ReadBatcher getBatcher(int nodeId) {

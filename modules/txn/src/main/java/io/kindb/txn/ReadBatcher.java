@@ -1,10 +1,12 @@
 package io.kindb.txn;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -28,7 +30,19 @@ final class ReadBatcher {
   /** After a failed call, reads go alone for this long, so a slow node gets few duplicates. */
   private static final long SUSPENSION_MILLIS = 500;
 
-  private record Batch(List<ReadBatch.Item> items, List<Promise<PartitionResponse>> results) {}
+  private record RowTarget(RowFetch fetch, int position) {}
+
+  private static final class Batch {
+    final List<ReadBatch.Item> items = new ArrayList<>();
+    final List<Promise<PartitionResponse>> results = new ArrayList<>();
+    final List<ReadBatch.RowRead> rowReads = new ArrayList<>();
+    final List<RowTarget> rowTargets = new ArrayList<>();
+    final int firstPartitionId;
+
+    Batch(int firstPartitionId) {
+      this.firstPartitionId = firstPartitionId;
+    }
+  }
 
   private final EventLoop loop;
   private final int nodeId;
@@ -57,11 +71,9 @@ final class ReadBatcher {
     this.fallback = fallback;
   }
 
-  boolean acceptsRead(PartitionRequest.Read request) {
+  static boolean acceptsRead(PartitionRequest.Read request) {
     // The entries under one key are usually far fewer than the limit.
-    boolean small =
-        request.limit() <= MAX_KEYS_PER_READ || request instanceof PartitionRequest.ScanEntries;
-    return small && isAvailable();
+    return request.limit() <= MAX_KEYS_PER_READ || request instanceof PartitionRequest.ScanEntries;
   }
 
   boolean isAvailable() {
@@ -95,6 +107,25 @@ final class ReadBatcher {
   }
 
   Promise<PartitionResponse> addRead(int partitionId, PartitionRequest.Read request) {
+    Batch batch = getOpenBatch(partitionId);
+    var result = new Promise<PartitionResponse>();
+    batch.items.add(new ReadBatch.Item(partitionId, followedTerms.getTerm(partitionId), request));
+    batch.results.add(result);
+    return result;
+  }
+
+  /** Reads {@code key} into {@code position} of {@code fetch}, without a fallback. */
+  void addRowRead(byte[] key, RowFetch fetch, int position) {
+    int partitionId = Keys.getPartitionId(key);
+    Batch batch = getOpenBatch(partitionId);
+    batch.rowReads.add(
+        new ReadBatch.RowRead(
+            followedTerms.getTerm(partitionId), fetch.catalogVersion, fetch.timestamp, key));
+    batch.rowTargets.add(new RowTarget(fetch, position));
+  }
+
+  /** Returns a batch that has capacity for one more read of the partition. */
+  private Batch getOpenBatch(int partitionId) {
     if (!flushScheduled) {
       flushScheduled = true;
       batches = batches.length == loopCount ? batches : new Batch[loopCount];
@@ -102,17 +133,12 @@ final class ReadBatcher {
     }
     int loopIndex = partitionId % batches.length;
     Batch batch = batches[loopIndex];
-    if (batch == null) {
-      batch = new Batch(new ArrayList<>(4), new ArrayList<>(4));
+    if (batch == null || batch.items.size() + batch.rowReads.size() == MAX_READS_PER_BATCH) {
+      sendBatch(loopIndex);
+      batch = new Batch(partitionId);
       batches[loopIndex] = batch;
     }
-    var result = new Promise<PartitionResponse>();
-    batch.items.add(new ReadBatch.Item(partitionId, followedTerms.getTerm(partitionId), request));
-    batch.results.add(result);
-    if (batch.items.size() == MAX_READS_PER_BATCH) {
-      sendBatch(loopIndex);
-    }
-    return result;
+    return batch;
   }
 
   private void flush() {
@@ -126,9 +152,9 @@ final class ReadBatcher {
     Batch batch = batches[loopIndex];
     if (batch != null) {
       batches[loopIndex] = null;
-      int shard = batch.items.getFirst().partitionId();
+      var request = new ReadBatch(batch.items, batch.rowReads);
       loop.getMessenger()
-          .call(ReadBatch.SERVICE, nodeId, shard, new ReadBatch(batch.items), CALL_TIMEOUT_MILLIS)
+          .call(ReadBatch.SERVICE, nodeId, batch.firstPartitionId, request, CALL_TIMEOUT_MILLIS)
           .onComplete((answers, _) -> handleAnswers(batch, answers));
     }
   }
@@ -147,6 +173,15 @@ final class ReadBatcher {
       } else {
         fallback.apply(item).forwardTo(batch.results.get(index));
       }
+    }
+    for (int index = 0; index < batch.rowReads.size(); index++) {
+      ReadBatch.RowRead read = batch.rowReads.get(index);
+      StoredRow row =
+          answers != null && isTermUnchanged(Keys.getPartitionId(read.key()), read.followedTerm())
+              ? answers.rows().get(index)
+              : null;
+      RowTarget target = batch.rowTargets.get(index);
+      target.fetch.setRow(target.position, row);
     }
   }
 

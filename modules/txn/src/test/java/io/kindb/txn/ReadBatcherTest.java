@@ -2,11 +2,13 @@ package io.kindb.txn;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 /** A read that is answered in a batch yields {@code BATCHED}, and one that is sent alone Done. */
 class ReadBatcherTest {
   private static final PartitionResponse BATCHED = new PartitionResponse.TimedOut();
+  private static final StoredRow ABSENT_ROW = new StoredRow(null, false);
   private static final PartitionRequest.Read READ =
       new PartitionRequest.GetRows(FenceTag.forTransaction(1), ReadTime.LATEST, List.of());
 
@@ -57,7 +60,10 @@ class ReadBatcherTest {
           cluster.followedTerms.setTerm(1, 0);
           return answerAll(batch);
         };
+    List<byte[]> keys = List.of(Keys.createRelationPrefix(1, 1), Keys.createRelationPrefix(2, 1));
+    Promise<StoredRow[]> rows = cluster.gateway.router().readUnchangedRows(1, 1, keys);
     assertThat(readPartitions(1, 2)).containsExactly(PartitionResponse.DONE, BATCHED);
+    assertThat(cluster.simulation.await(rows)).containsExactly(null, ABSENT_ROW);
   }
 
   @Test
@@ -77,6 +83,10 @@ class ReadBatcherTest {
   }
 
   private static Promise<ReadBatch.Answers> answerAll(ReadBatch batch) {
-    return Promise.of(new ReadBatch.Answers(2, batch.items().stream().map(_ -> BATCHED).toList()));
+    return Promise.of(
+        new ReadBatch.Answers(
+            2,
+            batch.items().stream().map(_ -> BATCHED).toList(),
+            batch.rowReads().stream().map(_ -> ABSENT_ROW).toList()));
   }
 }

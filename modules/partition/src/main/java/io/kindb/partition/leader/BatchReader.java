@@ -1,7 +1,9 @@
 package io.kindb.partition.leader;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,12 +15,18 @@ public final class BatchReader {
   private static final int MAX_RESPONSE_BYTES = 256 << 10;
 
   private final Promise<ReadBatch.Answers> result = new Promise<>();
+  private final int sourceNodeId;
   private final ReadBatch.Answers answers;
   private int pendingCount = 1;
   private long responseBytes;
 
-  private BatchReader(int loopCount, int itemCount) {
-    answers = new ReadBatch.Answers(loopCount, new ArrayList<>(itemCount));
+  private BatchReader(int sourceNodeId, int loopCount, ReadBatch batch) {
+    this.sourceNodeId = sourceNodeId;
+    answers =
+        new ReadBatch.Answers(
+            loopCount,
+            new ArrayList<>(batch.items().size()),
+            new ArrayList<>(batch.rowReads().size()));
   }
 
   /** {@code leaders} returns null for a partition that this event loop does not lead. */
@@ -27,26 +35,46 @@ public final class BatchReader {
       ReadBatch batch,
       int loopCount,
       IntFunction<@Nullable PartitionLeader> leaders) {
-    var reader = new BatchReader(loopCount, batch.items().size());
+    var reader = new BatchReader(sourceNodeId, loopCount, batch);
     for (ReadBatch.Item item : batch.items()) {
-      reader.answerItem(sourceNodeId, item, leaders.apply(item.partitionId()));
+      reader.answerItem(item, leaders.apply(item.partitionId()));
+    }
+    for (ReadBatch.RowRead read : batch.rowReads()) {
+      reader.answerRowRead(read, leaders.apply(Keys.getPartitionId(read.key())));
     }
     reader.finishStep();
     return reader.result;
   }
 
-  private void answerItem(int sourceNodeId, ReadBatch.Item item, @Nullable PartitionLeader leader) {
+  private void answerItem(ReadBatch.Item item, @Nullable PartitionLeader leader) {
     PartitionResponse response =
         leader == null || responseBytes >= MAX_RESPONSE_BYTES
             ? null
             : leader.readWithoutWaiting(item.request());
-    int index = answers.responses().size();
     answers.responses().add(response);
-    if (leader == null || response == null) {
-      return;
+    if (leader != null && response != null) {
+      responseBytes += computeSizeBytes(response);
+      confirmLastResult(answers.responses(), leader, item.followedTerm());
     }
-    responseBytes += computeSizeBytes(response);
-    if (!leader.getLeadership().formsMajorityWith(sourceNodeId, item.followedTerm())) {
+  }
+
+  private void answerRowRead(ReadBatch.RowRead read, @Nullable PartitionLeader leader) {
+    StoredRow row =
+        leader == null || responseBytes >= MAX_RESPONSE_BYTES
+            ? null
+            : leader.readUnchangedRow(read);
+    answers.rows().add(row);
+    if (leader != null && row != null) {
+      responseBytes += row.value() == null ? 0 : row.value().length;
+      confirmLastResult(answers.rows(), leader, read.followedTerm());
+    }
+  }
+
+  /** Delays the answer until {@code leader} is confirmed, and discards the result if it is not. */
+  private void confirmLastResult(
+      List<? extends @Nullable Object> results, PartitionLeader leader, long followedTerm) {
+    if (!leader.getLeadership().formsMajorityWith(sourceNodeId, followedTerm)) {
+      int index = results.size() - 1;
       pendingCount++;
       leader
           .getLeadership()
@@ -54,7 +82,7 @@ public final class BatchReader {
           .onComplete(
               (confirmed, _) -> {
                 if (!Boolean.TRUE.equals(confirmed)) {
-                  answers.responses().set(index, null);
+                  results.set(index, null);
                 }
                 finishStep();
               });

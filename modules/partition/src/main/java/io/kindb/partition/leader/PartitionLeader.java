@@ -3,6 +3,8 @@ package io.kindb.partition.leader;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.StoredRow;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionState;
@@ -94,6 +96,10 @@ public final class PartitionLeader {
   /** Returns an unconfirmed response, or null if the read has to wait. */
   @Nullable PartitionResponse readWithoutWaiting(PartitionRequest.Read request) {
     return reads.readWithoutWaiting(request);
+  }
+
+  @Nullable StoredRow readUnchangedRow(ReadBatch.RowRead read) {
+    return reads.readUnchangedRow(read);
   }
 
   private Promise<PartitionResponse> dispatchRequest(int sourceNodeId, PartitionRequest request) {

@@ -1,10 +1,13 @@
 package io.kindb.partition.leader;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowCodec;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.StoredRow;
 import io.kindb.partition.read.PinnedState;
 import io.kindb.partition.read.SnapshotView;
 import io.kindb.runtime.Promise;
@@ -48,9 +51,32 @@ final class ReadHandler {
     }
     SnapshotView view = createView(time.timestamp(), time.observedClock());
     PartitionResponse response = view.answerRead(request, hasTombstone);
-    boolean valid =
-        !view.isIncomplete() && view.getBlockers().isEmpty() && view.getRestartTimestamp() == 0;
-    return valid ? response : null;
+    if (view.isIncomplete() || view.isBlocked()) {
+      return null;
+    }
+    if (view.getRestartTimestamp() == 0) {
+      return response;
+    }
+    return request.time() instanceof ReadTime.Latest
+        ? null
+        : new PartitionResponse.Uncertain(view.getRestartTimestamp(), time.observedClock());
+  }
+
+  /** Returns a row that still needs confirmation, or null if {@code read} gets no answer. */
+  @Nullable StoredRow readUnchangedRow(ReadBatch.RowRead read) {
+    leadership.context.stepScheduler().recordClientRead();
+    leadership.context.runtime().getClock().observeTimestamp(read.timestamp());
+    if (fence.findRefusal(FenceTag.forTransaction(read.catalogVersion())) != null
+        || leadership.pendingWrites.hasWrite(read.key())) {
+      return null;
+    }
+    byte[] value = leadership.storage.get(read.key());
+    if (value != null) {
+      return RowCodec.getVersion(value) <= read.timestamp() ? new StoredRow(value, false) : null;
+    }
+    return leadership.history.isUnchangedAfter(read.key(), read.timestamp())
+        ? new StoredRow(null, hasTombstone.test(read.key()))
+        : null;
   }
 
   /**
@@ -87,7 +113,7 @@ final class ReadHandler {
             new PinnedState(
                 leadership.storage.createSnapshot(), leadership.history, request.timestamp());
 
-    return view.getBlockers().isEmpty()
+    return !view.isBlocked()
             && leadership.context.pins().addPin(request.pinId(), partitionId, factory)
         ? new PartitionResponse.Pinned(leadership.context.runtime().getNetwork().getLocalNodeId())
         : new PartitionResponse.SnapshotUnavailable();
@@ -113,7 +139,7 @@ final class ReadHandler {
           ? attemptRead(tag, leadership.nextTimestamp(), observedClock, true, reader)
           : Promise.of(new PartitionResponse.SnapshotUnavailable());
     }
-    if (!view.getBlockers().isEmpty()) {
+    if (view.isBlocked()) {
       return Leadership.awaitReleases(view.getBlockers())
           .then(_ -> attemptRead(tag, timestamp, observedClock, mayAdvance, reader));
     }

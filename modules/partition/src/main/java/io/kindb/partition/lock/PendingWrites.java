@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Mutation;
+import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -74,8 +75,14 @@ public final class PendingWrites {
     }
   }
 
-  public boolean isEmpty() {
-    return writes.isEmpty() && runs.isEmpty();
+  public boolean hasWrite(byte[] key) {
+    for (int index = 0; index < runs.size(); index++) {
+      if (runs.get(index).hasWriteIn(key, Bytes.computeSuccessor(key))) {
+        return true;
+      }
+    }
+    PendingWrite next = writes.isEmpty() ? null : writes.ceiling(new PendingWrite(key, 0, null));
+    return next != null && Arrays.equals(next.key, key);
   }
 
   /**

@@ -35,7 +35,7 @@ public record MergedScan(
       items.add(
           new ReadBatch.Item(partitionId, followedTerms[index], scan.withPartition(partitionId)));
     }
-    return new ReadBatch(items);
+    return new ReadBatch(items, List.of());
   }
 
   /**

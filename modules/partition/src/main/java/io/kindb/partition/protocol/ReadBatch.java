@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Small reads of the partitions that one event loop is presumed to lead. A batch waits for no
  * writer and follows no redirect: a read that needs either gets no answer, and is sent again alone.
  */
-public record ReadBatch(List<Item> items) {
+public record ReadBatch(List<Item> items, List<RowRead> rowReads) {
   /** The service that carries batches. Its shard is the id of one of the partitions. */
   public static final Service<ReadBatch, Answers> SERVICE =
       new Service<>(21, RecordCodec.create(ReadBatch.class), RecordCodec.create(Answers.class));
@@ -24,9 +24,19 @@ public record ReadBatch(List<Item> items) {
   public record Item(int partitionId, long followedTerm, PartitionRequest.Read request) {}
 
   /**
-   * The responses in the order of the items, with null for no answer.
+   * A read of one row at a snapshot, at a fraction of the cost of an {@link Item}. It is answered
+   * only if the row has no pending writer and no change after {@code timestamp}, so the result is
+   * never uncertain and needs no observed clock.
+   *
+   * @param followedTerm as in {@link Item}
+   */
+  public record RowRead(long followedTerm, long catalogVersion, long timestamp, byte[] key) {}
+
+  /**
+   * The results in the order of the items and of the row reads, with null for no answer.
    *
    * @param loopCount the node's event loops, by which the sender groups its next reads
    */
-  public record Answers(int loopCount, List<@Nullable PartitionResponse> responses) {}
+  public record Answers(
+      int loopCount, List<@Nullable PartitionResponse> responses, List<@Nullable StoredRow> rows) {}
 }

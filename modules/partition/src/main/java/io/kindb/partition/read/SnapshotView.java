@@ -97,6 +97,10 @@ public final class SnapshotView {
     return incomplete;
   }
 
+  public boolean isBlocked() {
+    return !blockers.isEmpty();
+  }
+
   public List<LockOwner> getBlockers() {
     return blockers;
   }
@@ -178,7 +182,7 @@ public final class SnapshotView {
 
   private byte @Nullable [] getValue(byte[] key) {
     checkReadable(key);
-    if (!pendingWrites.isEmpty()) {
+    if (pendingWrites.hasWrite(key)) {
       collectBlockers(key, Bytes.computeSuccessor(key));
     }
     Change newest = changes.get(key);

@@ -1,5 +1,6 @@
 package io.kindb.partition.read;
 
+import io.kindb.catalog.Keys;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -84,6 +85,19 @@ public final class VersionHistory {
   /** Records that keys of one relation were removed without before-images. */
   public void recordBulkRemoval(int relationId, long timestamp) {
     bulkRemovalTimestampsByRelationId.put(relationId, timestamp);
+  }
+
+  /**
+   * Returns whether {@code key} is known not to have been replaced or removed after {@code
+   * timestamp}.
+   */
+  public boolean isUnchangedAfter(byte[] key, long timestamp) {
+    if (timestamp < oldestReadableTimestamp
+        || findUnreadableRelationIds(timestamp).contains(Keys.getRelationId(key))) {
+      return false;
+    }
+    Change newest = getChangesAfter(timestamp).get(key);
+    return newest == null || newest.commitTimestamp <= timestamp;
   }
 
   /** Returns the relations whose state at {@code timestamp} is lost. */

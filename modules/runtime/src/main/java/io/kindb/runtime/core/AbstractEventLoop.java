@@ -7,7 +7,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * The order of work within a turn. A runtime delivers I/O and timers, then calls {@link
- * #finishTurn}, which runs queued tasks, then end-of-turn tasks, and last flushes messages.
+ * #finishTurn}, which runs queued tasks, then end-of-turn tasks, then flushes messages, and last
+ * runs the tasks that follow the flush.
  *
  * <p>The number of tasks per turn is limited, so tasks that queue further tasks cannot starve I/O.
  */
@@ -22,6 +23,7 @@ public abstract class AbstractEventLoop implements EventLoop {
   private final ArrayDeque<Runnable> endOfTurnTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> nextTurnTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> flushTasks = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> afterFlushTasks = new ArrayDeque<>();
 
   protected AbstractEventLoop(int index, RandomGenerator random, NodeContext context) {
     this.index = index;
@@ -58,6 +60,12 @@ public abstract class AbstractEventLoop implements EventLoop {
   }
 
   @Override
+  public final void executeAfterFlush(Runnable task) {
+    afterFlushTasks.add(task);
+    requestTurn();
+  }
+
+  @Override
   public final void executeNextTurn(Runnable task) {
     nextTurnTasks.add(task);
     requestTurn();
@@ -78,7 +86,8 @@ public abstract class AbstractEventLoop implements EventLoop {
     return !(tasks.isEmpty()
         && endOfTurnTasks.isEmpty()
         && nextTurnTasks.isEmpty()
-        && flushTasks.isEmpty());
+        && flushTasks.isEmpty()
+        && afterFlushTasks.isEmpty());
   }
 
   protected final void finishTurn() {
@@ -88,6 +97,7 @@ public abstract class AbstractEventLoop implements EventLoop {
       runTasks(endOfTurnTasks, Integer.MAX_VALUE);
     } while (!tasks.isEmpty() && ++round < MAX_ROUNDS_PER_TURN);
     runTasks(flushTasks, Integer.MAX_VALUE);
+    runTasks(afterFlushTasks, Integer.MAX_VALUE);
     while (!nextTurnTasks.isEmpty()) {
       tasks.add(nextTurnTasks.remove());
     }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.SqlException;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -92,7 +94,7 @@ public enum SqlType {
   /** An array of oid that starts at subscript 0 and prints as {@code 1 2 3}. */
   OIDVECTOR(30, "oidvector", "oidvector", TypeCategory.ARRAY, -1, null, OID);
 
-  private static final Map<Integer, SqlType> TYPES_BY_OID = new HashMap<>();
+  private static final Int2ObjectMap<SqlType> TYPES_BY_OID = new Int2ObjectOpenHashMap<>();
   private static final Map<String, SqlType> TYPES_BY_NAME = new HashMap<>();
   private static final Map<DataType, SqlType> TYPES_BY_DATA_TYPE = new EnumMap<>(DataType.class);
 

@@ -2,11 +2,13 @@ package io.kindb.txn.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
@@ -17,8 +19,10 @@ import io.kindb.txn.Parallel;
 import io.kindb.txn.PartitionRouter;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.RetryException.Reason;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -132,7 +136,7 @@ public final class KeyReader {
         || snapshot.isCertaintyRequired()) {
       return false;
     }
-    if (!snapshot.hasTimestamp() && snapshot.getPendingTimestamp() == null && !restarted) {
+    if (snapshot.isTimestampOpen() && !restarted) {
       snapshot.useLocalClock();
     }
     return true;
@@ -146,6 +150,55 @@ public final class KeyReader {
 
   /** Reads row keys of any partitions. The result has the order of {@code keys}. */
   public Promise<List<StoredRow>> getRows(List<byte[]> keys) {
+    if (keys.isEmpty()) {
+      return Promise.of(List.of());
+    }
+    if (snapshot == null || restarted) {
+      return getRowsByPartition(keys);
+    }
+    if (snapshot.isTimestampOpen() && spansPartitions(keys)) {
+      snapshot.useLocalClock();
+    }
+    if (!snapshot.hasTimestamp()) {
+      return getRowsByPartition(keys);
+    }
+    cancellationCheck.run();
+    return gateway
+        .router()
+        .readUnchangedRows(tag.version(), snapshot.getTimestamp(), keys)
+        .then(rows -> getMissingRows(keys, rows));
+  }
+
+  private static boolean spansPartitions(List<byte[]> keys) {
+    for (int index = 1; index < keys.size(); index++) {
+      if (Keys.getPartitionId(keys.get(index)) != Keys.getPartitionId(keys.getFirst())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Reads the {@code keys} whose element of {@code rows} is null, and yields all rows. */
+  private Promise<List<StoredRow>> getMissingRows(List<byte[]> keys, @Nullable StoredRow[] rows) {
+    var missingKeys = new ArrayList<byte[]>();
+    for (int index = 0; index < rows.length; index++) {
+      if (rows[index] == null) {
+        missingKeys.add(keys.get(index));
+      }
+    }
+    versionConfirmed |= missingKeys.size() < keys.size();
+    if (missingKeys.isEmpty()) {
+      return Promise.of(Arrays.asList(rows));
+    }
+    return getRowsByPartition(missingKeys)
+        .map(
+            missingRows -> {
+              Iterator<StoredRow> remaining = missingRows.iterator();
+              return Arrays.stream(rows).map(row -> row != null ? row : remaining.next()).toList();
+            });
+  }
+
+  private Promise<List<StoredRow>> getRowsByPartition(List<byte[]> keys) {
     var rows = new StoredRow[keys.size()];
     List<KeyBatch> batches = KeyBatch.groupByPartition(keys, MAX_KEYS_PER_REQUEST);
     boolean alone = batches.size() == 1;

@@ -5,8 +5,8 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Snapshot {
   private final Gateway gateway;
-  private final Map<Integer, Long> observedClocks = new HashMap<>();
+  private final Int2LongMap observedClocks = new Int2LongOpenHashMap(1);
   private final boolean repeatable;
   private long timestamp;
   private boolean closed;
@@ -47,6 +47,15 @@ public final class Snapshot {
   public void close() {
     closed = true;
     releasePin();
+  }
+
+  long getTimestamp() {
+    return timestamp;
+  }
+
+  /** Returns whether the caller may choose the timestamp, with {@link #useLocalClock}. */
+  boolean isTimestampOpen() {
+    return !hasTimestamp() && !certaintyRequired && getPendingTimestamp() == null;
   }
 
   boolean hasTimestamp() {

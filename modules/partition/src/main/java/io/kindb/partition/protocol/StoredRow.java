@@ -1,4 +1,4 @@
-package io.kindb.txn.read;
+package io.kindb.partition.protocol;
 
 import org.jspecify.annotations.Nullable;
 
