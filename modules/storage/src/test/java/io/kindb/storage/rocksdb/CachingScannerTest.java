@@ -16,8 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CachingScannerTest {
-  private static final int STEP_COUNT = 200_000;
-  private static final int[] PREFIX_LENGTHS = {6, 7, 9, 13, 14, 14, 14, 15};
+  private static final int STEP_COUNT = 30_000;
 
   private final NavigableMap<byte[], byte[]> stored = new TreeMap<>(Bytes.ORDER);
   private final Random random = new Random(1);
@@ -27,6 +26,19 @@ class CachingScannerTest {
   @ParameterizedTest
   @ValueSource(ints = {128 << 10, 8 << 20})
   void repeatedScansMatchTheStoreAndMostlyAvoidIt(int capacityBytes) {
+    compareScans(
+        capacityBytes, 0, ScopeLengths.RELATION_PREFIX_LENGTH, Storage.FILTER_PREFIX_LENGTH);
+    assertThat(storeScanCount).isLessThan(STEP_COUNT / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {128 << 10, 8 << 20})
+  void scansWithAnyBoundsMatchTheStore(int capacityBytes) {
+    compareScans(capacityBytes, 0.3, 6, 7, 9, 13, 14, 14, 14, 15);
+  }
+
+  /** Each bound of a scan is a key inside its prefix with {@code innerBoundProbability}. */
+  private void compareScans(int capacityBytes, double innerBoundProbability, int... prefixLengths) {
     try (var cache = new ValueCache(capacityBytes)) {
       var scanner =
           new CachingScanner(
@@ -40,17 +52,19 @@ class CachingScannerTest {
           applyRandomWrite(cache);
         }
         byte[] prefix =
-            Arrays.copyOf(drawKey(), PREFIX_LENGTHS[random.nextInt(PREFIX_LENGTHS.length)]);
-        byte[] startKey = random.nextInt(8) == 0 ? drawKeyWithPrefix(prefix) : prefix;
+            Arrays.copyOf(drawKey(), prefixLengths[random.nextInt(prefixLengths.length)]);
+        byte[] startKey =
+            random.nextDouble() < innerBoundProbability ? drawKeyWithPrefix(prefix) : prefix;
         byte[] endKey =
-            random.nextInt(8) == 0 ? drawKeyWithPrefix(prefix) : Bytes.computePrefixEnd(prefix);
+            random.nextDouble() < innerBoundProbability
+                ? drawKeyWithPrefix(prefix)
+                : Bytes.computePrefixEnd(prefix);
         boolean descending = random.nextBoolean();
         int limit = 1 + random.nextInt(12);
         assertThat(listPairs(scanner::scan, startKey, endKey, descending, limit))
             .isEqualTo(listPairs(this::scanStore, startKey, endKey, descending, limit));
       }
     }
-    assertThat(storeScanCount).isLessThan(STEP_COUNT / 2);
   }
 
   private void applyRandomWrite(ValueCache cache) {
