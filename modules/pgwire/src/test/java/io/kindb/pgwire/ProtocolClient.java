@@ -68,6 +68,7 @@ final class ProtocolClient {
   /** Returns the type codes of the flushed responses, with each error's SQLSTATE in parentheses. */
   String receive() {
     var types = new StringBuilder();
+    channel.runPendingTasks();
     for (ByteBuf flushed = channel.readOutbound();
         flushed != null;
         flushed = channel.readOutbound()) {

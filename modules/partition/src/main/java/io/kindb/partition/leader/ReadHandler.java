@@ -72,7 +72,9 @@ final class ReadHandler {
     }
     byte[] value = leadership.storage.get(read.key());
     if (value != null) {
-      return RowCodec.getVersion(value) <= read.timestamp() ? new StoredRow(value, false) : null;
+      // An index entry has no version, and is visible at every timestamp.
+      boolean visible = value.length == 0 || RowCodec.getVersion(value) <= read.timestamp();
+      return visible ? new StoredRow(value, false) : null;
     }
     return leadership.history.isUnchangedAfter(read.key(), read.timestamp())
         ? new StoredRow(null, hasTombstone.test(read.key()))
