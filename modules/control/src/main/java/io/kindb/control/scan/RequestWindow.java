@@ -27,7 +27,11 @@ final class RequestWindow {
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private boolean yielding = true;
   private int keyLimit = MIN_KEY_COUNT;
+
+  /** Includes the overhead of each request. */
   private int activeKeyCount;
+
+  private int activeRequestCount;
 
   RequestWindow(LongSupplier monotonicMillis) {
     this.monotonicMillis = monotonicMillis;
@@ -62,14 +66,22 @@ final class RequestWindow {
       keyLimit = Math.min(MAX_KEY_COUNT, keyLimit + keyCount / 8);
     }
     activeKeyCount -= keyCount;
+    activeRequestCount--;
     admitWaiters();
   }
 
+  /** The overhead does not count against {@link #MIN_KEY_COUNT}, so small requests keep pace. */
+  private boolean hasCapacity(int keyCount) {
+    int overheadKeyCount = (activeRequestCount + 1) * REQUEST_OVERHEAD_KEY_COUNT;
+    return activeRequestCount == 0
+        || activeKeyCount + keyCount <= Math.max(keyLimit, MIN_KEY_COUNT + overheadKeyCount);
+  }
+
   private void admitWaiters() {
-    while (!waiters.isEmpty()
-        && (activeKeyCount == 0 || activeKeyCount + waiters.getFirst().keyCount <= keyLimit)) {
+    while (!waiters.isEmpty() && hasCapacity(waiters.getFirst().keyCount)) {
       Waiter waiter = waiters.remove();
       activeKeyCount += waiter.keyCount;
+      activeRequestCount++;
       waiter.admission.complete(Unit.VALUE);
     }
   }

@@ -18,12 +18,7 @@ class RequestWindowTest {
   @BeforeEach
   void submitRequests() {
     for (int index = 0; index < 10_000; index++) {
-      window.submitRequest(
-          KEYS_PER_REQUEST,
-          () -> {
-            activeRequests.add(new Promise<>());
-            return activeRequests.getLast();
-          });
+      window.submitRequest(KEYS_PER_REQUEST, this::startRequest);
     }
   }
 
@@ -52,6 +47,21 @@ class RequestWindowTest {
   void failedRequestReleasesItsKeys() {
     activeRequests.remove().fail(new IllegalStateException("the request failed"));
     assertThat(activeRequests).hasSize(1);
+  }
+
+  @Test
+  void minimumWindowExcludesRequestOverhead() {
+    var minimumWindow = new RequestWindow(() -> nowMillis);
+    activeRequests.clear();
+    for (int index = 0; index < 1_000; index++) {
+      minimumWindow.submitRequest(1, this::startRequest);
+    }
+    assertThat(activeRequests).hasSize(RequestWindow.MIN_KEY_COUNT);
+  }
+
+  private Promise<Unit> startRequest() {
+    activeRequests.add(new Promise<>());
+    return activeRequests.getLast();
   }
 
   private void completeRounds(int roundCount, long latencyMillis) {
