@@ -53,6 +53,11 @@ public final class Keys {
     return HASHER.hashBytesToLong(key);
   }
 
+  /** As {@link #computeHash}, with 64 bits. */
+  public static long computeLongHash(byte[] key) {
+    return HASHER.hashBytesToLong(key);
+  }
+
   /** Returns the prefix of all keys of a table, index or sequence in one partition. */
   public static byte[] createRelationPrefix(int partitionId, int relationId) {
     return createKey(partitionId, relationId, new byte[0], 0, 0);

@@ -22,6 +22,7 @@ import io.kindb.txn.CommitOutcome;
 import io.kindb.txn.CommitRequest;
 import io.kindb.txn.Committer;
 import java.util.List;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +74,39 @@ class AuditorTest {
   }
 
   @Test
+  void staleEntryIsNoDefectAndHidesNone() {
+    TableSchema table = cluster.getSchema().findTable("projects");
+    Row earlierRow = table.createRow(Statements.toValues(12, 1), 2);
+    var request = new CommitRequest(FenceTag.forTransaction(1));
+    addEntries(request, table, earlierRow);
+    commitRequest(request);
+    assertThat(client.audit().findings()).isEmpty();
+
+    plantRow("projects", false, 12, 1);
+    assertThat(client.audit().findings())
+        .extracting(Finding::kind, Finding::key)
+        .containsExactly(tuple(Finding.Kind.MISSING_INDEX_ENTRY, "(id)=(12)"));
+  }
+
+  @Test
+  void onlyMismatchedPartitionsGetSecondPass() {
+    var secondPassIds = new TreeSet<Integer>();
+    cluster.simulation.setCallObserver(
+        (_, _, request, _) -> {
+          if (request instanceof AuditWorker.Slice slice && slice.mismatches() != null) {
+            secondPassIds.addAll(slice.partitionIds());
+          }
+        });
+    var auditor = new ClusterAuditor(client.gateway);
+    cluster.simulation.await(auditor.audit());
+    assertThat(secondPassIds).isEmpty();
+
+    plantRow("projects", false, 12, 1);
+    cluster.simulation.await(auditor.audit());
+    assertThat(secondPassIds).hasSize(1);
+  }
+
+  @Test
   void slicesFindWhatOneAuditorFindsEvenIfTheirNodeFails() {
     for (int id = 12; id < 40; id++) {
       plantRow("projects", id % 2 == 0, id, id % 3);
@@ -116,10 +150,18 @@ class AuditorTest {
     request.addCondition(new Condition.RowAbsent(row.key(), LockMode.EXCLUSIVE));
     request.addWrite(new Write.PutRow(row.key(), table.getRowCodec().encodePayload(row)));
     if (withEntries) {
-      table
-          .getIndexes()
-          .forEach(index -> request.addWrite(new Write.PutEntry(index.computeEntryKey(row))));
+      addEntries(request, table, row);
     }
+    commitRequest(request);
+  }
+
+  private static void addEntries(CommitRequest request, TableSchema table, Row row) {
+    table
+        .getIndexes()
+        .forEach(index -> request.addWrite(new Write.PutEntry(index.computeEntryKey(row))));
+  }
+
+  private void commitRequest(CommitRequest request) {
     Committer committer = client.gateway.committer();
     assertThat(cluster.simulation.await(committer.commit(request, committer.createTransactionId())))
         .isInstanceOf(CommitOutcome.Committed.class);

@@ -9,9 +9,14 @@ final class AuditTally {
 
   private final List<Finding> findings = new ArrayList<>();
   private long findingCount;
+  final EntryDigest digest;
   long rowCount;
   long referenceCount;
   int uncheckedReplicaCount;
+
+  AuditTally(int partitionCount) {
+    digest = EntryDigest.createEmpty(partitionCount);
+  }
 
   void addFinding(Finding finding) {
     findingCount++;
@@ -20,9 +25,15 @@ final class AuditTally {
     }
   }
 
-  void addReport(AuditReport report) {
+  void addFindings(AuditReport report) {
     report.findings().forEach(this::addFinding);
     findingCount += report.findingCount() - report.findings().size();
+  }
+
+  void addResult(SliceResult result) {
+    AuditReport report = result.report();
+    addFindings(report);
+    digest.addDigest(result.digest());
     rowCount += report.rowCount();
     referenceCount += report.referenceCount();
     uncheckedReplicaCount += report.uncheckedReplicaCount();

@@ -26,11 +26,11 @@ public final class AuditWorker {
 
   private static final long ABANDON_TIMEOUT_MILLIS = 15_000;
 
-  /** Some partitions of one audit. */
-  public record Slice(long id, List<Integer> partitionIds) {}
+  /** Some partitions of one {@link AuditPass}. */
+  public record Slice(long id, List<Integer> partitionIds, @Nullable EntryDigest mismatches) {}
 
   /** Both components are null while the slice is running. */
-  public record Status(@Nullable AuditReport report, @Nullable String error) {}
+  public record Status(@Nullable SliceResult result, @Nullable String error) {}
 
   private static final class Run {
     final Cancellation cancellation = new Cancellation();
@@ -70,7 +70,7 @@ public final class AuditWorker {
               run.cancellation.cancel(
                   new SqlException(SqlState.QUERY_CANCELED, "the audit was abandoned"));
             });
-    if (run.status.report() != null || run.status.error() != null) {
+    if (run.status.result() != null || run.status.error() != null) {
       return Promise.of(run.status);
     }
     run.answerPoll();
@@ -82,11 +82,11 @@ public final class AuditWorker {
   private Run startRun(Slice slice) {
     var run = new Run();
     auditor
-        .auditPartitions(slice.partitionIds(), run.cancellation)
+        .auditSlice(slice, run.cancellation)
         .onComplete(
-            (report, failure) -> {
+            (result, failure) -> {
               run.status =
-                  new Status(report, failure == null ? null : String.valueOf(failure.getMessage()));
+                  new Status(result, failure == null ? null : String.valueOf(failure.getMessage()));
               run.answerPoll();
             });
     return run;

@@ -15,7 +15,6 @@ import io.kindb.txn.RetrySchedule;
 import io.kindb.txn.read.Snapshot;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Audits partitions while they serve traffic. One event loop owns each instance. */
 public final class Auditor {
@@ -32,21 +31,29 @@ public final class Auditor {
   /** Fails with SQLSTATE 40001 if a partition is unavailable or no snapshot lasts long enough. */
   public Promise<AuditReport> audit(Cancellation cancellation) {
     int partitionCount = gateway.getLatestSchema().getPartitionCount();
-    return auditPartitions(IntStream.rangeClosed(1, partitionCount).boxed().toList(), cancellation);
+    return AuditPass.runBothPasses(
+        partitionCount,
+        (partitionIds, mismatches) ->
+            auditSlice(new AuditWorker.Slice(0, partitionIds, mismatches), cancellation)
+                .map(List::of));
   }
 
-  /** Audits the rows, the UNIQUE entries and the replicas of some partitions. */
-  Promise<AuditReport> auditPartitions(List<Integer> partitionIds, Cancellation cancellation) {
-    return Promise.start(() -> runAttempts(partitionIds, cancellation, MAX_ATTEMPT_COUNT));
+  /** Runs one {@link AuditPass} over the partitions of {@code slice}. */
+  Promise<SliceResult> auditSlice(AuditWorker.Slice slice, Cancellation cancellation) {
+    return Promise.start(() -> runAttempts(slice, cancellation, MAX_ATTEMPT_COUNT));
   }
 
-  private Promise<AuditReport> runAttempts(
-      List<Integer> partitionIds, Cancellation cancellation, int remainingCount) {
+  private Promise<SliceResult> runAttempts(
+      AuditWorker.Slice slice, Cancellation cancellation, int remainingCount) {
     Schema schema = gateway.getLatestSchema();
-    var tally = new AuditTally();
-    return checkTables(schema, partitionIds, cancellation, tally)
-        .then(_ -> new ReplicaAudit(gateway, cancellation, tally).run(partitionIds))
-        .map(_ -> tally.createReport(partitionIds.size()))
+    var tally = new AuditTally(schema.getPartitionCount());
+    return checkTables(schema, slice, cancellation, tally)
+        .then(
+            _ ->
+                slice.mismatches() == null
+                    ? new ReplicaAudit(gateway, cancellation, tally).run(slice.partitionIds())
+                    : Promise.done())
+        .map(_ -> new SliceResult(tally.createReport(slice.partitionIds().size()), tally.digest))
         .recover(
             failure -> {
               if (!(failure instanceof RetryException retry)) {
@@ -56,15 +63,15 @@ public final class Auditor {
                   ? Promise.failed(retry.toSqlException())
                   : new RetrySchedule(gateway)
                       .awaitRetry(retry, schema.getVersion())
-                      .then(_ -> runAttempts(partitionIds, cancellation, remainingCount - 1));
+                      .then(_ -> runAttempts(slice, cancellation, remainingCount - 1));
             });
   }
 
   private Promise<Unit> checkTables(
-      Schema schema, List<Integer> partitionIds, Cancellation cancellation, AuditTally tally) {
+      Schema schema, AuditWorker.Slice slice, Cancellation cancellation, AuditTally tally) {
     var snapshot = new Snapshot(gateway);
     WriteScope scope = WriteScope.createReadOnly(gateway, schema, snapshot, errors, cancellation);
-    scope.keys().restrictScans(partitionIds);
+    scope.keys().restrictScans(slice.partitionIds());
     var orphanSearch =
         new OrphanSearch(
             scope, WriteScope.createReadOnly(gateway, schema, null, errors, cancellation));
@@ -81,7 +88,7 @@ public final class Auditor {
                     () ->
                         tables.hasNext()
                             ? new TableAudit(scope, orphanSearch, tables.next(), tally)
-                                .run()
+                                .runPass(slice.mismatches())
                                 .map(_ -> true)
                             : Promise.of(false)))
         .andFinally(snapshot::close);

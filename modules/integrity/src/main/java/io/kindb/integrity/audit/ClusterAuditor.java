@@ -8,6 +8,7 @@ import io.kindb.txn.Gateway;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Audits the whole database, in slices that run on the nodes that lead their partitions. */
 public final class ClusterAuditor {
@@ -27,21 +28,21 @@ public final class ClusterAuditor {
   /** Fails with SQLSTATE 40001 if a partition is unavailable or no snapshot lasts long enough. */
   public Promise<AuditReport> audit() {
     return Promise.start(
-        () -> {
-          int partitionCount = gateway.getLatestSchema().getPartitionCount();
-          return Promise.all(assignSlices(partitionCount).stream().map(this::runSlice).toList())
-              .map(
-                  reports -> {
-                    var tally = new AuditTally();
-                    reports.forEach(tally::addReport);
-                    return tally.createReport(partitionCount);
-                  });
-        });
+        () ->
+            AuditPass.runBothPasses(
+                gateway.getLatestSchema().getPartitionCount(), this::runSlices));
   }
 
-  private List<Assignment> assignSlices(int partitionCount) {
+  private Promise<List<SliceResult>> runSlices(
+      List<Integer> partitionIds, @Nullable EntryDigest mismatches) {
+    return Promise.all(
+        assignSlices(partitionIds, mismatches).stream().map(this::runSlice).toList());
+  }
+
+  private List<Assignment> assignSlices(
+      List<Integer> partitionIds, @Nullable EntryDigest mismatches) {
     var partitionIdsByNodeId = new TreeMap<Integer, List<Integer>>();
-    for (int partitionId = 1; partitionId <= partitionCount; partitionId++) {
+    for (int partitionId : partitionIds) {
       partitionIdsByNodeId
           .computeIfAbsent(gateway.router().getLeaderNodeId(partitionId), _ -> new ArrayList<>())
           .add(partitionId);
@@ -52,7 +53,8 @@ public final class ClusterAuditor {
       if (index < MAX_SLICE_COUNT) {
         long sliceId = gateway.loop().getRandom().nextLong();
         assignments.add(
-            new Assignment(entry.getKey(), new AuditWorker.Slice(sliceId, new ArrayList<>())));
+            new Assignment(
+                entry.getKey(), new AuditWorker.Slice(sliceId, new ArrayList<>(), mismatches)));
       }
       assignments.get(index++ % MAX_SLICE_COUNT).slice().partitionIds().addAll(entry.getValue());
     }
@@ -60,7 +62,7 @@ public final class ClusterAuditor {
   }
 
   /** A slice whose node does not answer starts again on this node. */
-  private Promise<AuditReport> runSlice(Assignment assignment) {
+  private Promise<SliceResult> runSlice(Assignment assignment) {
     return awaitSlice(assignment.nodeId(), assignment.slice())
         .recover(
             failure ->
@@ -74,8 +76,8 @@ public final class ClusterAuditor {
                         SqlState.SERIALIZATION_FAILURE, String.valueOf(failure.getMessage()))));
   }
 
-  private Promise<AuditReport> awaitSlice(int nodeId, AuditWorker.Slice slice) {
-    var reports = new ArrayList<AuditReport>(1);
+  private Promise<SliceResult> awaitSlice(int nodeId, AuditWorker.Slice slice) {
+    var results = new ArrayList<SliceResult>(1);
     int shard = slice.partitionIds().getFirst();
     return Promise.repeatWhile(
             () ->
@@ -88,11 +90,11 @@ public final class ClusterAuditor {
                           if (status.error() != null) {
                             throw new SqlException(SqlState.SERIALIZATION_FAILURE, status.error());
                           }
-                          if (status.report() != null) {
-                            reports.add(status.report());
+                          if (status.result() != null) {
+                            results.add(status.result());
                           }
-                          return reports.isEmpty();
+                          return results.isEmpty();
                         }))
-        .map(_ -> reports.getFirst());
+        .map(_ -> results.getFirst());
   }
 }

@@ -19,11 +19,13 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Parallel;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the references, index entries and unique keys of one table at a pinned snapshot. */
@@ -32,6 +34,12 @@ final class TableAudit {
   private final OrphanSearch orphanSearch;
   private final TableSchema table;
   private final AuditTally tally;
+  private final List<IndexSchema> publicIndexes;
+
+  /** The validated edges whose parents {@link IndexAudit} finds beside their entries. */
+  private final List<Edge> digestedEdges = new ArrayList<>();
+
+  private final List<Edge> undigestedEdges = new ArrayList<>();
   private byte @Nullable [] previousUniqueKey;
 
   TableAudit(WriteScope scope, OrphanSearch orphanSearch, TableSchema table, AuditTally tally) {
@@ -39,11 +47,31 @@ final class TableAudit {
     this.orphanSearch = orphanSearch;
     this.table = table;
     this.tally = tally;
+    publicIndexes =
+        table.getIndexes().stream()
+            .filter(index -> index.getIndex().state() == ElementState.PUBLIC)
+            .toList();
+    for (Edge edge : table.getParentEdges()) {
+      if (edge.isEnforcedOnWrites() && !edge.allowsDanglingReferences()) {
+        boolean digested =
+            edge.getForeignKey().referencesPrimaryKey()
+                && publicIndexes.contains(edge.getReverseIndex());
+        (digested ? digestedEdges : undigestedEdges).add(edge);
+      }
+    }
   }
 
-  Promise<Unit> run() {
-    Promise<Unit> checked = visitPages(ScanRange.forTable(table), this::checkRows);
-    for (IndexSchema index : listPublicIndexes()) {
+  /** {@code mismatches} is as in {@link AuditPass}. */
+  Promise<Unit> runPass(@Nullable EntryDigest mismatches) {
+    if (mismatches != null) {
+      return visitPages(ScanRange.forTable(table), rows -> checkMismatchedRows(rows, mismatches));
+    }
+    Promise<Unit> checked = visitPages(ScanRange.forTable(table), this::digestRows);
+    for (IndexSchema index : publicIndexes) {
+      List<Edge> edges =
+          digestedEdges.stream().filter(edge -> edge.getReverseIndex().equals(index)).toList();
+      var indexAudit = new IndexAudit(scope.keys(), table.getId(), index, edges, tally.digest);
+      checked = checked.then(_ -> indexAudit.scanEntries());
       if (index.getIndex().kind() == Index.Kind.UNIQUE) {
         var range =
             new ScanRange(
@@ -78,28 +106,43 @@ final class TableAudit {
                     }));
   }
 
-  private Promise<Unit> checkRows(List<Row> rows) {
+  private Promise<Unit> digestRows(List<Row> rows) {
     tally.rowCount += rows.size();
-    List<Edge> validatedEdges =
-        table.getParentEdges().stream()
-            .filter(edge -> edge.isEnforcedOnWrites() && !edge.allowsDanglingReferences())
-            .toList();
+    for (Row row : rows) {
+      for (IndexSchema index : publicIndexes) {
+        byte[] entryKey = index.computeEntryKey(row);
+        if (entryKey != null) {
+          tally.digest.addRequiredEntry(row.key(), entryKey);
+        }
+      }
+    }
+    tally.referenceCount +=
+        Stream.concat(digestedEdges.stream(), undigestedEdges.stream())
+            .mapToLong(edge -> selectChildren(edge, rows).size())
+            .sum();
+    return Parallel.forEach(undigestedEdges, edge -> checkReferences(edge, rows));
+  }
+
+  private Promise<Unit> checkMismatchedRows(List<Row> page, EntryDigest mismatches) {
+    List<Row> rows = page.stream().filter(row -> mismatches.hasMismatchAtRow(row.key())).toList();
     return Promise.all(
             List.of(
-                Parallel.forEach(validatedEdges, edge -> checkReferences(edge, rows)),
-                Parallel.forEach(listPublicIndexes(), index -> checkEntries(index, rows))))
+                Parallel.forEach(digestedEdges, edge -> checkReferences(edge, rows)),
+                Parallel.forEach(publicIndexes, index -> checkEntries(index, rows))))
         .map(_ -> Unit.VALUE);
+  }
+
+  private static List<Row> selectChildren(Edge edge, List<Row> rows) {
+    List<Integer> columnIds = edge.getForeignKey().childColumnIds();
+    return rows.stream()
+        .filter(row -> columnIds.stream().allMatch(id -> row.values()[id] != null))
+        .toList();
   }
 
   private Promise<Unit> checkReferences(Edge edge, List<Row> rows) {
     List<Integer> columnIds = edge.getForeignKey().childColumnIds();
-    List<Row> children =
-        rows.stream()
-            .filter(row -> columnIds.stream().allMatch(id -> row.values()[id] != null))
-            .toList();
-    tally.referenceCount += children.size();
     return orphanSearch
-        .findOrphans(edge, children)
+        .findOrphans(edge, selectChildren(edge, rows))
         .map(
             orphans -> {
               for (Row orphan : orphans) {
@@ -151,12 +194,6 @@ final class TableAudit {
       previousUniqueKey = uniqueKey;
     }
     return Promise.done();
-  }
-
-  private List<IndexSchema> listPublicIndexes() {
-    return table.getIndexes().stream()
-        .filter(index -> index.getIndex().state() == ElementState.PUBLIC)
-        .toList();
   }
 
   /** A reverse index without a name goes by that of its foreign key. */
