@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the number or size of the requests. The other replicas are also pinged while the leader's node
  * answers nothing, not even a ping, with its calls left open. So a paused or isolated leader is
  * replaced as soon as it has a successor, and one that is only slow gets no duplicates.
+ *
+ * <p>A loop may have <i>background</i> requests open at every node, so pings for them would congest
+ * a large cluster. They detect a silent leader by their call timeout, and search less often.
  */
 final class PartitionRoute {
   /** A request that a leader answers at once. */
@@ -33,12 +36,14 @@ final class PartitionRoute {
   private static final long SILENCE_MILLIS = 200;
   private static final long MIN_PING_INTERVAL_MILLIS = 5;
   private static final long MAX_PING_INTERVAL_MILLIS = 50;
+  private static final long MAX_BACKGROUND_PING_INTERVAL_MILLIS = 1_000;
   private static final int MAX_REDIRECT_COUNT = 2;
 
   private static final class Delivery {
     final Promise<PartitionResponse> result = new Promise<>();
     final PartitionRequest.Envelope envelope;
     final long deadlineMillis;
+    final boolean background;
 
     /** The node of the latest call, or {@link Network#NO_NODE} while parked. */
     int nodeId;
@@ -47,7 +52,8 @@ final class PartitionRoute {
     int callCount;
     int redirectCount;
 
-    Delivery(PartitionRequest.Envelope envelope, long deadlineMillis) {
+    Delivery(PartitionRequest.Envelope envelope, long deadlineMillis, boolean background) {
+      this.background = background;
       this.envelope = envelope;
       this.deadlineMillis = deadlineMillis;
     }
@@ -69,6 +75,7 @@ final class PartitionRoute {
   private long nextDeadlineMillis = Long.MAX_VALUE;
 
   private long nextPingMillis = Long.MIN_VALUE;
+  private long nextBackgroundPingMillis = Long.MIN_VALUE;
   private long pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
 
   /** Whether the router sweeps this route. */
@@ -98,9 +105,11 @@ final class PartitionRoute {
     return deliveries.size();
   }
 
-  Promise<PartitionResponse> send(PartitionRequest request, long deadlineMillis) {
+  Promise<PartitionResponse> send(
+      PartitionRequest request, long deadlineMillis, boolean background) {
     var delivery =
-        new Delivery(new PartitionRequest.Envelope(partitionId, request), deadlineMillis);
+        new Delivery(
+            new PartitionRequest.Envelope(partitionId, request), deadlineMillis, background);
     deliveries.add(delivery);
     nextDeadlineMillis = Math.min(nextDeadlineMillis, deadlineMillis);
     if (leaderMissing || getLeaderNodeId() == Network.NO_NODE) {
@@ -126,13 +135,15 @@ final class PartitionRoute {
    * partitions, since it may only be holding long polls.
    */
   private boolean checkSilence(long nowMillis) {
-    long waitMillis = nowMillis - deliveries.getFirst().callMillis;
+    Delivery oldest = findOldestForegroundDelivery();
+    long waitMillis = oldest == null ? 0 : nowMillis - oldest.callMillis;
     NodeActivity activity = activities.apply(leaderNodeId);
     if (waitMillis < SILENCE_MILLIS / 2) {
       return activity.silent;
     }
     if (activity.lastResponseMillis <= nowMillis - SILENCE_MILLIS / 2
-        && nowMillis >= activity.nextPingMillis) {
+        && nowMillis >= activity.nextPingMillis
+        && tryStartPing(leaderNodeId, nowMillis)) {
       activity.nextPingMillis = nowMillis + SILENCE_MILLIS / 2;
       call(
           leaderNodeId,
@@ -143,6 +154,15 @@ final class PartitionRoute {
     activity.silent |=
         waitMillis >= SILENCE_MILLIS && activity.lastResponseMillis <= nowMillis - SILENCE_MILLIS;
     return activity.silent;
+  }
+
+  private @Nullable Delivery findOldestForegroundDelivery() {
+    for (Delivery delivery : deliveries) {
+      if (!delivery.background) {
+        return delivery;
+      }
+    }
+    return null;
   }
 
   private void failExpiredRequests(long nowMillis) {
@@ -209,14 +229,16 @@ final class PartitionRoute {
 
   private void pingReplicas() {
     long nowMillis = loop.getMonotonicMillis();
-    if (nowMillis < nextPingMillis) {
+    if (nowMillis < nextPingMillis
+        || (nowMillis < nextBackgroundPingMillis && findOldestForegroundDelivery() == null)) {
       return;
     }
-    nextPingMillis = nowMillis + pingIntervalMillis;
+    nextPingMillis = nowMillis + Math.min(MAX_PING_INTERVAL_MILLIS, pingIntervalMillis);
+    nextBackgroundPingMillis = nowMillis + pingIntervalMillis;
     if (leaderMissing && pingIntervalMillis > MIN_PING_INTERVAL_MILLIS) {
       cluster.requestRefresh();
     }
-    pingIntervalMillis = Math.min(MAX_PING_INTERVAL_MILLIS, 2 * pingIntervalMillis);
+    pingIntervalMillis = Math.min(MAX_BACKGROUND_PING_INTERVAL_MILLIS, 2 * pingIntervalMillis);
     for (int nodeId : cluster.getReplicaNodeIds(partitionId)) {
       pingNode(nodeId, true);
     }
@@ -231,7 +253,8 @@ final class PartitionRoute {
     Long pingMillis = pingMillisByNodeId.get(nodeId);
     if (nodeId == Network.NO_NODE
         || (nodeId == leaderNodeId && !leaderMissing)
-        || (pingMillis != null && nowMillis - pingMillis < PING_REPEAT_MILLIS)) {
+        || (pingMillis != null && nowMillis - pingMillis < PING_REPEAT_MILLIS)
+        || !tryStartPing(nodeId, nowMillis)) {
       return;
     }
     pingMillisByNodeId.put(nodeId, nowMillis);
@@ -247,6 +270,10 @@ final class PartitionRoute {
             pingNode(getSuggestedLeader(response), false);
           }
         });
+  }
+
+  private boolean tryStartPing(int nodeId, long nowMillis) {
+    return !cluster.isLarge() || activities.apply(nodeId).tryStartPing(nowMillis);
   }
 
   private void adoptLeader(int nodeId) {

@@ -35,9 +35,12 @@ public final class PartitionRouter {
   private static final long SWEEP_INTERVAL_MILLIS = 10;
   private static final int MAX_UNANSWERED_REQUESTS_PER_PARTITION = 1_024;
 
+  private static final long PROBE_TIMEOUT_MILLIS = 200;
+
   private final EventLoop loop;
   private final ClusterView cluster;
   private final FollowedTerms followedTerms;
+  private final CongestionController congestionController;
   private @Nullable PartitionRoute[] routes = new PartitionRoute[0];
 
   /** The routes that have had a request since the last sweep, or still have one. */
@@ -52,6 +55,7 @@ public final class PartitionRouter {
     this.followedTerms = followedTerms;
     this.loop = loop;
     this.cluster = cluster;
+    congestionController = new CongestionController(loop, this::probeNode);
   }
 
   /** Returns how many requests have been sent. */
@@ -70,6 +74,35 @@ public final class PartitionRouter {
    */
   public Promise<PartitionResponse> send(
       int partitionId, PartitionRequest request, long deadlineMillis) {
+    return sendOnRoute(partitionId, request, deadlineMillis, /* background= */ false);
+  }
+
+  /**
+   * As {@link #send}, for bulk work. In a large cluster the request first waits in the {@link
+   * CongestionController}, and the default timeout starts afterwards.
+   */
+  public Promise<PartitionResponse> sendInBackground(int partitionId, PartitionRequest request) {
+    if (!cluster.isLarge()) {
+      return send(partitionId, request);
+    }
+    var response = new Promise<PartitionResponse>();
+    congestionController.submitSend(
+        getLeaderNodeId(partitionId),
+        () -> {
+          long deadlineMillis = loop.getMonotonicMillis() + REQUEST_TIMEOUT_MILLIS;
+          sendOnRoute(partitionId, request, deadlineMillis, /* background= */ true)
+              .forwardTo(response);
+        });
+    return response;
+  }
+
+  /** A node answers at once, whether or not it has a replica of the partition. */
+  private Promise<PartitionResponse> probeNode(int nodeId) {
+    return sendToNode(nodeId, /* partitionId= */ 1, PartitionRoute.PING, PROBE_TIMEOUT_MILLIS);
+  }
+
+  private Promise<PartitionResponse> sendOnRoute(
+      int partitionId, PartitionRequest request, long deadlineMillis, boolean background) {
     requestCount++;
     PartitionRoute route = getRoute(partitionId);
     if (!route.active) {
@@ -77,7 +110,7 @@ public final class PartitionRouter {
       activeRoutes.add(route);
       scheduleSweep();
     }
-    return route.send(request, deadlineMillis);
+    return route.send(request, deadlineMillis, background);
   }
 
   /** Sends a request that changes no data. An unreachable partition gives SQLSTATE 40001. */

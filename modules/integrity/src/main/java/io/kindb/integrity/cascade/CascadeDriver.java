@@ -29,7 +29,7 @@ public final class CascadeDriver implements CascadeExecutor {
   public Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys) {
     return gateway
         .router()
-        .send(partitionId, new PartitionRequest.RemoveEntries(entryKeys))
+        .sendInBackground(partitionId, new PartitionRequest.RemoveEntries(entryKeys))
         .map(_ -> Unit.VALUE);
   }
 

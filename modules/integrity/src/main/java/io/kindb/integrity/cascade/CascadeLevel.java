@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.PartitionRouter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -64,6 +65,11 @@ final class CascadeLevel {
 
   private static final int AGE_PER_LINGER = 8;
   private static final long MAX_LINGER_MILLIS = 200;
+
+  /** An older cascade, or a burst of more requests, is subject to congestion control. */
+  private static final long MAX_FOREGROUND_AGE_MILLIS = 250;
+
+  private static final int MAX_FOREGROUND_REQUEST_COUNT = 64;
 
   private final Gateway gateway;
   private final Id id;
@@ -153,8 +159,11 @@ final class CascadeLevel {
   }
 
   private long computeLingerMillis() {
-    long ageMillis = id.cascadeId.computeAgeMillis(gateway.clock().nextTimestamp());
-    return Math.clamp(ageMillis / AGE_PER_LINGER, 1, MAX_LINGER_MILLIS);
+    return Math.clamp(computeAgeMillis() / AGE_PER_LINGER, 1, MAX_LINGER_MILLIS);
+  }
+
+  private long computeAgeMillis() {
+    return id.cascadeId.computeAgeMillis(gateway.clock().nextTimestamp());
   }
 
   private boolean shouldLinger() {
@@ -197,21 +206,24 @@ final class CascadeLevel {
       List<Outbox> outboxes = unsentOutboxes;
       unsentOutboxes = new ArrayList<>();
       outboxesByPartitionId.clear();
-      outboxes.forEach(this::sendRequest);
+      boolean background =
+          outboxes.size() > MAX_FOREGROUND_REQUEST_COUNT
+              || computeAgeMillis() > MAX_FOREGROUND_AGE_MILLIS;
+      for (Outbox outbox : outboxes) {
+        sendRequest(outbox, background);
+      }
     }
   }
 
-  private void sendRequest(Outbox outbox) {
+  private void sendRequest(Outbox outbox, boolean background) {
     int partitionId = outbox.partitionId;
     StepList steps = outbox.steps.build();
     List<RangeProgress.Page> pages = outbox.pages;
     unsentCount -= pages.size();
     inFlightCount += pages.size();
-    gateway
-        .router()
-        .send(
-            partitionId,
-            new PartitionRequest.ApplySteps(id.catalogVersion, id.cascadeId, id.depth, steps))
+    var request = new PartitionRequest.ApplySteps(id.catalogVersion, id.cascadeId, id.depth, steps);
+    PartitionRouter router = gateway.router();
+    (background ? router.sendInBackground(partitionId, request) : router.send(partitionId, request))
         .onComplete((response, _) -> handleResponse(partitionId, steps, pages, response));
   }
 

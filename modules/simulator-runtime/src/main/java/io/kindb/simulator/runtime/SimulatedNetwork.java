@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,8 @@ public final class SimulatedNetwork {
   private final RandomGenerator random;
   private final List<BitSet> blockedDestinationsBySource = new ArrayList<>();
   private NetworkConditions conditions = NetworkConditions.RELIABLE;
+  private final Map<Integer, Long> idleTimeNanosByNodeIndex = new HashMap<>();
+  private long frameCostNanos;
   private long frameCount;
 
   SimulatedNetwork(Simulation simulation, RandomGenerator random) {
@@ -24,6 +28,11 @@ public final class SimulatedNetwork {
 
   public void setConditions(NetworkConditions newConditions) {
     conditions = newConditions;
+  }
+
+  /** Makes each node send and receive one frame at a time, each in {@code costMicros}. */
+  public void setFrameCostMicros(long costMicros) {
+    frameCostNanos = 1_000 * costMicros;
   }
 
   /** Drops every frame from {@code source} to {@code destination}, in this direction only. */
@@ -75,13 +84,19 @@ public final class SimulatedNetwork {
       SimulatedNode destination,
       byte[] frame,
       long previousArrivalNanos,
-      Runnable delivery) {
+      Runnable reception) {
     frameCount++;
     simulation.recordTrace(Arrays.hashCode(frame));
     if (isBlocked(source, destination) || drawOutcome(conditions.lossProbability())) {
       return previousArrivalNanos;
     }
-    long arrivalNanos = Math.max(previousArrivalNanos, drawArrivalNanos());
+    Runnable delivery = reception;
+    long queueDelayNanos = 0;
+    if (frameCostNanos > 0) {
+      queueDelayNanos = enqueueFrame(source) - simulation.getNowNanos();
+      delivery = () -> simulation.scheduleAt(enqueueFrame(destination), reception);
+    }
+    long arrivalNanos = Math.max(previousArrivalNanos, drawArrivalNanos() + queueDelayNanos);
     if (drawOutcome(conditions.duplicateProbability())) {
       simulation.scheduleAt(
           arrivalNanos + drawDelayNanos(conditions.maxDuplicateDelayMicros()), delivery);
@@ -98,6 +113,15 @@ public final class SimulatedNetwork {
     if (!isBlocked(source, destination)) {
       simulation.scheduleAt(drawArrivalNanos(), delivery);
     }
+  }
+
+  /** Returns the time at which {@code node} has processed one more frame. */
+  private long enqueueFrame(SimulatedNode node) {
+    long startNanos =
+        Math.max(
+            simulation.getNowNanos(), idleTimeNanosByNodeIndex.getOrDefault(node.getIndex(), 0L));
+    idleTimeNanosByNodeIndex.put(node.getIndex(), startNanos + frameCostNanos);
+    return startNanos + frameCostNanos;
   }
 
   private boolean isBlocked(SimulatedNode source, SimulatedNode destination) {
