@@ -16,6 +16,11 @@ public enum DeleteBehavior {
 
   /** Returns whether a reference prevents the delete from committing. */
   public boolean isBlocking() {
-    return this != IGNORE && this != CASCADE && this != SET_NULL;
+    return this != IGNORE && !changesChildren();
+  }
+
+  /** Returns whether the referencing rows are deleted or updated. */
+  public boolean changesChildren() {
+    return this == CASCADE || this == SET_NULL;
   }
 }

@@ -57,6 +57,10 @@ public record ForeignKey(
     return onDelete == ReferentialAction.SET_NULL && !nulledColumnIds.equals(childColumnIds);
   }
 
+  public boolean isDeferrable() {
+    return timing != Timing.NOT_DEFERRABLE;
+  }
+
   public boolean referencesPrimaryKey() {
     return parentIndexId == parentTableId;
   }

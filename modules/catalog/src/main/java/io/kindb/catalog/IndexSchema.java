@@ -24,6 +24,10 @@ public final class IndexSchema {
     return index;
   }
 
+  public boolean isUnique() {
+    return index.kind() == Index.Kind.UNIQUE;
+  }
+
   public KeyCodec getKeyCodec() {
     return keyCodec;
   }

@@ -10,7 +10,6 @@ import static io.kindb.integrity.Statements.insertRow;
 import static io.kindb.integrity.Statements.setColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.catalog.Index;
 import io.kindb.catalog.ReferentialAction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -240,17 +239,7 @@ class BlockRaceTest extends IntegrityTestBase {
 
   /** Parents 10 and 11 have the codes 1 and 2. */
   private void startWithParents(ReferentialAction action) {
-    startCluster(
-        new CatalogBuilder()
-            .addTable("parents", "code")
-            .addIndex("parents", "code", Index.Kind.UNIQUE)
-            .addTable("children", "parent_code", "counter")
-            .addForeignKey(
-                "children",
-                "parent_code",
-                "parents",
-                action,
-                options -> options.parentColumn = "code"));
+    startCluster(CatalogBuilder.createUniqueKeyReference(action, NO_ACTION, "counter"));
     client.execute(insertRow("parents", 10, 1));
     client.execute(insertRow("parents", 11, 2));
   }

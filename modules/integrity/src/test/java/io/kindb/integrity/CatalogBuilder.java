@@ -49,6 +49,27 @@ final class CatalogBuilder {
         .addForeignKey("holds", "task_id", "tasks", ReferentialAction.RESTRICT);
   }
 
+  /** Returns children that reference the UNIQUE column {@code code} of parents. */
+  static CatalogBuilder createUniqueKeyReference(
+      ReferentialAction onDelete, ReferentialAction onUpdate, String... otherChildColumnNames) {
+    String[] childColumnNames =
+        Stream.concat(Stream.of("parent_code"), Stream.of(otherChildColumnNames))
+            .toArray(String[]::new);
+    return new CatalogBuilder()
+        .addTable("parents", "code")
+        .addIndex("parents", "code", Index.Kind.UNIQUE)
+        .addTable("children", childColumnNames)
+        .addForeignKey(
+            "children",
+            "parent_code",
+            "parents",
+            onDelete,
+            options -> {
+              options.parentColumn = "code";
+              options.onUpdate = onUpdate;
+            });
+  }
+
   CatalogBuilder addTable(String name, String... otherColumnNames) {
     var columns = new ArrayList<Column>();
     for (String columnName : Stream.concat(Stream.of("id"), Stream.of(otherColumnNames)).toList()) {

@@ -1,6 +1,7 @@
 package io.kindb.integrity;
 
 import static io.kindb.catalog.ReferentialAction.CASCADE;
+import static io.kindb.catalog.ReferentialAction.NO_ACTION;
 import static io.kindb.catalog.ReferentialAction.RESTRICT;
 import static io.kindb.catalog.SqlState.FOREIGN_KEY_VIOLATION;
 import static io.kindb.integrity.Statements.deleteRow;
@@ -9,7 +10,6 @@ import static io.kindb.integrity.Statements.setColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ForeignKey;
-import io.kindb.catalog.Index;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -169,17 +169,7 @@ class DeleteRaceTest extends IntegrityTestBase {
 
   @Test
   void referenceToUniqueKeyConflictsWithDeleteThatVotedOnlyAtEntryPartition() {
-    startCluster(
-        new CatalogBuilder()
-            .addTable("parents", "code")
-            .addIndex("parents", "code", Index.Kind.UNIQUE)
-            .addTable("children", "parent_code")
-            .addForeignKey(
-                "children",
-                "parent_code",
-                "parents",
-                RESTRICT,
-                options -> options.parentColumn = "code"));
+    startCluster(CatalogBuilder.createUniqueKeyReference(RESTRICT, NO_ACTION));
     client.execute(insertRow("parents", 1, 100));
     client.gate.holdRequests(
         request ->

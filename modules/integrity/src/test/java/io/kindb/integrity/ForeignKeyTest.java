@@ -196,20 +196,7 @@ class ForeignKeyTest extends IntegrityTestBase {
 
   @Test
   void referenceToUniqueKeyFollowsUpdateAndDelete() {
-    startCluster(
-        new CatalogBuilder()
-            .addTable("parents", "code")
-            .addIndex("parents", "code", Index.Kind.UNIQUE)
-            .addTable("children", "parent_code")
-            .addForeignKey(
-                "children",
-                "parent_code",
-                "parents",
-                CASCADE,
-                options -> {
-                  options.parentColumn = "code";
-                  options.onUpdate = CASCADE;
-                }));
+    startCluster(CatalogBuilder.createUniqueKeyReference(CASCADE, CASCADE));
     client.execute(insertRow("parents", 1, 100));
     client.expectError(FOREIGN_KEY_VIOLATION, insertRow("children", 5, 1));
     client.execute(insertRow("children", 5, 100));

@@ -1,13 +1,13 @@
 package io.kindb.integrity;
 
 import static io.kindb.catalog.ReferentialAction.CASCADE;
+import static io.kindb.catalog.ReferentialAction.NO_ACTION;
 import static io.kindb.catalog.SqlState.FOREIGN_KEY_VIOLATION;
 import static io.kindb.catalog.SqlState.UNIQUE_VIOLATION;
 import static io.kindb.integrity.Statements.deleteRow;
 import static io.kindb.integrity.Statements.insertRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.catalog.Index;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,17 +21,7 @@ class UniqueKeyRaceTest extends IntegrityTestBase {
 
   @BeforeEach
   void insertParent() {
-    startCluster(
-        new CatalogBuilder()
-            .addTable("parents", "code")
-            .addIndex("parents", "code", Index.Kind.UNIQUE)
-            .addTable("children", "parent_code")
-            .addForeignKey(
-                "children",
-                "parent_code",
-                "parents",
-                CASCADE,
-                options -> options.parentColumn = "code"));
+    startCluster(CatalogBuilder.createUniqueKeyReference(CASCADE, NO_ACTION));
     client.execute(insertRow("parents", 1, CODE));
     cluster.waitUntilIdle();
   }

@@ -72,7 +72,7 @@ final class TableAudit {
           digestedEdges.stream().filter(edge -> edge.getReverseIndex().equals(index)).toList();
       var indexAudit = new IndexAudit(scope.keys(), table.getId(), index, edges, tally.digest);
       checked = checked.then(_ -> indexAudit.scanEntries());
-      if (index.getIndex().kind() == Index.Kind.UNIQUE) {
+      if (index.isUnique()) {
         var range =
             new ScanRange(
                 table,

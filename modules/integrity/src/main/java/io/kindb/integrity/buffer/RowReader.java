@@ -1,6 +1,5 @@
 package io.kindb.integrity.buffer;
 
-import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -94,7 +93,7 @@ public final class RowReader {
 
   /** Looks up all rows under {@code prefix}. More than the transaction size limit gives 54000. */
   public Promise<KeyMatches> matchPrefix(TableSchema table, IndexSchema index, byte[] prefix) {
-    return index.getIndex().kind() == Index.Kind.UNIQUE
+    return index.isUnique()
         ? matchUniqueKey(table, index, prefix, List.of())
         : matchAllPages(table, index, prefix);
   }

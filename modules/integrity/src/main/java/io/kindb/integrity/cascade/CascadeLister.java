@@ -26,14 +26,9 @@ public final class CascadeLister {
     var request = new PartitionRequest.ListTombstones();
     List<Promise<PartitionResponse>> responses =
         IntStream.rangeClosed(1, schema.getPartitionCount())
-            .mapToObj(partitionId -> gateway.router().send(partitionId, request))
+            .mapToObj(partitionId -> gateway.router().sendOrRefuse(partitionId, request))
             .toList();
     return Promise.all(responses)
-        .recover(
-            failure ->
-                Promise.failed(
-                    new SqlException(
-                        SqlState.SERIALIZATION_FAILURE, String.valueOf(failure.getMessage()))))
         .map(
             pages ->
                 pages.stream()

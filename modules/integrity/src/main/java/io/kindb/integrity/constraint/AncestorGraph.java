@@ -15,6 +15,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.txn.Parallel;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -83,6 +84,17 @@ final class AncestorGraph {
 
   Collection<Node> getNodes() {
     return nodes.values();
+  }
+
+  /** Returns {@code startNodes} and their loaded ancestors, each once, in breadth-first order. */
+  static List<Node> listReachableNodes(List<Node> startNodes) {
+    var visited = new HashSet<Node>();
+    var reachable = new ArrayList<Node>();
+    startNodes.stream().filter(visited::add).forEach(reachable::add);
+    for (int index = 0; index < reachable.size(); index++) {
+      reachable.get(index).parents.stream().filter(visited::add).forEach(reachable::add);
+    }
+    return reachable;
   }
 
   /** Adds one parent key, and with {@code walk} its ancestors too. */

@@ -136,7 +136,7 @@ final class BlockHistory {
     if (reference.release() == null || gap >= reference.getEnd()) {
       return false;
     }
-    if (reference.start() != KeySpan.STORED && Edges.isDeferrable(edge)) {
+    if (reference.start() != KeySpan.STORED && edge.getForeignKey().isDeferrable()) {
       return false;
     }
     DeleteBehavior behavior = findRemovalBehavior(edge, holders, gap);
@@ -144,7 +144,7 @@ final class BlockHistory {
   }
 
   private static boolean isImmediate(Edge edge, KeySpan reference) {
-    return reference.start() != KeySpan.STORED && !Edges.isDeferrable(edge);
+    return reference.start() != KeySpan.STORED && !edge.getForeignKey().isDeferrable();
   }
 
   private static DeleteBehavior findRemovalBehavior(Edge edge, List<KeySpan> holders, int gap) {

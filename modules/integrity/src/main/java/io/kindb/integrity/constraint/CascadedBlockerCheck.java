@@ -12,11 +12,8 @@ import io.kindb.integrity.constraint.AncestorGraph.Node;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,17 +54,11 @@ final class CascadedBlockerCheck {
     uncommittedDeletes.add(new RowWrite.Delete(table, row));
   }
 
-  /** Remembers the old key of an updated parent, if {@code edge} restricts its change. */
-  void addKeyUpdate(Edge edge, Row oldRow, Row newRow) {
-    byte[] oldKey =
-        Edges.getUpdateBehavior(edge) == DeleteBehavior.RESTRICT
-            ? Edges.computeReferencedKey(edge, oldRow)
-            : null;
-    if (oldKey != null && !Arrays.equals(oldKey, Edges.computeReferencedKey(edge, newRow))) {
-      updatedKeysByForeignKeyId
-          .computeIfAbsent(edge.getForeignKey().id(), _ -> new TreeSet<>(Bytes.ORDER))
-          .add(oldKey);
-    }
+  /** Remembers the old key of an updated parent, whose change {@code edge} restricts. */
+  void addKeyUpdate(Edge edge, Row oldRow) {
+    updatedKeysByForeignKeyId
+        .computeIfAbsent(edge.getForeignKey().id(), _ -> new TreeSet<>(Bytes.ORDER))
+        .add(requireNonNull(Edges.computeReferencedKey(edge, oldRow)));
   }
 
   /** Throws if {@code row}, which an action is about to change, restricts a key update. */
@@ -124,15 +115,11 @@ final class CascadedBlockerCheck {
   private void checkReference(Reference reference, Node parent) {
     int statementNumber =
         requireNonNull(scope.buffer().findChange(reference.child.key())).statementNumber();
-    var visited = new HashSet<>(List.of(parent));
-    var queue = new ArrayDeque<>(visited);
-    while (!queue.isEmpty()) {
-      Node node = queue.remove();
+    for (Node node : AncestorGraph.listReachableNodes(List.of(parent))) {
       RowChange removal = node.getOwnRemoval();
       if (removal != null && !removal.rekeyed() && removal.statementNumber() == statementNumber) {
         throw scope.errors().createStillReferencedBy(reference.edge, reference.child);
       }
-      node.parents.stream().filter(visited::add).forEach(queue::add);
     }
   }
 }

@@ -2,7 +2,6 @@ package io.kindb.integrity.constraint;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
@@ -136,7 +135,7 @@ final class CommitPlan {
       byte[] oldEntry = oldRow == null ? null : index.computeEntryKey(oldRow);
       byte[] newEntry = newRow == null ? null : index.computeEntryKey(newRow);
       if (!Arrays.equals(oldEntry, newEntry)) {
-        if (oldEntry != null && index.getIndex().kind() == Index.Kind.UNIQUE) {
+        if (oldEntry != null && index.isUnique()) {
           request.addWrite(new Write.RemoveEntry(oldEntry));
         } else if (oldEntry != null) {
           request.addLateEntryRemoval(oldEntry, delta.change().key());

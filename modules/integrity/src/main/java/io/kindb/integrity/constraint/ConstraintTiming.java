@@ -43,8 +43,7 @@ public final class ConstraintTiming {
             SqlState.UNDEFINED_OBJECT, "constraint \"%s\" does not exist".formatted(name));
       }
       if (deferred
-          && (namesOtherConstraint
-              || !foreignKeys.stream().allMatch(ConstraintTiming::isDeferrable))) {
+          && (namesOtherConstraint || !foreignKeys.stream().allMatch(ForeignKey::isDeferrable))) {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "constraint \"%s\" is not deferrable".formatted(name));
       }
@@ -54,17 +53,13 @@ public final class ConstraintTiming {
   }
 
   boolean isDeferred(ForeignKey foreignKey) {
-    if (!isDeferrable(foreignKey)) {
+    if (!foreignKey.isDeferrable()) {
       return false;
     }
     Boolean deferred = deferredByForeignKeyId.getOrDefault(foreignKey.id(), allDeferred);
     return deferred != null
         ? deferred
         : foreignKey.timing() == ForeignKey.Timing.INITIALLY_DEFERRED;
-  }
-
-  private static boolean isDeferrable(ForeignKey foreignKey) {
-    return foreignKey.timing() != ForeignKey.Timing.NOT_DEFERRABLE;
   }
 
   private static boolean hasConstraint(Table table, String name) {

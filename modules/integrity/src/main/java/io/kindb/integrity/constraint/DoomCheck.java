@@ -12,9 +12,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.RetryException.Reason;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -157,12 +155,8 @@ final class DoomCheck {
   private List<Row> listEvidence(List<Row> pathRows, Row blocker, List<Node> blockerParents) {
     var rows = new ArrayList<>(pathRows);
     rows.add(blocker);
-    var visited = new HashSet<>(blockerParents);
-    var queue = new ArrayDeque<>(blockerParents);
-    while (!queue.isEmpty()) {
-      Node node = queue.remove();
+    for (Node node : AncestorGraph.listReachableNodes(blockerParents)) {
       rows.addAll(node.matches.getRows());
-      node.parents.stream().filter(visited::add).forEach(queue::add);
     }
     // The base of a buffered change is confirmed by its version, but a blind delete has no base.
     rows.removeIf(
@@ -205,10 +199,7 @@ final class DoomCheck {
   private static Doom findDoom(List<Node> parents) {
     int deletingStatement = NOT_DELETED;
     RetryException retry = null;
-    var visited = new HashSet<>(parents);
-    var queue = new ArrayDeque<>(parents);
-    while (!queue.isEmpty()) {
-      Node node = queue.remove();
+    for (Node node : AncestorGraph.listReachableNodes(parents)) {
       RowChange removal = node.getOwnRemoval();
       if (removal != null) {
         if (removal.kind().createsTombstone()) {
@@ -218,11 +209,6 @@ final class DoomCheck {
         retry = new RetryException(Reason.CASCADE_RUNNING, node.matches.getTombstoneKey());
       } else if (retry == null && node.hasStoredChild && node.matches.isAbsent()) {
         retry = new RetryException(Reason.CHECK_CONFLICT);
-      }
-      for (Node parent : node.parents) {
-        if (visited.add(parent)) {
-          queue.add(parent);
-        }
       }
     }
     return new Doom(deletingStatement, retry);

@@ -8,6 +8,7 @@ import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +43,18 @@ public final class Edges {
     return index == null ? parent.key() : computeUniqueKey(index.getKeyCodec(), parent.values());
   }
 
+  /**
+   * Returns the prefix of the entries that reference {@code parent}, or null if its referenced key
+   * has a NULL or equals that of {@code otherVersion}.
+   */
+  static byte @Nullable [] computeChangedPrefix(Edge edge, Row parent, @Nullable Row otherVersion) {
+    byte[] prefix = edge.computeChildrenPrefix(parent.values());
+    return otherVersion != null
+            && Arrays.equals(prefix, edge.computeChildrenPrefix(otherVersion.values()))
+        ? null
+        : prefix;
+  }
+
   /** Returns the key of a row in a unique key, or null if it has a NULL and so cannot conflict. */
   public static byte @Nullable [] computeUniqueKey(KeyCodec codec, @Nullable Object[] rowValues) {
     return encodeWithoutNulls(codec, codec.extractValues(rowValues));
@@ -64,24 +77,16 @@ public final class Edges {
   /** Returns whether a tombstone in {@code table} may have children to delete or null. */
   public static boolean hasCascadeSteps(TableSchema table) {
     for (Edge edge : table.getChildEdges()) {
-      if (isCascadeStep(edge.getDeleteBehavior())) {
+      if (edge.getDeleteBehavior().changesChildren()) {
         return true;
       }
     }
     return false;
   }
 
-  static boolean isDeferrable(Edge edge) {
-    return edge.getForeignKey().timing() != ForeignKey.Timing.NOT_DEFERRABLE;
-  }
-
   /** Returns whether references may outlast the statement that removes their parent key. */
   static boolean mayDeferRemoval(Edge edge, DeleteBehavior behavior) {
-    return behavior == DeleteBehavior.NO_ACTION && isDeferrable(edge);
-  }
-
-  static boolean isCascadeStep(DeleteBehavior behavior) {
-    return behavior == DeleteBehavior.CASCADE || behavior == DeleteBehavior.SET_NULL;
+    return behavior == DeleteBehavior.NO_ACTION && edge.getForeignKey().isDeferrable();
   }
 
   /**
@@ -117,7 +122,7 @@ public final class Edges {
     var queue = new ArrayDeque<>(List.of(table));
     while (!queue.isEmpty()) {
       for (Edge edge : queue.remove().getChildEdges()) {
-        if (isCascadeStep(edge.getDeleteBehavior())) {
+        if (edge.getDeleteBehavior().changesChildren()) {
           affectedIds.add(edge.getChild().getId());
         }
         if (edge.getDeleteBehavior() == DeleteBehavior.CASCADE

@@ -132,7 +132,7 @@ public final class InsertPlan {
       }
       request.addWrite(new Write.PutEntry(entryKey));
       byte[] uniqueKey =
-          index.getIndex().kind() == Index.Kind.UNIQUE
+          index.isUnique()
               ? Edges.computeUniqueKey(index.getKeyCodec(), row.values())
               : null;
       if (uniqueKey != null) {

@@ -65,7 +65,7 @@ public final class PendingCascades {
   private boolean cascadesInBuffer(RowWrite.Delete delete) {
     for (Edge edge : delete.table().getChildEdges()) {
       byte[] prefix =
-          Edges.isCascadeStep(edge.getDeleteBehavior())
+          edge.getDeleteBehavior().changesChildren()
               ? edge.computeChildrenPrefix(delete.row().values())
               : null;
       if (prefix != null && !buffer.findChildren(edge, prefix).isEmpty()) {

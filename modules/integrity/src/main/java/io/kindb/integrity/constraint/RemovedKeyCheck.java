@@ -19,7 +19,6 @@ import io.kindb.txn.Parallel;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.read.KeyRange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -95,11 +94,9 @@ final class RemovedKeyCheck {
     boolean checksActions = request.isCommit() && !delta.change().kind().createsTombstone();
     for (Edge edge : delta.table().getChildEdges()) {
       DeleteBehavior behavior = updated ? Edges.getUpdateBehavior(edge) : edge.getDeleteBehavior();
-      if (request.isBlocking(edge, behavior) || (checksActions && Edges.isCascadeStep(behavior))) {
-        byte[] prefix = edge.computeChildrenPrefix(oldRow.values());
-        if (prefix != null
-            && (updatedRow == null
-                || !Arrays.equals(prefix, edge.computeChildrenPrefix(updatedRow.values())))) {
+      if (request.isBlocking(edge, behavior) || (checksActions && behavior.changesChildren())) {
+        byte[] prefix = Edges.computeChangedPrefix(edge, oldRow, updatedRow);
+        if (prefix != null) {
           removedKeys.add(new RemovedKey(delta, oldRow, edge, behavior, prefix));
         }
       }
@@ -168,8 +165,8 @@ final class RemovedKeyCheck {
                         || wasOrphaned(key, child, removal)
                         || !mayChangeParent(key, child, successor))
             .toList();
-    if (Edges.isCascadeStep(key.behavior)
-        && !blockers.stream().allMatch(child -> isReferencedAfterRemoval(key, child))) {
+    if (key.behavior.changesChildren()
+        && !blockers.stream().allMatch(child -> isReferencedAfterRelease(key, child))) {
       // Another transaction has added these children since the action was applied.
       return Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT));
     }
@@ -187,13 +184,14 @@ final class RemovedKeyCheck {
                     : Promise.of(unit));
   }
 
-  /** Returns whether {@code child} referenced the key when statement {@code removal} freed it. */
+  /**
+   * Returns whether {@code child} referenced the key when statement {@code removal} left it without
+   * any row. That may be later than the statement in which the stored row lost it.
+   */
   private boolean wasOrphaned(RemovedKey key, Row child, int removal) {
-    if (removal == KeySpan.UNRELEASED || Edges.mayDeferRemoval(key.edge, key.behavior)) {
-      return false;
-    }
-    int start = BlockHistory.findReferenceStart(key.edge, scope.buffer().findChange(child.key()));
-    return start < removal;
+    return removal != KeySpan.UNRELEASED
+        && !Edges.mayDeferRemoval(key.edge, key.behavior)
+        && findReferenceStart(key, child) < removal;
   }
 
   /** An update of the primary key alone moves a row, but does not change its UNIQUE keys. */
@@ -209,18 +207,20 @@ final class RemovedKeyCheck {
     if (change == null || change.kind() != Kind.PUT) {
       return false;
     }
-    return Edges.isCascadeStep(key.behavior)
+    return key.behavior.changesChildren()
         ? change.position() >= request.startPosition()
-        : isReferencedAfterRemoval(key, child);
+        : isReferencedAfterRelease(key, child);
   }
 
-  /**
-   * Returns whether a later statement than the key's removal set the reference of {@code child}.
-   */
-  private boolean isReferencedAfterRemoval(RemovedKey key, Row child) {
+  /** Returns whether {@code child} got its reference after the stored row had lost the key. */
+  private boolean isReferencedAfterRelease(RemovedKey key, Row child) {
     return request.isCommit()
-        && BlockHistory.findReferenceStart(key.edge, scope.buffer().findChange(child.key()))
+        && findReferenceStart(key, child)
             > BlockHistory.findStoredKeyRelease(key.edge, key.delta.change());
+  }
+
+  private int findReferenceStart(RemovedKey key, Row child) {
+    return BlockHistory.findReferenceStart(key.edge, scope.buffer().findChange(child.key()));
   }
 
   /** Returns the transaction's row that now has the removed key. */

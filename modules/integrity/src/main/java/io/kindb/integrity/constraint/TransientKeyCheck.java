@@ -1,6 +1,5 @@
 package io.kindb.integrity.constraint;
 
-import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
@@ -34,7 +33,7 @@ final class TransientKeyCheck {
   Promise<Unit> checkHistory(BlockHistory history) {
     for (List<RowDelta> deltas : history.listDeltasByTable()) {
       for (IndexSchema index : deltas.getFirst().table().getIndexes()) {
-        if (index.getIndex().kind() == Index.Kind.UNIQUE
+        if (index.isUnique()
             && index.getIndex().state().isWritable()
             && deltas.stream().anyMatch(delta -> KeySpan.mayRelease(delta.change()))) {
           checkOwnHolders(deltas, index);

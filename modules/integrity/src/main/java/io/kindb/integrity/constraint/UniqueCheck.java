@@ -1,6 +1,5 @@
 package io.kindb.integrity.constraint;
 
-import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
@@ -69,9 +68,7 @@ final class UniqueCheck {
       claims.add(new Claim(delta, row, null, row.key()));
     }
     for (IndexSchema index : delta.table().getIndexes()) {
-      if (index.getIndex().kind() == Index.Kind.UNIQUE
-          && index.getIndex().state().isWritable()
-          && delta.changesEntry(index)) {
+      if (index.isUnique() && index.getIndex().state().isWritable() && delta.changesEntry(index)) {
         byte[] prefix = Edges.computeUniqueKey(index.getKeyCodec(), row.values());
         if (prefix != null
             && request.isOptimistic()

@@ -63,11 +63,7 @@ public final class WriteApplier {
 
   /** Applies a statement's writes. After a failure, the caller must truncate the buffer. */
   public static Promise<Unit> applyWrites(WriteScope scope, List<RowWrite> writes) {
-    var applier = new WriteApplier(scope, writes, expandsAllDeletes(writes));
-    Promise<Unit> applied = applier.applyWaves();
-    return containsWrite(writes, RowWrite.Delete.class)
-        ? applied.then(_ -> applier.blockerCheck.checkReferences())
-        : applied;
+    return new WriteApplier(scope, writes, expandsAllDeletes(writes)).applyWaves();
   }
 
   /** A statement that deletes and puts might take a key that its own tombstone would hold. */
@@ -116,10 +112,7 @@ public final class WriteApplier {
               cascadedByStatement.getOrDefault(deletes.getKey(), List.of())) {
             applier.blockerCheck.addRow(delete.table(), delete.row());
           }
-          return applier
-              .applyWaves()
-              .then(_ -> applier.blockerCheck.checkReferences())
-              .map(_ -> true);
+          return applier.applyWaves().map(_ -> true);
         });
   }
 
@@ -134,14 +127,16 @@ public final class WriteApplier {
 
   private Promise<Unit> applyWaves() {
     return Promise.repeatWhile(
-        () -> {
-          var actions = new ArrayList<Action>(0);
-          wave.forEach(write -> freeOldKey(write, actions));
-          // Rows that keep their keys go first, so that a row that takes one meets the duplicate.
-          putRows(false, actions);
-          putRows(true, actions);
-          return actions.isEmpty() ? Promise.of(false) : planNextWave(actions);
-        });
+            () -> {
+              var actions = new ArrayList<Action>(0);
+              wave.forEach(write -> freeOldKey(write, actions));
+              // Rows that keep their keys go first, so that a row that takes one meets the
+              // duplicate.
+              putRows(false, actions);
+              putRows(true, actions);
+              return actions.isEmpty() ? Promise.of(false) : planNextWave(actions);
+            })
+        .then(_ -> blockerCheck.checkReferences());
   }
 
   private void freeOldKey(RowWrite write, List<Action> actions) {
@@ -174,7 +169,7 @@ public final class WriteApplier {
     if (expanded || buffer.hasLiveRows()) {
       for (Edge edge : table.getChildEdges()) {
         byte[] prefix = edge.computeChildrenPrefix(row.values());
-        if (prefix != null && Edges.isCascadeStep(edge.getDeleteBehavior())) {
+        if (prefix != null && edge.getDeleteBehavior().changesChildren()) {
           actions.add(new Action(edge, prefix, null, expanded));
         }
       }
@@ -204,14 +199,7 @@ public final class WriteApplier {
     }
     if (oldRow != null && oldRow.keyStamp() != row.keyStamp()) {
       for (Edge edge : scope.schema().getTable(put.table().getId()).getChildEdges()) {
-        blockerCheck.addKeyUpdate(edge, oldRow, row);
-        byte[] prefix =
-            Edges.isCascadeStep(Edges.getUpdateBehavior(edge))
-                ? edge.computeChildrenPrefix(oldRow.values())
-                : null;
-        if (prefix != null && !Arrays.equals(prefix, edge.computeChildrenPrefix(row.values()))) {
-          actions.add(new Action(edge, prefix, row, true));
-        }
+        addKeyUpdate(edge, oldRow, row, actions);
       }
     }
   }
@@ -229,6 +217,16 @@ public final class WriteApplier {
             })
         .map(edge -> edge.getForeignKey().id())
         .toList();
+  }
+
+  private void addKeyUpdate(Edge edge, Row oldRow, Row row, List<Action> actions) {
+    DeleteBehavior behavior = Edges.getUpdateBehavior(edge);
+    byte[] prefix = Edges.computeChangedPrefix(edge, oldRow, row);
+    if (prefix != null && behavior.changesChildren()) {
+      actions.add(new Action(edge, prefix, row, true));
+    } else if (prefix != null && behavior == DeleteBehavior.RESTRICT) {
+      blockerCheck.addKeyUpdate(edge, oldRow);
+    }
   }
 
   /** Finds all children before changing any, so that no child is moved twice by one wave. */

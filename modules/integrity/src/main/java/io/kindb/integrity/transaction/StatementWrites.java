@@ -1,6 +1,5 @@
 package io.kindb.integrity.transaction;
 
-import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
@@ -128,9 +127,7 @@ final class StatementWrites {
     newRowsByUniqueKey.put(row.key(), row);
     for (IndexSchema index : table.getIndexes()) {
       byte[] prefix =
-          index.getIndex().kind() == Index.Kind.UNIQUE
-              ? Edges.computeUniqueKey(index.getKeyCodec(), row.values())
-              : null;
+          index.isUnique() ? Edges.computeUniqueKey(index.getKeyCodec(), row.values()) : null;
       if (prefix != null) {
         newRowsByUniqueKey.put(prefix, row);
       }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
-import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -92,7 +91,10 @@ final class RowDeleter {
     var childRanges = new ArrayList<Tombstone.ChildRange>(0);
     var firstPages = new ArrayList<EntryPage>(0);
     for (Edge edge : table.getChildEdges()) {
-      byte[] prefix = hasSteps(edge) ? edge.computeChildrenPrefix(row.values()) : null;
+      byte[] prefix =
+          edge.getDeleteBehavior().changesChildren()
+              ? edge.computeChildrenPrefix(row.values())
+              : null;
       if (prefix != null) {
         EntryPage page = processRange(edge, prefix, depth);
         if (page.hasMore() || !page.entryKeys().isEmpty()) {
@@ -126,18 +128,13 @@ final class RowDeleter {
     var uniqueEntryKeys = new ArrayList<byte[]>(0);
     for (IndexSchema index : table.getIndexes()) {
       byte[] entryKey = index.getIndex().id() == creatorIndexId ? null : index.computeEntryKey(row);
-      if (entryKey != null && index.getIndex().kind() == Index.Kind.UNIQUE) {
+      if (entryKey != null && index.isUnique()) {
         uniqueEntryKeys.add(entryKey);
       } else if (entryKey != null) {
         writes.removeEntry(entryKey);
       }
     }
     return uniqueEntryKeys;
-  }
-
-  private static boolean hasSteps(Edge edge) {
-    DeleteBehavior behavior = edge.getDeleteBehavior();
-    return behavior == DeleteBehavior.CASCADE || behavior == DeleteBehavior.SET_NULL;
   }
 
   /** Returns the first entries that are left to the driver. The row's lock excludes new entries. */
