@@ -23,7 +23,7 @@ public final class RetryException extends RuntimeException {
     /** The row at the key has a tombstone. */
     CASCADE_RUNNING(70_000, "timed out waiting for a cascading delete to finish"),
     STALE_CATALOG(5_000, "this node's catalog is older than the statement requires"),
-    /** The first {@link #STALE_CATALOG} under each version, which shows that the node keeps up. */
+    /** The first refusal by a fence under each version, which shows that the catalog advances. */
     CATALOG_SUPERSEDED(60_000, "the schema keeps changing before the statement can finish"),
     PARTITION_BEHIND(10_000, "a partition has not received the current catalog"),
     /** A schema change must advance first (I15, I16). */

@@ -21,7 +21,7 @@ public final class RetrySchedule {
   private final Gateway gateway;
   private final Map<Reason, Long> deadlinesMillis = new EnumMap<>(Reason.class);
   private int backoffCount;
-  private long staleCatalogVersion;
+  private long fencedCatalogVersion;
 
   public RetrySchedule(Gateway gateway) {
     this.gateway = gateway;
@@ -35,12 +35,12 @@ public final class RetrySchedule {
    */
   public Promise<Unit> awaitRetry(RetryException retry, long catalogVersion) {
     long nowMillis = gateway.loop().getMonotonicMillis();
-    Reason reason = refineReason(retry.getReason(), catalogVersion);
+    Reason reason = selectTimeoutReason(retry.getReason(), catalogVersion);
     if (nowMillis
         > deadlinesMillis.computeIfAbsent(reason, _ -> nowMillis + reason.getTimeoutMillis())) {
       return Promise.failed(new RetryException(reason).toSqlException());
     }
-    return switch (reason) {
+    return switch (retry.getReason()) {
       case READ_RESTART -> Promise.done();
       case WRITE_CONFLICT, CHECK_CONFLICT, PARTITION_BEHIND, OVERLOADED -> backOff();
       case ROW_BUSY, CASCADE_RUNNING -> awaitRow(retry.getKey());
@@ -48,13 +48,15 @@ public final class RetrySchedule {
     };
   }
 
-  /** The short timeout of a stale catalog runs only while the node makes no progress. */
-  private Reason refineReason(Reason reason, long catalogVersion) {
-    if (reason != Reason.STALE_CATALOG || catalogVersion == staleCatalogVersion) {
+  /** The short timeouts of the fence's refusals start again with each catalog version. */
+  private Reason selectTimeoutReason(Reason reason, long catalogVersion) {
+    boolean fenced = reason == Reason.STALE_CATALOG || reason == Reason.PARTITION_BEHIND;
+    if (!fenced || catalogVersion == fencedCatalogVersion) {
       return reason;
     }
-    staleCatalogVersion = catalogVersion;
+    fencedCatalogVersion = catalogVersion;
     deadlinesMillis.remove(Reason.STALE_CATALOG);
+    deadlinesMillis.remove(Reason.PARTITION_BEHIND);
     return Reason.CATALOG_SUPERSEDED;
   }
 
