@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
-import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -132,9 +131,7 @@ public final class InsertPlan {
       }
       request.addWrite(new Write.PutEntry(entryKey));
       byte[] uniqueKey =
-          index.isUnique()
-              ? Edges.computeUniqueKey(index.getKeyCodec(), row.values())
-              : null;
+          index.isUnique() ? Edges.computeUniqueKey(index.getKeyCodec(), row.values()) : null;
       if (uniqueKey != null) {
         if (!uniqueKeyHashes.add(Keys.computeHash(uniqueKey))) {
           return false;
