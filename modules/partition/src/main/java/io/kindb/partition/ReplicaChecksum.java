@@ -13,7 +13,7 @@ record ReplicaChecksum(long id, Promise<Long> value) {
   /** Captures the state now, and hashes it on a worker thread. */
   static ReplicaChecksum start(long id, Replica replica, PartitionState state) {
     byte[] serializedState = state.serialize();
-    StorageSnapshot snapshot = replica.getStorage().createSnapshot();
+    StorageSnapshot snapshot = replica.getStorage().createSnapshot(replica.getGroupId());
     int partitionId = replica.getGroupId();
     Promise<Long> value =
         replica

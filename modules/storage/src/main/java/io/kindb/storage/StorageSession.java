@@ -40,6 +40,6 @@ public interface StorageSession extends StorageReader {
     return Promise.done();
   }
 
-  /** Returns an immutable view that includes all of this session's writes so far. */
-  StorageSnapshot createSnapshot();
+  /** Returns an immutable view that includes this session's writes to {@code groupId} so far. */
+  StorageSnapshot createSnapshot(int groupId);
 }

@@ -113,7 +113,9 @@ final class ReadHandler {
     Supplier<PinnedState> factory =
         () ->
             new PinnedState(
-                leadership.storage.createSnapshot(), leadership.history, request.timestamp());
+                leadership.storage.createSnapshot(leadership.getPartitionId()),
+                leadership.history,
+                request.timestamp());
 
     return !view.isBlocked()
             && leadership.context.pins().addPin(request.pinId(), partitionId, factory)

@@ -142,7 +142,7 @@ final class TombstoneTracker {
 
     @Override
     public Promise<EntryPage> scanEntriesInBackground(byte[] startKey, byte[] endKey, int limit) {
-      StorageSnapshot snapshot = leadership.storage.createSnapshot();
+      StorageSnapshot snapshot = leadership.storage.createSnapshot(leadership.getPartitionId());
       return leadership
           .context
           .loop()

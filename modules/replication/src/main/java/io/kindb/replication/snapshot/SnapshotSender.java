@@ -104,7 +104,7 @@ public final class SnapshotSender {
 
     private Promise<Boolean> sendState() {
       SnapshotHeader header = source.createSnapshotHeader();
-      StorageSnapshot snapshot = session.createSnapshot();
+      StorageSnapshot snapshot = session.createSnapshot(source.getGroupId());
       return Promise.repeatWhile(() -> sendChunk(snapshot, requireNonNull(nextKey)))
           .andFinally(snapshot::close)
           .then(_ -> isAccepted ? sendFinish(header) : Promise.of(false));

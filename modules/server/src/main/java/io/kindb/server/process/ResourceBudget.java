@@ -29,9 +29,9 @@ public record ResourceBudget(long memoryBytes, int loopCount, int maxPacketRate)
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
-  /** Leaves a third of the processors to compaction, the log's syncs and garbage collection. */
+  /** Leaves a quarter of the processors to compaction, the log's syncs and garbage collection. */
   public static int computeDefaultLoopCount(int processorCount) {
-    return Math.clamp(processorCount * 2L / 3, 1, MAX_DEFAULT_LOOP_COUNT);
+    return Math.clamp(processorCount * 3L / 4, 1, MAX_DEFAULT_LOOP_COUNT);
   }
 
   /** Returns the size of RocksDB's memtables and cache. The rest is left to the page cache. */

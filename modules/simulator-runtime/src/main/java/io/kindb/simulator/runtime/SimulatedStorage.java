@@ -128,7 +128,7 @@ public final class SimulatedStorage implements Storage {
     }
 
     @Override
-    public StorageSnapshot createSnapshot() {
+    public StorageSnapshot createSnapshot(int groupId) {
       return content;
     }
 

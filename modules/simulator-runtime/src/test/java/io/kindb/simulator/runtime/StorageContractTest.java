@@ -62,7 +62,7 @@ abstract class StorageContractTest {
   @Test
   void snapshotIncludesPendingWritesAndExcludesLaterOnes() {
     session.put(parseHex("000101"), parseHex("aa"));
-    try (StorageSnapshot snapshot = session.createSnapshot()) {
+    try (StorageSnapshot snapshot = session.createSnapshot(1)) {
       session.deleteRange(parseHex("0001"), parseHex("0002"));
       session.put(parseHex("000102"), parseHex("bb"));
       session.submit();
@@ -95,7 +95,9 @@ abstract class StorageContractTest {
       applyRandomWrite(random, expected);
       assertRandomRead(random, session, expected);
       if (step % 50 == 0) {
-        try (StorageSnapshot snapshot = session.createSnapshot()) {
+        session.submitGroup(1);
+        session.submitGroup(2);
+        try (StorageSnapshot snapshot = session.createSnapshot(0)) {
           assertRandomRead(random, snapshot, expected);
         }
         simulation.runFor(10);

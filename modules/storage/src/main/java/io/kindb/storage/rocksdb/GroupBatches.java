@@ -16,8 +16,9 @@ import org.rocksdb.WriteOptions;
  * journal/storage.md.
  */
 final class GroupBatches implements AutoCloseable {
-  /** Bounds the time for which one batch occupies the event loop. */
+  // These bound the time for which one batch occupies the event loop.
   private static final int MAX_BATCH_BYTES = 64 << 10;
+  private static final int MAX_BATCH_RECORD_COUNT = 512;
 
   private static final int MIN_HINTED_BATCH_BYTES = 4 << 10;
 
@@ -117,7 +118,8 @@ final class GroupBatches implements AutoCloseable {
 
   private void finishWrite(byte[] key, PendingBatch batch, int addedBytes) {
     memoryBytes += addedBytes;
-    if (batch.getSizeBytes() >= MAX_BATCH_BYTES) {
+    if (batch.getSizeBytes() >= MAX_BATCH_BYTES
+        || batch.getRecordCount() >= MAX_BATCH_RECORD_COUNT) {
       submitGroup(Storage.getGroupId(key));
     }
     while (memoryBytes > maxMemoryBytes) {

@@ -43,6 +43,10 @@ final class PendingBatch {
     return records.getSize() - previousSize;
   }
 
+  int getRecordCount() {
+    return recordCount;
+  }
+
   int getSizeBytes() {
     return records.getSize() - HEADER_SIZE_BYTES;
   }

@@ -160,8 +160,8 @@ final class RocksSession implements StorageSession {
   }
 
   @Override
-  public StorageSnapshot createSnapshot() {
-    submit();
+  public StorageSnapshot createSnapshot(int groupId) {
+    submitGroup(groupId);
     return new RocksSnapshot(database, prefixLimit);
   }
 

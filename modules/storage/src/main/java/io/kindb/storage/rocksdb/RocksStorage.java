@@ -22,7 +22,7 @@ import org.rocksdb.Status;
  * promise absorbs, so the node stops instead of continuing with an incomplete state.
  */
 public final class RocksStorage implements Storage {
-  /** Bounds the time for which an event loop submits its batches before a snapshot. */
+  /** Bounds the time for which an event loop submits all of its batches. */
   private static final long MAX_SESSION_BATCH_BYTES = 4 << 20;
 
   private final RocksConfiguration configuration;
