@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param missingValue the encoded value for rows that were stored before the column existed
  * @param sequenceId the sequence that the column owns (serial or identity), or 0
  * @param hidden true for the generated key of a table that has no primary key
+ * @param validatingNotNull true while writers enforce NOT NULL, but stored rows may violate it
  */
 public record Column(
     int id,
@@ -20,13 +21,60 @@ public record Column(
     Identity identity,
     int sequenceId,
     boolean hidden,
-    ElementState state) {
+    ElementState state,
+    boolean validatingNotNull) {
 
   /** The column's {@code GENERATED ... AS IDENTITY} clause. */
   public enum Identity {
     NONE,
     BY_DEFAULT,
     ALWAYS
+  }
+
+  /** Creates a column whose stored rows satisfy {@code notNull} once it is public. */
+  public Column(
+      int id,
+      String name,
+      ColumnType type,
+      boolean notNull,
+      @Nullable String defaultExpression,
+      byte @Nullable [] missingValue,
+      Identity identity,
+      int sequenceId,
+      boolean hidden,
+      ElementState state) {
+    this(
+        id,
+        name,
+        type,
+        notNull,
+        defaultExpression,
+        missingValue,
+        identity,
+        sequenceId,
+        hidden,
+        state,
+        false);
+  }
+
+  /** Returns the column while SET NOT NULL validates its rows. */
+  public Column withUnvalidatedNotNull() {
+    return new Column(
+        id,
+        name,
+        type,
+        true,
+        defaultExpression,
+        missingValue,
+        identity,
+        sequenceId,
+        hidden,
+        state,
+        true);
+  }
+
+  public boolean mayHoldNull() {
+    return !notNull || validatingNotNull || state != ElementState.PUBLIC;
   }
 
   /** Returns whether statements can name the column. */

@@ -24,8 +24,17 @@ abstract class PartitionTestBase {
   static final int[] ALONE = {1};
   static final int[] WITH_OTHERS = {1, 2};
 
-  final TestPartition partition = new TestPartition();
+  final TestPartition partition;
   private long nextStamp = 1;
+
+  PartitionTestBase() {
+    this(List.of(0));
+  }
+
+  /** Column 0 of a child is its id, and column 1 its parent's. */
+  PartitionTestBase(List<Integer> childKeyColumnIds) {
+    partition = new TestPartition(childKeyColumnIds);
+  }
 
   Row createRow(int tableId, long id, long value) {
     return partition.getTable(tableId).createRow(new Object[] {id, value}, nextStamp++);
@@ -70,7 +79,10 @@ abstract class PartitionTestBase {
   }
 
   Prepare updateParent(int[] participantIds, long id, long value) {
-    Row row = createRow(TestPartition.PARENTS, id, value);
+    return updateRow(participantIds, createRow(TestPartition.PARENTS, id, value));
+  }
+
+  Prepare updateRow(int[] participantIds, Row row) {
     return createPrepare(
         participantIds, List.of(requireLive(row.key(), LockMode.UPDATE)), List.of(putRow(row)));
   }

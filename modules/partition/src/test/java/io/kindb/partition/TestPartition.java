@@ -47,10 +47,12 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   boolean leadershipConfirmed = true;
   private final SimulatedProcess process = simulation.addNode(1).start();
   private final ArrayDeque<byte[]> unappliedCommands = new ArrayDeque<>();
+  private final List<Integer> childKeyColumnIds;
   private StateMachine machine;
   private long appliedIndex;
 
-  TestPartition() {
+  TestPartition(List<Integer> childKeyColumnIds) {
+    this.childKeyColumnIds = childKeyColumnIds;
     process.getNetwork().setIdentity(1, 1);
     installCatalog(1);
     host =
@@ -86,7 +88,9 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
             true,
             ForeignKey.State.PUBLIC);
     List<Table> tables =
-        List.of(createTable(PARENTS, List.of()), createTable(CHILDREN, List.of(reverseIndex)));
+        List.of(
+            createTable(PARENTS, List.of(0), List.of()),
+            createTable(CHILDREN, childKeyColumnIds, List.of(reverseIndex)));
     schemas.install(new Catalog(version, 200, tables, List.of(foreignKey), List.of()), null, 1);
   }
 
@@ -207,7 +211,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
     throw new AssertionError("one partition has no stale entries");
   }
 
-  private static Table createTable(int id, List<Index> indexes) {
+  private static Table createTable(int id, List<Integer> keyColumnIds, List<Index> indexes) {
     List<Column> columns =
         IntStream.range(0, 2)
             .mapToObj(
@@ -216,7 +220,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
                         columnId,
                         "c" + columnId,
                         ColumnType.of(DataType.BIGINT),
-                        false,
+                        true,
                         null,
                         null,
                         Column.Identity.NONE,
@@ -225,6 +229,6 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
                         ElementState.PUBLIC))
             .toList();
     return new Table(
-        id, "t" + id, columns, "pk" + id, List.of(0), indexes, List.of(), ElementState.PUBLIC);
+        id, "t" + id, columns, "pk" + id, keyColumnIds, indexes, List.of(), ElementState.PUBLIC);
   }
 }

@@ -83,7 +83,7 @@ record TableTransition(Table base, Table target) {
     Column old = getBase(column);
     if (phase.isBefore(Phase.PUBLISH)) {
       boolean tightened = column.notNull() && !old.notNull() && phase != Phase.ADD_DELETE_ONLY;
-      return tightened ? Elements.withState(old, old.state(), true) : old;
+      return tightened ? old.withUnvalidatedNotNull() : old;
     }
     boolean dropping =
         column.state() == ElementState.DROPPED && old.state() != ElementState.DROPPED;

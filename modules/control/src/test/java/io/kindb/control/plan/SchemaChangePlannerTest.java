@@ -82,7 +82,8 @@ class SchemaChangePlannerTest {
   @Test
   void rowConstraintsAreEnforcedBeforeTheyAreValidated() {
     assertThat(applyChange(editor -> editor.addCheck("t", "a").setNotNull("t", "b", true)))
-        .containsExactly("b NOT NULL, CHECK WRITE_ONLY, ValidateRows", "b NOT NULL, CHECK");
+        .containsExactly(
+            "b NOT NULL NOT VALID, CHECK WRITE_ONLY, ValidateRows", "b NOT NULL, CHECK");
   }
 
   @Test
@@ -148,8 +149,9 @@ class SchemaChangePlannerTest {
     addKey(SET_NULL);
     assertThat(applyChange(editor -> editor.setNotNull("t", "a", true)))
         .containsExactly(
-            "a NOT NULL, REVERSE, k NOT_NULL_VIOLATION after SET_NULL",
-            "a NOT NULL, REVERSE, k NOT_NULL_VIOLATION, ValidateRows");
+            "a NOT NULL NOT VALID, REVERSE, k NOT_NULL_VIOLATION after SET_NULL",
+            "a NOT NULL NOT VALID, REVERSE, k NOT_NULL_VIOLATION, ValidateRows",
+            "a NOT NULL, REVERSE, k NOT_NULL_VIOLATION");
     assertThat(applyChange(editor -> editor.setNotNull("t", "a", false)))
         .containsExactly("REVERSE, k SET_NULL after NOT_NULL_VIOLATION", "REVERSE, k SET_NULL");
   }
@@ -189,9 +191,9 @@ class SchemaChangePlannerTest {
             editor.createTable("t", "rowid", "a", "b").addForeignKey("k", "t.a", "p.id", CASCADE));
     assertThat(applyChange(editor -> editor.addPrimaryKey("t", "b")))
         .containsExactly(
-            "t READ_ONLY, b NOT NULL, REVERSE, k CASCADE, ValidateRows",
-            "t READ_ONLY, b NOT NULL, REVERSE, k GUARD GUARDED, CopyRows, Backfill",
-            "t READ_ONLY, b NOT NULL, REVERSE, k GUARD GUARDED",
+            "t READ_ONLY, b NOT NULL NOT VALID, REVERSE, k CASCADE, ValidateRows",
+            "t READ_ONLY, b NOT NULL NOT VALID, REVERSE, k GUARD GUARDED, CopyRows, Backfill",
+            "t READ_ONLY, b NOT NULL NOT VALID, REVERSE, k GUARD GUARDED",
             "t READ_ONLY, rowid DROPPED, b NOT NULL, REVERSE, k CASCADE",
             "rowid DROPPED, b NOT NULL, REVERSE, k CASCADE");
     assertThat(catalog.tables())
@@ -219,7 +221,7 @@ class SchemaChangePlannerTest {
   @Test
   void rollbackOfAnActionChangeIsAnActionChange() {
     addKey(SET_NULL);
-    List<Step> steps = planChange(editor -> editor.setNotNull("t", "a", true));
+    List<Step> steps = planChange(editor -> editor.setNotNull("t", "a", true)).subList(0, 2);
     applySteps(steps);
     assertThat(applySteps(steps.getLast().createRollbackSteps()))
         .containsExactly("REVERSE, k SET_NULL after NOT_NULL_VIOLATION", "REVERSE, k SET_NULL");
@@ -268,7 +270,9 @@ class SchemaChangePlannerTest {
     }
     for (Column column : table.columns()) {
       String description =
-          describeState(column.state()) + (column.notNull() && column.id() > 0 ? " NOT NULL" : "");
+          describeState(column.state())
+              + (column.notNull() && column.id() > 0 ? " NOT NULL" : "")
+              + (column.validatingNotNull() ? " NOT VALID" : "");
       if (!description.isEmpty()) {
         parts.add(column.name() + description);
       }

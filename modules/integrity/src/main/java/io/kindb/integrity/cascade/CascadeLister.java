@@ -7,11 +7,9 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.catalog.ValueCodec;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
-import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
 import java.util.List;
@@ -48,13 +46,7 @@ public final class CascadeLister {
           "this node does not hold catalog version " + tombstone.catalogVersion());
     }
     Table table = schema.getTable(Keys.getRelationId(tombstone.rowKey())).getTable();
-    var reader = new ByteReader(tombstone.primaryKeyValues());
-    List<Object> keyValues =
-        table.primaryKeyColumnIds().stream()
-            .map(
-                columnId ->
-                    ValueCodec.readValue(reader, table.columns().get(columnId).type().dataType()))
-            .toList();
+    List<Object> keyValues = tombstone.decodePrimaryKey(table);
     long ageMillis = tombstone.computeAgeMillis(gateway.clock().nextTimestamp());
     return new RunningCascade(
         table, keyValues, tombstone.catalogVersion(), ageMillis, status.rowCount());

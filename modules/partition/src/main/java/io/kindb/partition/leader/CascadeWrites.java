@@ -75,7 +75,8 @@ final class CascadeWrites {
 
   /**
    * Applies SET NULL to a locked row. Returns false, with no change, if the mutation has already
-   * cleared another of its references, or if that adds an entry in another partition.
+   * cleared another of its references, if its range is closed, or if that adds an entry in another
+   * partition.
    */
   boolean tryClearReference(Edge edge, Row row) {
     long stamp = Row.generateStamp(leadership.context.loop().getRandom());
@@ -85,7 +86,8 @@ final class CascadeWrites {
         return false;
       }
     }
-    return setNullWritesByRowKey.putIfAbsent(row.key(), setNullWrites) == null;
+    return !leadership.isClosed(row.key())
+        && setNullWritesByRowKey.putIfAbsent(row.key(), setNullWrites) == null;
   }
 
   /** Completes the mutation, and gives it the locks of its local steps. */

@@ -1,6 +1,5 @@
 package io.kindb.partition.leader;
 
-import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Bytes;
@@ -88,7 +87,7 @@ final class CleanupWriter {
       leadership.recordEntryRemoval(entryKey, timestamp);
     }
     for (Effect.KeySpan range : cleanup.ranges()) {
-      leadership.history.recordBulkRemoval(Keys.getRelationId(range.startKey()), timestamp);
+      leadership.history.recordBulkRemoval(range, timestamp);
     }
     applied.complete(Unit.VALUE);
   }

@@ -49,6 +49,10 @@ final class FenceKeeper {
     return null;
   }
 
+  boolean hasAcceptedVersionAbove(long catalogVersion) {
+    return fence.installedVersion() > catalogVersion;
+  }
+
   Promise<PartitionResponse> advanceFence(PartitionRequest.AdvanceFence request) {
     proposeFence(request.fence());
     long deadlineMillis = leadership.getMonotonicMillis() + request.drainTimeoutMillis();

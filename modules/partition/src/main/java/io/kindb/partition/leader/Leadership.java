@@ -17,6 +17,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ final class Leadership {
   final LockTable locks = new LockTable();
   final PendingWrites pendingWrites = new PendingWrites();
   final VersionHistory history;
+
+  /** The ranges that {@link SubtreeRemover} is about to delete. Equal arrays are distinct items. */
+  final List<byte[]> closedPrefixes = new ArrayList<>(0);
 
   private final Replica replica;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>(2);
@@ -136,6 +140,15 @@ final class Leadership {
 
   PartitionResponse createNotLeader() {
     return new PartitionResponse.NotLeader(replica.getLeaderNodeId());
+  }
+
+  boolean isClosed(byte[] key) {
+    for (byte[] prefix : closedPrefixes) {
+      if (Arrays.equals(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isLocal(byte[] key) {

@@ -95,6 +95,16 @@ final class Participant {
     return attempt.vote;
   }
 
+  /** Completes when the outcomes of all attempts that have been evaluated so far are applied. */
+  Promise<Unit> awaitEvaluatedAttempts() {
+    List<LockOwner> owners =
+        attemptsById.values().stream()
+            .filter(attempt -> attempt.phase != Attempt.Phase.WAITING)
+            .map(attempt -> attempt.owner)
+            .toList();
+    return Leadership.awaitReleases(owners).map(_ -> Unit.VALUE);
+  }
+
   Promise<PartitionResponse> recoverVote(TransactionId id) {
     Attempt attempt = attemptsById.get(id);
     if (attempt == null) {

@@ -12,6 +12,7 @@ import io.kindb.replication.Replica;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,7 +43,8 @@ public final class PartitionLeader {
     reads = new ReadHandler(leadership, fence);
     intents = new IntentTable(leadership, fence);
     var cleanup = new CleanupWriter(leadership);
-    tombstones = new TombstoneTracker(leadership, cleanup);
+    var subtrees = new SubtreeRemover(leadership, fence, cleanup, this::awaitEvaluatedAttempts);
+    tombstones = new TombstoneTracker(leadership, cleanup, subtrees);
     staleEntries = new StaleEntryQueue(leadership);
     sweeper = new OutcomeSweeper(leadership);
     participant = new Participant(leadership, fence, intents, tombstones, sweeper);
@@ -102,6 +104,10 @@ public final class PartitionLeader {
     return reads.readUnchangedRow(read);
   }
 
+  private Promise<Unit> awaitEvaluatedAttempts() {
+    return participant.awaitEvaluatedAttempts();
+  }
+
   private Promise<PartitionResponse> dispatchRequest(int sourceNodeId, PartitionRequest request) {
     return switch (request) {
       case PartitionRequest.Read read -> reads.read(read);
@@ -143,13 +149,13 @@ public final class PartitionLeader {
   private Promise<PartitionResponse> dropRelations(int[] relationIds) {
     var drop = Effect.Cleanup.createEmpty();
     for (int relationId : relationIds) {
-      byte[] prefix = Keys.createRelationPrefix(leadership.getPartitionId(), relationId);
+      Effect.KeySpan range = computeRelationRange(relationId);
       List<byte[]> keys =
-          leadership.scanKeys(prefix, Bytes.computePrefixEnd(prefix), MAX_POINT_DELETE_COUNT);
+          leadership.scanKeys(range.startKey(), range.endKey(), MAX_POINT_DELETE_COUNT);
       if (keys.size() < MAX_POINT_DELETE_COUNT) {
         drop.keys().addAll(keys);
       } else {
-        drop.ranges().add(new Effect.KeySpan(prefix, Bytes.computePrefixEnd(prefix)));
+        drop.ranges().add(range);
       }
     }
     if (drop.isEmpty()) {
@@ -160,9 +166,15 @@ public final class PartitionLeader {
         .andFinally(
             () -> {
               for (int relationId : relationIds) {
-                leadership.history.recordBulkRemoval(relationId, leadership.nextTimestamp());
+                leadership.history.recordBulkRemoval(
+                    computeRelationRange(relationId), leadership.nextTimestamp());
               }
             });
+  }
+
+  private Effect.KeySpan computeRelationRange(int relationId) {
+    byte[] prefix = Keys.createRelationPrefix(leadership.getPartitionId(), relationId);
+    return new Effect.KeySpan(prefix, Bytes.computePrefixEnd(prefix));
   }
 
   private Promise<PartitionResponse> replicate(Effect effect) {

@@ -41,6 +41,10 @@ final class PrepareEvaluator {
       return new PartitionResponse.Aborted(
           behind ? AbortReason.PARTITION_BEHIND : AbortReason.SENDER_BEHIND, -1);
     }
+    if (!leadership.closedPrefixes.isEmpty()
+        && request.conditions().stream().map(Condition::key).anyMatch(leadership::isClosed)) {
+      return new PartitionResponse.Aborted(AbortReason.LOCK_CONFLICT, -1);
+    }
     if (request.writes().size() == 1
         && request.writes().getFirst() instanceof Write.PatchRow patch) {
       AbortReason reason = patcher.evaluatePatch(patch, schema, pending);

@@ -21,10 +21,12 @@ import java.util.Set;
 final class TombstoneTracker {
   private final Leadership leadership;
   private final CleanupWriter cleanup;
+  private final SubtreeRemover subtrees;
   private final Map<byte[], ActiveTombstone> tombstonesByRowKey = KeyMap.createMap();
   private final Set<ActiveTombstone> runningRoots = new LinkedHashSet<>();
 
-  TombstoneTracker(Leadership leadership, CleanupWriter cleanup) {
+  TombstoneTracker(Leadership leadership, CleanupWriter cleanup, SubtreeRemover subtrees) {
+    this.subtrees = subtrees;
     this.cleanup = cleanup;
     this.leadership = leadership;
   }
@@ -36,7 +38,9 @@ final class TombstoneTracker {
     if (tombstone.depth() == 0) {
       runningRoots.add(active);
     }
-    leadership.context.cascadeExecutor().driveTombstone(active);
+    subtrees
+        .removeLargeSubtree(tombstone)
+        .onValue(_ -> leadership.context.cascadeExecutor().driveTombstone(active));
   }
 
   /**

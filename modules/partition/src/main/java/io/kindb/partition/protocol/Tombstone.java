@@ -1,5 +1,8 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.catalog.Table;
+import io.kindb.catalog.ValueCodec;
+import io.kindb.runtime.ByteReader;
 import java.util.List;
 
 /**
@@ -25,6 +28,16 @@ public record Tombstone(
 
   /** The entries that reference the deleted row through one foreign key. */
   public record ChildRange(int foreignKeyId, byte[] prefix) {}
+
+  /** Returns the key columns of a root, whose table is {@code table}. */
+  public List<Object> decodePrimaryKey(Table table) {
+    var reader = new ByteReader(primaryKeyValues);
+    return table.primaryKeyColumnIds().stream()
+        .map(
+            columnId ->
+                ValueCodec.readValue(reader, table.columns().get(columnId).type().dataType()))
+        .toList();
+  }
 
   /** Returns the time from the start of the deleting transaction to {@code timestamp}. */
   public long computeAgeMillis(long timestamp) {

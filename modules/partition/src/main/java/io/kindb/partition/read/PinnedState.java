@@ -4,9 +4,10 @@ import io.kindb.partition.lock.PendingWrites;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.storage.StorageSnapshot;
+import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 
 /**
  * A partition's state at one timestamp. It outlives the leadership and the replica that pinned it.
@@ -19,7 +20,7 @@ public final class PinnedState {
   private final StorageSnapshot storage;
   private final NavigableMap<byte[], Change> changes;
 
-  private final Set<Integer> unreadableRelationIds;
+  private final List<KeySpan> unreadableRanges;
   private final long timestamp;
 
   /** No write that voted by {@code timestamp} may be pending. */
@@ -28,7 +29,7 @@ public final class PinnedState {
     this.storage = storage;
     this.timestamp = timestamp;
     changes = history.copyChangesAfter(timestamp);
-    unreadableRelationIds = history.findUnreadableRelationIds(timestamp);
+    unreadableRanges = history.findUnreadableRanges(timestamp);
   }
 
   PartitionResponse answerRead(PartitionRequest.Read request) {
@@ -37,7 +38,7 @@ public final class PinnedState {
             storage,
             changes,
             NO_INSERT_VOTES,
-            unreadableRelationIds,
+            unreadableRanges,
             NO_PENDING_WRITES,
             timestamp,
             ReadTime.Snapshot.CERTAIN);

@@ -9,6 +9,7 @@ import io.kindb.partition.lock.PendingWrites;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.StorageReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,7 @@ public final class SnapshotView {
   private final StorageReader storage;
   private final NavigableMap<byte[], Change> changes;
   private final InsertVotes insertVotes;
-  private final Set<Integer> unreadableRelationIds;
+  private final List<KeySpan> unreadableRanges;
   private final PendingWrites pendingWrites;
   private final long timestamp;
   private final long observedClock;
@@ -63,14 +63,14 @@ public final class SnapshotView {
       StorageReader storage,
       NavigableMap<byte[], Change> changes,
       InsertVotes insertVotes,
-      Set<Integer> unreadableRelationIds,
+      List<KeySpan> unreadableRanges,
       PendingWrites pendingWrites,
       long timestamp,
       long observedClock) {
     this.storage = storage;
     this.changes = changes;
     this.insertVotes = insertVotes;
-    this.unreadableRelationIds = unreadableRelationIds;
+    this.unreadableRanges = unreadableRanges;
     this.pendingWrites = pendingWrites;
     this.timestamp = timestamp;
     this.observedClock = observedClock;
@@ -86,7 +86,7 @@ public final class SnapshotView {
         storage,
         history.getChangesAfter(timestamp),
         history.getInsertVotes(),
-        history.findUnreadableRelationIds(timestamp),
+        history.findUnreadableRanges(timestamp),
         pendingWrites,
         timestamp,
         observedClock);
@@ -175,13 +175,18 @@ public final class SnapshotView {
     pendingWrites.collectOwners(startKey, endKey, Math.max(timestamp, observedClock), blockers);
   }
 
-  private void checkReadable(byte[] key) {
-    incomplete |=
-        !unreadableRelationIds.isEmpty() && unreadableRelationIds.contains(Keys.getRelationId(key));
+  private void checkReadable(byte[] startKey, byte[] endKey) {
+    for (KeySpan range : unreadableRanges) {
+      incomplete |=
+          Bytes.ORDER.compare(startKey, range.endKey()) < 0
+              && Bytes.ORDER.compare(range.startKey(), endKey) < 0;
+    }
   }
 
   private byte @Nullable [] getValue(byte[] key) {
-    checkReadable(key);
+    if (!unreadableRanges.isEmpty()) {
+      checkReadable(key, Bytes.computeSuccessor(key));
+    }
     if (pendingWrites.hasWrite(key)) {
       collectBlockers(key, Bytes.computeSuccessor(key));
     }
@@ -195,7 +200,7 @@ public final class SnapshotView {
 
   /** Returns a batch that is empty only if the whole range is. */
   private Batch scanRange(byte[] startKey, byte[] endKey, boolean descending, int limit) {
-    checkReadable(startKey);
+    checkReadable(startKey, endKey);
     byte[] start = startKey;
     byte[] end = endKey;
     while (Bytes.ORDER.compare(start, end) < 0) {

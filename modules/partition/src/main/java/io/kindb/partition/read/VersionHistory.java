@@ -1,14 +1,11 @@
 package io.kindb.partition.read;
 
-import io.kindb.catalog.Keys;
+import io.kindb.partition.state.Effect.KeySpan;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class VersionHistory {
 
+  private record BulkRemoval(KeySpan range, long timestamp) {}
+
   private static final byte[] ENTRY_VALUE = {};
 
   private final HistoryBudget budget;
@@ -30,7 +29,10 @@ public final class VersionHistory {
 
   private @Nullable ChangeGroup newestGroup;
   private final InsertVotes insertVotes = new InsertVotes();
-  private final Map<Integer, Long> bulkRemovalTimestampsByRelationId = new HashMap<>();
+
+  /** In the order of their timestamps. */
+  private final ArrayDeque<BulkRemoval> bulkRemovals = new ArrayDeque<>(0);
+
   private long oldestReadableTimestamp;
   private long newestTimestamp;
   private long insertPeriod;
@@ -82,9 +84,10 @@ public final class VersionHistory {
     recordRowChange(entryKey, ENTRY_VALUE, timestamp, Change.NEVER_UNCERTAIN);
   }
 
-  /** Records that keys of one relation were removed without before-images. */
-  public void recordBulkRemoval(int relationId, long timestamp) {
-    bulkRemovalTimestampsByRelationId.put(relationId, timestamp);
+  /** Records that {@code range} was removed without before-images. */
+  public void recordBulkRemoval(KeySpan range, long timestamp) {
+    bulkRemovals.removeIf(removal -> removal.timestamp <= oldestReadableTimestamp);
+    bulkRemovals.add(new BulkRemoval(range, timestamp));
   }
 
   /**
@@ -92,26 +95,21 @@ public final class VersionHistory {
    * timestamp}.
    */
   public boolean isUnchangedAfter(byte[] key, long timestamp) {
-    if (timestamp < oldestReadableTimestamp
-        || findUnreadableRelationIds(timestamp).contains(Keys.getRelationId(key))) {
+    if (timestamp < oldestReadableTimestamp || !findUnreadableRanges(timestamp).isEmpty()) {
       return false;
     }
     Change newest = getChangesAfter(timestamp).get(key);
     return newest == null || newest.commitTimestamp <= timestamp;
   }
 
-  /** Returns the relations whose state at {@code timestamp} is lost. */
-  Set<Integer> findUnreadableRelationIds(long timestamp) {
-    if (bulkRemovalTimestampsByRelationId.isEmpty()) {
-      return Set.of();
-    }
-    bulkRemovalTimestampsByRelationId
-        .values()
-        .removeIf(removal -> removal <= oldestReadableTimestamp);
-    return bulkRemovalTimestampsByRelationId.entrySet().stream()
-        .filter(removal -> removal.getValue() > timestamp)
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
+  /** Returns the ranges whose state at {@code timestamp} is lost. */
+  List<KeySpan> findUnreadableRanges(long timestamp) {
+    return bulkRemovals.isEmpty() || bulkRemovals.getLast().timestamp <= timestamp
+        ? List.of()
+        : bulkRemovals.stream()
+            .filter(removal -> removal.timestamp > timestamp)
+            .map(BulkRemoval::range)
+            .toList();
   }
 
   /**

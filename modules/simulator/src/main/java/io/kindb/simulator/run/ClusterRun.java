@@ -51,6 +51,7 @@ public final class ClusterRun {
   private final TenantLedger tenantLedger = new TenantLedger();
   private final CounterWorkload counters;
   private final FaultInjector faults;
+  private final TenantWorkload tenants;
   private boolean clientsStopped;
 
   private ClusterRun(long seed, Scenario scenario) {
@@ -70,6 +71,7 @@ public final class ClusterRun {
     rows = new RowWorkload(random, profile, schema.model(), spaces, statistics);
     counters = new CounterWorkload(cluster, statistics);
     faults = new FaultInjector(cluster, statistics, counters::startReads);
+    tenants = new TenantWorkload(cluster, faults, tenantLedger, statistics);
   }
 
   /** Throws if the run violates a promise or an internal invariant. */
@@ -89,7 +91,7 @@ public final class ClusterRun {
     if (scenario == Scenario.FAULTS) {
       TransferWorkload.listCreateStatements().forEach(connection::query);
       CounterWorkload.listCreateStatements().forEach(connection::query);
-      TenantWorkload.listCreateStatements(random.nextInt(4) == 0).forEach(connection::query);
+      tenants.listCreateStatements().forEach(connection::query);
     }
   }
 
@@ -102,7 +104,7 @@ public final class ClusterRun {
     startClients(1, 4_000, changes::runChange, clients);
     if (scenario == Scenario.FAULTS) {
       var transfers = new TransferWorkload(random, statistics);
-      var tenants = new TenantWorkload(cluster, faults, tenantLedger, statistics);
+
       startClients(TRANSFER_CLIENT_COUNT, 400, transfers::runOperation, clients);
       startClients(1, 1_500, tenants::runOperation, clients);
       startClients(1, 400, counters::runIncrement, clients);

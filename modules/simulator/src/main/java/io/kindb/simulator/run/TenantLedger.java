@@ -35,7 +35,7 @@ final class TenantLedger {
 
   private record Entry(Tenant tenant, State state) {}
 
-  private static final int IDS_PER_TENANT = 1_000;
+  private static final int IDS_PER_TENANT = 10_000;
 
   private final Map<Integer, Entry> entriesById = new LinkedHashMap<>();
 

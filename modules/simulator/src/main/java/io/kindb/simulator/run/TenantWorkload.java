@@ -28,6 +28,9 @@ final class TenantWorkload {
   private final TenantLedger ledger;
   private final RunStatistics statistics;
 
+  /** Whether all rows of a tenant are in one partition. */
+  private final boolean colocated;
+
   TenantWorkload(
       SimulatedCluster cluster,
       FaultInjector faults,
@@ -38,10 +41,10 @@ final class TenantWorkload {
     this.ledger = ledger;
     this.statistics = statistics;
     random = cluster.getSimulation().getRandom();
+    colocated = random.nextInt(4) == 0;
   }
 
-  /** With {@code colocated}, all rows of a tenant are in one partition. */
-  static List<String> listCreateStatements(boolean colocated) {
+  List<String> listCreateStatements() {
     String keyPrefix = colocated ? "tenant_id, " : "";
     return List.of(
         "CREATE TABLE tenants (id bigint PRIMARY KEY)",
@@ -74,11 +77,7 @@ final class TenantWorkload {
   }
 
   private Promise<Unit> createTenant(Client client) {
-    var tenant =
-        new Tenant(
-            ledger.getNextId(),
-            random.nextInt(1, 12),
-            random.nextInt(1, random.nextInt(12) == 0 ? 400 : 40));
+    var tenant = new Tenant(ledger.getNextId(), random.nextInt(1, 12), drawTaskCount());
     String sql =
         """
         INSERT INTO tenants VALUES (%1$d);
@@ -86,6 +85,12 @@ final class TenantWorkload {
         INSERT INTO tasks SELECT %1$d + n, %1$d, %1$d + n %% %2$d FROM generate_series(0, %3$d - 1) n"""
             .formatted(tenant.id(), tenant.projectCount(), tenant.taskCount());
     return changeTenant(client, tenant, sql, State.DELETED, State.PRESENT).map(_ -> Unit.VALUE);
+  }
+
+  /** The largest co-located tenants are removed with range deletions. */
+  private int drawTaskCount() {
+    int largeCount = colocated ? 2_500 : 400;
+    return random.nextInt(1, random.nextInt(12) == 0 ? largeCount : 40);
   }
 
   private Promise<Unit> deleteTenant(Client client, Tenant tenant) {

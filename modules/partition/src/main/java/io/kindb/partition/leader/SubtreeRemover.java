@@ -1,0 +1,105 @@
+package io.kindb.partition.leader;
+
+import io.kindb.catalog.KeySubtree;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Removes the {@link KeySubtree} of a root tombstone with range deletions, if it is large. The time
+ * for that does not depend on the number of rows. The cascade driver then finds what is left.
+ *
+ * <p>Invariant: no write is applied to a range after its deletion, unless it was also evaluated
+ * after it. The ranges are closed to new writes first, and earlier transactions are awaited.
+ */
+final class SubtreeRemover {
+  /** A range deletion slows reads for a while, and makes earlier snapshots unreadable. */
+  private static final int MIN_ROW_COUNT = 1_024;
+
+  private static final int SCANNED_ROWS_PER_COST = 4;
+
+  private final Leadership leadership;
+  private final FenceKeeper fence;
+  private final CleanupWriter cleanup;
+  private final Supplier<Promise<Unit>> transactionBarrier;
+
+  /**
+   * {@code transactionBarrier} completes when every transaction that has voted so far has ended.
+   */
+  SubtreeRemover(
+      Leadership leadership,
+      FenceKeeper fence,
+      CleanupWriter cleanup,
+      Supplier<Promise<Unit>> transactionBarrier) {
+    this.leadership = leadership;
+    this.fence = fence;
+    this.cleanup = cleanup;
+    this.transactionBarrier = transactionBarrier;
+  }
+
+  /** {@code tombstone} must not be removed before the result completes. */
+  Promise<Unit> removeLargeSubtree(Tombstone tombstone) {
+    Schema schema = leadership.context.schemas().findSchema(tombstone.catalogVersion());
+    if (tombstone.depth() > 0 || schema == null) {
+      return Promise.done();
+    }
+    TableSchema root = schema.getTable(Keys.getRelationId(tombstone.rowKey()));
+    var subtree = new KeySubtree(root);
+    if (subtree.getTables().isEmpty()) {
+      return Promise.done();
+    }
+    Object[] keyValues = tombstone.decodePrimaryKey(root.getTable()).toArray();
+    var prefixes = new ArrayList<>(subtree.listRowPrefixes(keyValues));
+    return countRows(tombstone, List.copyOf(prefixes))
+        .then(
+            rowCount -> {
+              if (rowCount < MIN_ROW_COUNT) {
+                return Promise.done();
+              }
+              prefixes.addAll(subtree.listEntryPrefixes(keyValues, leadership.getPartitionId()));
+              return removePrefixes(prefixes, tombstone.catalogVersion());
+            });
+  }
+
+  /** Counts up to {@link #MIN_ROW_COUNT} rows, in the cascade's turn. */
+  private Promise<Integer> countRows(Tombstone tombstone, List<byte[]> rowPrefixes) {
+    var result = new Promise<Integer>();
+    Supplier<StepScheduler.Batch> scan =
+        () -> {
+          int rowCount = 0;
+          for (byte[] prefix : rowPrefixes) {
+            if (leadership.isActive() && rowCount < MIN_ROW_COUNT) {
+              byte[] endKey = Bytes.computePrefixEnd(prefix);
+              rowCount += leadership.scanKeys(prefix, endKey, MIN_ROW_COUNT - rowCount).size();
+            }
+          }
+          result.complete(rowCount);
+          return new StepScheduler.Batch(rowCount / SCANNED_ROWS_PER_COST, Promise.done());
+        };
+    leadership.context.stepScheduler().submitBatch(tombstone.cascadeId(), Integer.MAX_VALUE, scan);
+    return result;
+  }
+
+  private Promise<Unit> removePrefixes(List<byte[]> prefixes, long catalogVersion) {
+    leadership.closedPrefixes.addAll(prefixes);
+    return transactionBarrier
+        .get()
+        .then(
+            _ -> {
+              // A later version may have allowed rows without a parent, as DROP NOT NULL does.
+              if (fence.hasAcceptedVersionAbove(catalogVersion)) {
+                return Promise.done();
+              }
+              prefixes.forEach(prefix -> cleanup.addRange(prefix, Bytes.computePrefixEnd(prefix)));
+              return cleanup.flushNow();
+            })
+        .andFinally(() -> leadership.closedPrefixes.removeAll(prefixes));
+  }
+}
