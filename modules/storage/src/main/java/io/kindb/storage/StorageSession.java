@@ -23,6 +23,13 @@ public interface StorageSession extends StorageReader {
 
   void delete(byte[] key);
 
+  /**
+   * Runs {@code writes}, which puts and deletes so many keys of one group that they fill a batch.
+   */
+  default void writeBatch(int groupId, Runnable writes) {
+    writes.run();
+  }
+
   /** Deletes {@code [startKey, endKey)}. Slows later reads, so it is for large ranges only. */
   void deleteRange(byte[] startKey, byte[] endKey);
 

@@ -53,16 +53,14 @@ final class PendingMutation {
   }
 
   /**
-   * Returns the stored value of a condition's row. Every row that a transaction writes has a
+   * Records the stored value of a condition's row. Every row that a transaction writes has a
    * condition, so only the rows that exist and may be written are kept.
    */
-  byte @Nullable [] readConditionRow(Condition condition) {
+  void recordConditionRow(Condition condition, byte @Nullable [] value) {
     conditionsChecked = true;
-    byte[] value = leadership.storage.get(condition.key());
     if (value != null && condition.mode() != LockMode.KEY_SHARE) {
       rowsByKey.put(condition.key(), value);
     }
-    return value;
   }
 
   /** Sets the value that the mutation replaces, in place of the one in storage. */
@@ -99,10 +97,11 @@ final class PendingMutation {
   /** Makes reads at or after {@code timestamp} wait for this mutation. */
   void publish(long timestamp) {
     voteTimestamp = timestamp;
-    for (Write write : mutation.writes()) {
-      if (!conditionsChecked
-          && (write instanceof Write.PutRow || write instanceof Write.RemoveRow)) {
-        readRow(write.key());
+    if (!conditionsChecked) {
+      for (Write write : mutation.writes()) {
+        if (write instanceof Write.PutRow || write instanceof Write.RemoveRow) {
+          readRow(write.key());
+        }
       }
     }
     leadership.pendingWrites.addWrites(mutation, voteTimestamp, owner);

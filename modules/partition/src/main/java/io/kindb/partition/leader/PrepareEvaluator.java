@@ -14,6 +14,7 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Checks the conditions of a prepare that holds its locks, and turns its writes into a mutation.
  */
 final class PrepareEvaluator {
+  private static final int MIN_MULTI_GET_CONDITION_COUNT = 16;
+
   private final Leadership leadership;
   private final FenceKeeper fence;
   private final RowPatcher patcher;
@@ -50,8 +53,10 @@ final class PrepareEvaluator {
       AbortReason reason = patcher.evaluatePatch(patch, schema, pending);
       return reason == null ? null : new PartitionResponse.Aborted(reason, 0);
     }
-    for (int index = 0; index < request.conditions().size(); index++) {
-      AbortReason reason = findViolation(request.conditions().get(index), pending);
+    List<Condition> conditions = List.copyOf(request.conditions());
+    List<byte @Nullable []> storedValues = readConditionRows(conditions);
+    for (int index = 0; index < conditions.size(); index++) {
+      AbortReason reason = findViolation(conditions.get(index), storedValues.get(index), pending);
       if (reason != null) {
         return new PartitionResponse.Aborted(reason, index);
       }
@@ -70,14 +75,30 @@ final class PrepareEvaluator {
         || Keys.getPartitionId(write.key()) != leadership.getPartitionId();
   }
 
-  private @Nullable AbortReason findViolation(Condition condition, PendingMutation pending) {
+  /** Many rows are read together, which is faster and does not displace cached ones. */
+  private List<byte @Nullable []> readConditionRows(List<Condition> conditions) {
+    if (conditions.size() >= MIN_MULTI_GET_CONDITION_COUNT) {
+      return leadership.storage.getAll(conditions.stream().map(Condition::key).toList());
+    }
+    var values = new ArrayList<byte @Nullable []>(conditions.size());
+    for (Condition condition : conditions) {
+      values.add(
+          condition instanceof Condition.NoEntries
+              ? null
+              : leadership.storage.get(condition.key()));
+    }
+    return values;
+  }
+
+  private @Nullable AbortReason findViolation(
+      Condition condition, byte @Nullable [] storedValue, PendingMutation pending) {
     if (condition instanceof Condition.NoEntries noEntries) {
       return findEntryViolation(noEntries);
     }
     if (leadership.state.findTombstone(condition.key()) != null) {
       return AbortReason.TOMBSTONE;
     }
-    byte[] storedValue = pending.readConditionRow(condition);
+    pending.recordConditionRow(condition, storedValue);
     if (!(condition instanceof Condition.RowLive live)) {
       return storedValue == null ? null : AbortReason.ROW_EXISTS;
     }

@@ -36,6 +36,7 @@ public final class PartitionState {
   private static final Image INITIAL_IMAGE =
       new Image(Fence.INITIAL, List.of(), OutcomeTable.Image.EMPTY, List.of(), List.of());
   private static final byte[] ENTRY_VALUE = {};
+  private static final int MIN_BATCH_WRITE_COUNT = 48;
 
   private final int partitionId;
   private final StorageSession storage;
@@ -138,7 +139,16 @@ public final class PartitionState {
   }
 
   private void applyMutation(Mutation mutation, long timestamp) {
-    for (Write write : mutation.writes()) {
+    if (mutation.writes().size() < MIN_BATCH_WRITE_COUNT) {
+      applyWrites(mutation.writes(), timestamp);
+    } else {
+      storage.writeBatch(partitionId, () -> applyWrites(mutation.writes(), timestamp));
+    }
+    mutation.tombstones().forEach(this::putTombstone);
+  }
+
+  private void applyWrites(List<Write> writes, long timestamp) {
+    for (Write write : writes) {
       switch (write) {
         case Write.PutRow(byte[] key, byte[] payload) ->
             storage.put(key, RowCodec.createStoredValue(timestamp, payload));
@@ -149,7 +159,6 @@ public final class PartitionState {
                 "write=%s was replicated without being evaluated".formatted(write));
       }
     }
-    mutation.tombstones().forEach(this::putTombstone);
   }
 
   private void removeKey(byte[] key) {

@@ -16,6 +16,9 @@ public final class MessageBatch {
   static final Codec<MessageBatch> CODEC = new BatchCodec();
   static final Topic<MessageBatch> TOPIC = new Topic<>(2, CODEC);
 
+  /** A larger message would need a new buffer at the sender, and exceed the processor's cache. */
+  private static final int FULL_PAYLOAD_BYTES = 128 << 10;
+
   final IntArrayList groupIds = new IntArrayList();
   final List<RaftMessage> messages = new ArrayList<>();
 
@@ -24,9 +27,20 @@ public final class MessageBatch {
 
   long recipientBootId;
 
+  private long payloadBytes;
+
   public void addMessage(int groupId, RaftMessage message) {
     groupIds.add(groupId);
     messages.add(message);
+    if (message instanceof RaftMessage.Append append) {
+      for (int i = 0; i < append.entries().size(); i++) {
+        payloadBytes += append.entries().get(i).payload().length;
+      }
+    }
+  }
+
+  boolean isFull() {
+    return payloadBytes >= FULL_PAYLOAD_BYTES;
   }
 
   public boolean isEmpty() {

@@ -21,7 +21,8 @@ final class PeerLink {
     batches = new MessageBatch[boot.loopCount];
   }
 
-  void addMessage(int groupId, RaftMessage message) {
+  /** Returns whether the batch of {@code groupId} is now full. */
+  boolean addMessage(int groupId, RaftMessage message) {
     int shard = groupId % batches.length;
     MessageBatch batch = batches[shard];
     if (batch == null) {
@@ -29,6 +30,7 @@ final class PeerLink {
       batches[shard] = batch;
     }
     batch.addMessage(groupId, message);
+    return batch.isFull();
   }
 
   void sendBatches(Messenger messenger, StoreMark localMark) {

@@ -11,7 +11,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One event loop's links to peers. It sends at most one batch per peer loop and turn. */
+/**
+ * One event loop's links to peers. It sends one batch per peer loop and turn, or a full one at
+ * once.
+ */
 public final class PeerLinks {
   /** Receives the events of one loop's links. Messages arrive only from peers that are up. */
   public interface Listener {
@@ -75,8 +78,10 @@ public final class PeerLinks {
   public void send(int nodeId, int groupId, RaftMessage message) {
     PeerLink link = liveLinks.get(nodeId);
     if (link != null) {
-      link.addMessage(groupId, message);
       requestFlush(link);
+      if (link.addMessage(groupId, message)) {
+        link.sendBatches(loop.getMessenger(), monitor.getLocalMark());
+      }
     }
   }
 

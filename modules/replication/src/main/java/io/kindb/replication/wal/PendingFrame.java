@@ -7,11 +7,10 @@ import java.util.List;
 
 /**
  * The records that the next sync covers. Small payloads are copied into one buffer. Large ones are
- * kept by reference, because copying one would stall its event loop for longer than a failure
- * timeout.
+ * kept by reference, so that no event loop copies them and the buffer stays small enough to reuse.
  */
 final class PendingFrame {
-  private static final int MAX_COPIED_PAYLOAD_BYTES = 256 << 10;
+  private static final int MAX_COPIED_PAYLOAD_BYTES = 4 << 10;
 
   /** A payload that belongs before {@code bufferOffset}. */
   private record Attachment(int bufferOffset, byte[] payload) {}

@@ -36,6 +36,7 @@ final class SegmentFiles implements AutoCloseable {
 
   private static final String DIRECTORY = "wal";
   private static final int READ_AHEAD_BYTES = 512;
+  private static final int WRITE_BUFFER_BYTES = 128 << 10;
 
   private final Disk disk;
   private final int segmentSizeBytes;
@@ -43,6 +44,9 @@ final class SegmentFiles implements AutoCloseable {
   private final TreeMap<Long, Segment> liveSegments = new TreeMap<>();
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
   private final Set<String> fileNames = new HashSet<>();
+
+  /** Joins the parts of a frame into few writes. */
+  private final ByteBuffer writeBuffer = ByteBuffer.allocate(WRITE_BUFFER_BYTES);
 
   SegmentFiles(Disk disk, ReplicationOptions options) {
     this.disk = disk;
@@ -83,9 +87,16 @@ final class SegmentFiles implements AutoCloseable {
     Disk.DiskFile file = current.getValue().file;
     long offset = frame.position - current.getKey();
     for (ByteBuffer part : frame.listParts()) {
-      file.write(offset, part.array(), part.arrayOffset() + part.position(), part.remaining());
-      offset += part.remaining();
+      while (part.hasRemaining()) {
+        if (!writeBuffer.hasRemaining()) {
+          offset += drainWriteBuffer(file, offset);
+        }
+        int length = Math.min(part.remaining(), writeBuffer.remaining());
+        writeBuffer.put(part.slice(part.position(), length));
+        part.position(part.position() + length);
+      }
     }
+    drainWriteBuffer(file, offset);
     file.sync();
   }
 
@@ -126,6 +137,14 @@ final class SegmentFiles implements AutoCloseable {
   public synchronized void close() {
     liveSegments.values().forEach(segment -> segment.file.close());
     spareSegments.forEach(segment -> segment.file.close());
+  }
+
+  /** Returns the number of bytes written. */
+  private int drainWriteBuffer(Disk.DiskFile file, long offset) {
+    int length = writeBuffer.position();
+    file.write(offset, writeBuffer.array(), writeBuffer.arrayOffset(), length);
+    writeBuffer.clear();
+    return length;
   }
 
   private synchronized Map.Entry<Long, Segment> selectSegment(long position, int length) {

@@ -18,7 +18,11 @@ public final class Connection {
   public static final int MAX_MESSAGE_SIZE_BYTES = 256 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
-  private static final int MAX_RETAINED_BUFFER_BYTES = 256 << 10;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 512 << 10;
+
+  /** A frame of this size is sent before the turn ends, so that its buffer can be reused. */
+  private static final int FULL_FRAME_BYTES = 128 << 10;
+
   private static final int MAX_BYTES_BEFORE_LINK = 4 << 20;
 
   private final LoopMessenger messenger;
@@ -77,6 +81,9 @@ public final class Connection {
   /** Adds a message to this turn's frame. Returns false if the message was dropped. */
   <T> boolean append(
       Envelope.Kind kind, int id, int shard, long replyTag, Codec<T> codec, T payload) {
+    if (frame.getSize() >= FULL_FRAME_BYTES) {
+      flush();
+    }
     int previousSize = frame.getSize();
     if (closed
         || !(link == null

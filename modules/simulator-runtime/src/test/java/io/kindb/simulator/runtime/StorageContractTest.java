@@ -16,6 +16,8 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +103,14 @@ abstract class StorageContractTest {
           assertRandomRead(random, snapshot, expected);
         }
         simulation.runFor(10);
+      }
+      if (step % 70 == 0) {
+        session.writeBatch(
+            random.nextInt(3),
+            () -> IntStream.range(0, 50).forEach(_ -> applyRandomWrite(random, expected)));
+        List<byte[]> keys = Stream.generate(() -> drawKey(random)).limit(50).toList();
+        assertThat(session.getAll(keys))
+            .containsExactlyElementsOf(keys.stream().map(expected::get).toList());
       }
       if (step % 1_500 == 0) {
         storage.flush();

@@ -25,7 +25,7 @@ final class GroupBatches implements AutoCloseable {
   private final RocksDB database;
   private final long maxMemoryBytes;
 
-  /** Oldest first. No batch is empty. */
+  /** Oldest first. */
   private final Int2ObjectLinkedOpenHashMap<PendingBatch> batchesByGroupId =
       new Int2ObjectLinkedOpenHashMap<>();
 
@@ -35,6 +35,7 @@ final class GroupBatches implements AutoCloseable {
   private final WriteOptions hintedWriteOptions =
       new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
 
+  private PendingBatch reusableBatch = new PendingBatch();
   private long memoryBytes;
 
   GroupBatches(RocksDB database, long maxMemoryBytes) {
@@ -50,6 +51,19 @@ final class GroupBatches implements AutoCloseable {
   void addDelete(byte[] key) {
     PendingBatch batch = getBatch(key);
     finishWrite(key, batch, batch.addDelete(key));
+  }
+
+  /** Submits the writes of {@code writes} from a reused buffer, while they are in the CPU cache. */
+  void writeAtOnce(int groupId, Runnable writes) {
+    submitGroup(groupId);
+    addBatch(groupId, reusableBatch);
+    writes.run();
+    submitGroup(groupId);
+    if (reusableBatch.getSizeBytes() > 2 * MAX_BATCH_BYTES) {
+      reusableBatch = new PendingBatch();
+    } else {
+      reusableBatch.clear();
+    }
   }
 
   /** Writes at once: RocksDB crashes if a hinted batch contains a range deletion. */
@@ -110,10 +124,14 @@ final class GroupBatches implements AutoCloseable {
     PendingBatch batch = batchesByGroupId.get(groupId);
     if (batch == null) {
       batch = new PendingBatch();
-      batchesByGroupId.put(groupId, batch);
-      memoryBytes += PendingBatch.OVERHEAD_BYTES;
+      addBatch(groupId, batch);
     }
     return batch;
+  }
+
+  private void addBatch(int groupId, PendingBatch batch) {
+    batchesByGroupId.put(groupId, batch);
+    memoryBytes += PendingBatch.OVERHEAD_BYTES;
   }
 
   private void finishWrite(byte[] key, PendingBatch batch, int addedBytes) {

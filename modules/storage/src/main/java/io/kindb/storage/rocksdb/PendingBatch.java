@@ -3,6 +3,7 @@ package io.kindb.storage.rocksdb;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.Storage;
+import java.util.Arrays;
 
 /**
  * One group's unsubmitted writes, in RocksDB's serialized batch format, so that a whole batch
@@ -45,6 +46,12 @@ final class PendingBatch {
 
   int getRecordCount() {
     return recordCount;
+  }
+
+  void clear() {
+    Arrays.fill(prefixFilter, 0);
+    records.truncate(HEADER_SIZE_BYTES);
+    recordCount = 0;
   }
 
   int getSizeBytes() {

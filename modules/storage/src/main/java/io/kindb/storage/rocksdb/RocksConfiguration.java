@@ -26,6 +26,9 @@ final class RocksConfiguration implements AutoCloseable {
   /** A seek, and each step of a descending scan, decodes the keys from the last restart point. */
   private static final int KEYS_PER_RESTART_POINT = 8;
 
+  /** Each compaction of level 0 rewrites the whole next level, however small the new files are. */
+  private static final int LEVEL_0_FILE_COUNT = 8;
+
   private final Filter filter = new BloomFilter(10);
   private final Cache cache;
   private final Options options;
@@ -50,7 +53,8 @@ final class RocksConfiguration implements AutoCloseable {
         .setMemtablePrefixBloomSizeRatio(0.03)
         .setMemtableWholeKeyFiltering(true)
         .setMemtableMaxRangeDeletions(MAX_RANGE_DELETIONS_PER_MEMTABLE)
-        .setMaxBytesForLevelBase(Math.max(64 * MIB, 4 * memtableBytes))
+        .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
+        .setMaxBytesForLevelBase(Math.max(64 * MIB, LEVEL_0_FILE_COUNT * memtableBytes))
         .setCompressionPerLevel(
             List.of(
                 CompressionType.NO_COMPRESSION,

@@ -23,6 +23,7 @@ final class RocksSession implements StorageSession {
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
   private final PrefixScanner prefixScanner;
+  private final MultiGet multiGet;
   private final ValueCache cache;
   private final GroupBatches batches;
   private final CachingScanner cachingScanner;
@@ -36,6 +37,7 @@ final class RocksSession implements StorageSession {
     this.database = database;
     this.prefixLimit = prefixLimit;
     this.prefixScanner = new PrefixScanner(loop, database);
+    this.multiGet = new MultiGet(database);
   }
 
   @Override
@@ -73,18 +75,7 @@ final class RocksSession implements StorageSession {
       return values;
     }
     keys.forEach(batches::submitPrefix);
-    try {
-      var values = new ArrayList<byte @Nullable []>(database.multiGetAsList(keys));
-      // A multi-get reports a failed read as an absent key, so a get has to tell the two apart.
-      for (int index = 0; index < keys.size(); index++) {
-        if (values.get(index) == null) {
-          values.set(index, database.get(keys.get(index)));
-        }
-      }
-      return values;
-    } catch (RocksDBException exception) {
-      throw RocksStorage.createError(exception);
-    }
+    return multiGet.getAll(keys);
   }
 
   private byte @Nullable [] readStoredValue(byte[] key) {
@@ -133,6 +124,11 @@ final class RocksSession implements StorageSession {
   }
 
   @Override
+  public void writeBatch(int groupId, Runnable writes) {
+    batches.writeAtOnce(groupId, writes);
+  }
+
+  @Override
   public void deleteRange(byte[] startKey, byte[] endKey) {
     if (Arrays.compareUnsigned(startKey, endKey) < 0) {
       cache.removeRange(startKey, endKey);
@@ -169,5 +165,6 @@ final class RocksSession implements StorageSession {
     cache.close();
     prefixScanner.close();
     batches.close();
+    multiGet.close();
   }
 }
