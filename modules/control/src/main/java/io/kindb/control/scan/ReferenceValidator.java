@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,14 +151,27 @@ final class ReferenceValidator implements PageProcessor {
               KeyCodec parentCodec =
                   edge.getParent().getIndex(edge.getForeignKey().parentIndexId()).getKeyCodec();
               byte[] prefix = requireNonNull(parentCodec.encodePrefix(keyValues));
-              return access
-                  .scanEntries(prefix, prefix)
-                  .then(
-                      page ->
-                          new EntryConfirmer(access, edge.getParent()).confirmEntries(page.keys()))
-                  .map(
-                      parents ->
-                          !parents.rows().isEmpty() || (tombstonesAct && parents.anyTombstone()));
+              return hasKeyHolder(prefix, List.of());
+            });
+  }
+
+  /**
+   * A commit between the reads of an entry and of its row may give the key to another row. So the
+   * scan is repeated until it finds only {@code staleEntryKeys}, which were stale before it began.
+   */
+  private Promise<Boolean> hasKeyHolder(byte[] prefix, List<byte[]> staleEntryKeys) {
+    var knownKeys = new TreeSet<>(Bytes.ORDER);
+    knownKeys.addAll(staleEntryKeys);
+    return access
+        .scanEntries(prefix, prefix)
+        .then(page -> new EntryConfirmer(access, edge.getParent()).confirmEntries(page.keys()))
+        .then(
+            parents -> {
+              boolean found =
+                  !parents.rows().isEmpty() || (tombstonesAct && parents.anyTombstone());
+              return found || knownKeys.containsAll(parents.staleEntryKeys())
+                  ? Promise.of(found)
+                  : hasKeyHolder(prefix, parents.staleEntryKeys());
             });
   }
 
