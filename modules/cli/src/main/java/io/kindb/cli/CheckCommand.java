@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
     description =
         "Audit a cluster for orphans, missing index entries and diverged replicas."
             + " Exit with 0 only if every replica was compared and there are none.")
-final class CheckCommand extends HostCommand {
+final class CheckCommand extends SqlClientCommand {
   private static final long PROGRESS_INTERVAL_SECONDS = 10;
 
   @Override

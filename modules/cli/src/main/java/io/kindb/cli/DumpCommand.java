@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "dump",
     description = "Write one snapshot of a live cluster as SQL that KinDB and PostgreSQL restore.")
-final class DumpCommand extends HostCommand {
+final class DumpCommand extends SqlClientCommand {
   @Option(
       names = "--file",
       paramLabel = "FILE",

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "restore",
     description = "Load the plain SQL of 'kindb dump' or pg_dump, with tables of any size.")
-final class RestoreCommand extends HostCommand {
+final class RestoreCommand extends SqlClientCommand {
   private static final int MAX_JOB_COUNT = 256;
 
   @Option(names = "--file", paramLabel = "FILE", description = "The dump. Default: standard input.")

@@ -41,22 +41,7 @@ class SecurityTest {
 
   @BeforeEach
   void startCluster() throws Exception {
-    Programs.runProgram(
-        List.of(
-            "openssl",
-            "req",
-            "-x509",
-            "-nodes",
-            "-newkey",
-            "rsa:2048",
-            "-subj",
-            "/CN=kindb",
-            "-addext",
-            "subjectAltName=IP:127.0.0.1",
-            "-out",
-            getPath("node.crt"),
-            "-keyout",
-            getPath("node.key")));
+    createCertificate("node");
     replaceFile("password", "hidden-password");
     replaceFile("secret", "hidden-secret");
     for (int index = 0; index < 3; index++) {
@@ -143,6 +128,58 @@ class SecurityTest {
     executeSql(3, "hidden-password-2", "CREATE TABLE notes (id integer PRIMARY KEY)");
   }
 
+  @Test
+  void sqlCommandsVerifyTheCertificate() throws Exception {
+    createCertificate("other");
+    String trusted = "--sslrootcert=" + getPath("node.crt");
+    String untrusted = "--sslrootcert=" + getPath("other.crt");
+    String file = "--file=" + getPath("dump.sql");
+    assertThat(runSqlCommand("dump", file, trusted).exitStatus()).isZero();
+    assertThat(runSqlCommand("restore", file, trusted).exitStatus()).isZero();
+    assertThat(runSqlCommand("dump", file, "--sslmode=require").exitStatus()).isZero();
+    assertThat(
+            List.of(
+                runSqlCommand("dump", file, untrusted),
+                runSqlCommand("restore", file, untrusted),
+                runSqlCommand("check", untrusted),
+                runSqlCommand("check", untrusted, "--sslmode=require")))
+        .allSatisfy(
+            result -> {
+              assertThat(result.exitStatus()).isOne();
+              assertThat(result.output()).contains("SSL error");
+            });
+    assertThat(runSqlCommand("check", "--sslmode=verify").exitStatus()).isEqualTo(2);
+  }
+
+  private TestCluster.Result runSqlCommand(String name, String... options) {
+    return runCommand(name, "--password-file=" + getPath("password"), options);
+  }
+
+  private TestCluster.Result runCommand(String name, String secretOption, String... options) {
+    var arguments = new ArrayList<>(List.of(name, "--host=127.0.0.1:" + basePort, secretOption));
+    arguments.addAll(List.of(options));
+    return TestCluster.runCommand(arguments.toArray());
+  }
+
+  private void createCertificate(String name) throws Exception {
+    Programs.runProgram(
+        List.of(
+            "openssl",
+            "req",
+            "-x509",
+            "-nodes",
+            "-newkey",
+            "rsa:2048",
+            "-subj",
+            "/CN=kindb",
+            "-addext",
+            "subjectAltName=IP:127.0.0.1",
+            "-out",
+            getPath(name + ".crt"),
+            "-keyout",
+            getPath(name + ".key")));
+  }
+
   private TestNode startNode(String secretFileName) throws IOException {
     TestNode node =
         TestNode.start(
@@ -160,14 +197,8 @@ class SecurityTest {
   }
 
   private String runAdminCommand(String name, String... options) {
-    var arguments =
-        new ArrayList<>(
-            List.of(
-                name,
-                "--host=127.0.0.1:" + basePort,
-                "--cluster-secret-file=" + getPath("secret")));
-    arguments.addAll(List.of(options));
-    TestCluster.Result result = TestCluster.runCommand(arguments.toArray());
+    TestCluster.Result result =
+        runCommand(name, "--cluster-secret-file=" + getPath("secret"), options);
     assertThat(result.exitStatus()).as(result.output()).isZero();
     return result.output();
   }

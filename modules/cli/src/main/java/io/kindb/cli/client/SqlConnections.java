@@ -1,17 +1,32 @@
 package io.kindb.cli.client;
 
 import io.kindb.runtime.NodeAddress;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.jdbc.SslMode;
 
 /** Opens JDBC connections to a node. */
 public final class SqlConnections {
   private SqlConnections() {}
 
+  /** Uses TLS if the node offers it, and does not verify the certificate. */
   public static Connection connect(NodeAddress address, String password) throws SQLException {
+    return connect(address, password, SslMode.PREFER, null);
+  }
+
+  /** Without {@code rootCertificateFile}, a verifying mode reads {@code ~/.postgresql/root.crt}. */
+  public static Connection connect(
+      NodeAddress address, String password, SslMode sslMode, @Nullable Path rootCertificateFile)
+      throws SQLException {
     var properties = new Properties();
+    properties.setProperty("sslmode", sslMode.value);
+    if (rootCertificateFile != null) {
+      properties.setProperty("sslrootcert", rootCertificateFile.toString());
+    }
     properties.setProperty("user", "kindb");
     properties.setProperty("password", password);
     properties.setProperty("loginTimeout", "10");

@@ -1,0 +1,72 @@
+package io.kindb.cli;
+
+import io.kindb.cli.client.CommandException;
+import io.kindb.cli.client.SqlConnections;
+import io.kindb.server.process.Secret;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.jdbc.SslMode;
+import org.postgresql.util.PSQLState;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+
+/** A command that connects to a node's SQL port, with the TLS options of PostgreSQL's clients. */
+abstract class SqlClientCommand extends HostCommand {
+  private static final String SSL_MODE_NAMES =
+      "disable, allow, prefer, require, verify-ca or verify-full";
+
+  @Option(
+      names = "--sslmode",
+      paramLabel = "MODE",
+      defaultValue = "${env:PGSSLMODE}",
+      description =
+          SSL_MODE_NAMES
+              + ". Default: the variable PGSSLMODE, or else verify-full with a root certificate and prefer without.")
+  @Nullable String sslModeName;
+
+  @Option(
+      names = "--sslrootcert",
+      paramLabel = "FILE",
+      defaultValue = "${env:PGSSLROOTCERT}",
+      description =
+          "PEM certificate of the node or of its authority. Default: the variable PGSSLROOTCERT.")
+  @Nullable Path rootCertificateFile;
+
+  final Connection openConnection() throws SQLException {
+    Secret password = credentialOptions.readCredentials().password();
+    try {
+      return SqlConnections.connect(
+          host, password.getValue(), selectSslMode(), rootCertificateFile);
+    } catch (SQLException exception) {
+      // pgjdbc gives the same SQLSTATE if TLS is required and the node has no certificate.
+      if (!password.isSet()
+          && PSQLState.CONNECTION_REJECTED.getState().equals(exception.getSQLState())
+          && String.valueOf(exception.getMessage()).contains("SCRAM")) {
+        throw new CommandException(
+            "%s needs a password: set KINDB_PASSWORD or pass --password-file", host);
+      }
+      throw exception;
+    }
+  }
+
+  /** As in libpq, {@code require} verifies the authority if a root certificate is given. */
+  private SslMode selectSslMode() {
+    if (sslModeName == null) {
+      return rootCertificateFile == null ? SslMode.PREFER : SslMode.VERIFY_FULL;
+    }
+    SslMode sslMode =
+        Arrays.stream(SslMode.values())
+            .filter(mode -> mode.value.equals(sslModeName))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new ParameterException(
+                        getCommandLine(),
+                        "--sslmode must be %s, but is '%s'"
+                            .formatted(SSL_MODE_NAMES, sslModeName)));
+    return sslMode == SslMode.REQUIRE && rootCertificateFile != null ? SslMode.VERIFY_CA : sslMode;
+  }
+}
