@@ -25,16 +25,7 @@ import picocli.CommandLine.Option;
 final class GiantCommand extends BenchSubcommand {
   private static final int LOAD_CONNECTION_COUNT = 8;
 
-  @Option(
-      names = "--shape",
-      description = "tree: a workspace of the usual shape; direct: a task with attachments only.")
-  GiantWorkspace.Shape shape = GiantWorkspace.Shape.TREE;
-
-  @Option(
-      names = "--descendants",
-      converter = Converters.PositiveInteger.class,
-      description = "Rows below the deleted row.")
-  int descendantCount = 500_000;
+  @Mixin GiantOptions giantOptions = new GiantOptions();
 
   @Option(
       names = "--rate",
@@ -64,12 +55,11 @@ final class GiantCommand extends BenchSubcommand {
               : "Other tenants meanwhile" + System.lineSeparator() + otherTenants.formatText();
       return String.format(
           Locale.ROOT,
-          "Delete of %,d descendants (%s, %s): acknowledged after %,.0f ms, complete after %,.0f ms.%n%s%s",
+          "Delete of %,d descendants (%s, %s): %s.%n%s%s",
           descendantCount,
           shape,
           dataset.describeSchema(),
-          times.acknowledgementMs(),
-          times.completionMs(),
+          times.formatText(),
           traffic,
           verification.formatText());
     }
@@ -87,8 +77,13 @@ final class GiantCommand extends BenchSubcommand {
       var pool = new SessionPool(database, LOAD_CONNECTION_COUNT);
       var giant =
           new GiantWorkspace(
-              pool, mix.getDataset(), mix.getViolations(), shape, descendantCount, 0);
-      printProgress("Loading %,d descendants", descendantCount);
+              pool,
+              mix.getDataset(),
+              mix.getViolations(),
+              giantOptions.shape,
+              giantOptions.descendantCount,
+              0);
+      printProgress("Loading %,d descendants", giantOptions.descendantCount);
       giant.loadRows();
       printProgress("Deleting their root");
       GiantWorkspace.DeleteTimes times;
@@ -106,8 +101,8 @@ final class GiantCommand extends BenchSubcommand {
       MixReport otherTenants = interval == null ? null : interval.createReport();
       return new GiantResult(
           mix.getDataset(),
-          shape,
-          descendantCount,
+          giantOptions.shape,
+          giantOptions.descendantCount,
           times,
           otherTenants,
           trafficOptions.finishRun(mix));

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code kindb bench giant-series}. It has no model, so it can run beside other generators. */
@@ -33,14 +34,7 @@ final class GiantSeriesCommand extends BenchSubcommand {
     }
   }
 
-  @Option(names = "--shape", description = "As for bench giant.")
-  GiantWorkspace.Shape shape = GiantWorkspace.Shape.TREE;
-
-  @Option(
-      names = "--descendants",
-      converter = Converters.PositiveInteger.class,
-      description = "Rows below each deleted row.")
-  int descendantCount = 500_000;
+  @Mixin GiantOptions giantOptions = new GiantOptions();
 
   @Option(
       names = "--count",
@@ -92,11 +86,7 @@ final class GiantSeriesCommand extends BenchSubcommand {
   }
 
   private static String formatTimes(GiantWorkspace.DeleteTimes times) {
-    return String.format(
-        Locale.ROOT,
-        "Delete acknowledged after %,.0f ms, complete after %,.0f ms.",
-        times.acknowledgementMs(),
-        times.completionMs());
+    return "Delete %s.".formatted(times.formatText());
   }
 
   @Override
@@ -108,23 +98,29 @@ final class GiantSeriesCommand extends BenchSubcommand {
         IntStream.range(firstNumber, firstNumber + workspaceCount)
             .mapToObj(
                 number ->
-                    new GiantWorkspace(pool, dataset, violations, shape, descendantCount, number))
+                    new GiantWorkspace(
+                        pool,
+                        dataset,
+                        violations,
+                        giantOptions.shape,
+                        giantOptions.descendantCount,
+                        number))
             .toList();
     for (GiantWorkspace workspace : workspaces) {
       if (phase == Phase.DELETE) {
         workspace.verifyRootExists();
       } else {
-        printProgress("Loading %,d descendants", descendantCount);
+        printProgress("Loading %,d descendants", giantOptions.descendantCount);
         workspace.loadRows();
       }
     }
     List<GiantWorkspace.DeleteTimes> deletes =
         phase == Phase.LOAD ? List.of() : deleteWorkspaces(workspaces);
     return new SeriesResult(
-        shape,
-        descendantCount,
+        giantOptions.shape,
+        giantOptions.descendantCount,
         deletes,
-        Verification.createFrom((long) descendantCount * workspaceCount, violations));
+        Verification.createFrom((long) giantOptions.descendantCount * workspaceCount, violations));
   }
 
   private List<GiantWorkspace.DeleteTimes> deleteWorkspaces(List<GiantWorkspace> workspaces)

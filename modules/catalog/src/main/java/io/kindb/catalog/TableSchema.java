@@ -69,6 +69,16 @@ public final class TableSchema {
     return indexes.get(table.indexes().indexOf(table.getIndex(indexId)));
   }
 
+  /** A reverse index that has no name of its own takes that of its foreign key. */
+  public String getIndexName(IndexSchema index) {
+    String name = index.getIndex().name();
+    return parentEdges.stream()
+        .filter(edge -> name.isEmpty() && edge.getReverseIndex().equals(index))
+        .map(edge -> edge.getForeignKey().name())
+        .findFirst()
+        .orElse(name);
+  }
+
   /** Returns the foreign keys that reference this table, in every state, oldest first. */
   public List<Edge> getChildEdges() {
     return childEdges;

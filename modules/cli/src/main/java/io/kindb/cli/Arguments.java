@@ -16,9 +16,6 @@ final class Arguments {
   /** Leaves room for the ports at fixed offsets from the SQL port. */
   static final int MAX_PORT = 63_535;
 
-  static final int MAX_PARTITION_COUNT = 16_384;
-  static final int MAX_REPLICA_COUNT = 7;
-
   private Arguments() {}
 
   /** Parses {@code HOST}, {@code HOST:PORT} or {@code [IPV6]:PORT}. */

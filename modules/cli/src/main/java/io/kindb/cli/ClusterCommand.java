@@ -89,7 +89,7 @@ final class ClusterCommand {
     @Override
     void execute() throws InterruptedException {
       checkRange("--nodes", nodeCount, 1, ClusterDefinition.MAX_NODE_COUNT);
-      checkRange("--partitions", partitionCount, 1, Arguments.MAX_PARTITION_COUNT);
+      checkRange("--partitions", partitionCount, 1, AdminRequest.MAX_PARTITION_COUNT);
       checkRange("--port", basePort, 1, Arguments.MAX_PORT - ClusterDefinition.MAX_NODE_COUNT);
       checkRange("--loops", loopCount, 1, ResourceBudget.MAX_LOOP_COUNT);
       ClusterDefinition base =

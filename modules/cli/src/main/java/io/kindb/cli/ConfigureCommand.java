@@ -3,6 +3,7 @@ package io.kindb.cli;
 import io.kindb.cli.client.AdminClient;
 import io.kindb.cli.client.CommandException;
 import io.kindb.control.AdminRequest;
+import io.kindb.control.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,7 +28,7 @@ final class ConfigureCommand extends HostCommand {
 
   @Override
   void execute() throws InterruptedException {
-    checkRange("--replicas", replicaCount, 1, Arguments.MAX_REPLICA_COUNT);
+    checkRange("--replicas", replicaCount, 1, ClusterSettings.MAX_REPLICA_COUNT);
     checkRange("--moves-per-minute", movesPerMinute, 0, Integer.MAX_VALUE);
     checkRange("--dead-node-timeout", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);
     if (replicaCount == null && movesPerMinute == null && deadNodeTimeoutSeconds == null) {

@@ -33,8 +33,8 @@ final class InitCommand extends HostCommand {
 
   @Override
   void execute() throws InterruptedException {
-    checkRange("--partitions", partitionCount, 1, Arguments.MAX_PARTITION_COUNT);
-    checkRange("--replicas", replicaCount, 1, Arguments.MAX_REPLICA_COUNT);
+    checkRange("--partitions", partitionCount, 1, AdminRequest.MAX_PARTITION_COUNT);
+    checkRange("--replicas", replicaCount, 1, ClusterSettings.MAX_REPLICA_COUNT);
     checkRange("--min-nodes", minimumNodeCount, 1, Short.MAX_VALUE);
     var request =
         new AdminRequest.Initialize(

@@ -17,6 +17,7 @@ public sealed interface AdminRequest {
   long TIMEOUT_MILLIS = 30_000;
 
   int DEFAULT_PARTITION_COUNT = 256;
+  int MAX_PARTITION_COUNT = 16_384;
 
   /**
    * Forms a cluster from the receiver and the started nodes that it is connected to through join

@@ -12,7 +12,7 @@ import java.util.Optional;
 public record ClusterSettings(int replicaCount, int movesPerMinute, int deadNodeTimeoutSeconds) {
   public static final ClusterSettings DEFAULT = new ClusterSettings(3, 1200, 300);
 
-  private static final int MAX_REPLICA_COUNT = 7;
+  public static final int MAX_REPLICA_COUNT = 7;
   private static final int MIN_DEAD_NODE_TIMEOUT_SECONDS = 5;
 
   /** Returns a message if a setting is out of range. */

@@ -1,7 +1,6 @@
 package io.kindb.replication;
 
 import io.kindb.replication.host.Checkpointer;
-import io.kindb.replication.host.LoopCalls;
 import io.kindb.replication.host.LoopHost;
 import io.kindb.replication.host.NodeServices;
 import io.kindb.replication.peer.PeerMonitor;
@@ -9,6 +8,7 @@ import io.kindb.replication.snapshot.SnapshotFile;
 import io.kindb.replication.store.RecoveredStore;
 import io.kindb.replication.store.StoreIdentity;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;

@@ -10,6 +10,7 @@ import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicationNode;
 import io.kindb.replication.StateMachine;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -40,7 +41,7 @@ public final class Node implements AutoCloseable {
   }
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
-  private static final int METADATA_GROUP_ID = 0;
+
   private static final long HAND_OVER_TIMEOUT_MILLIS = 2_000;
 
   private final NodeRuntime runtime;
@@ -134,18 +135,13 @@ public final class Node implements AutoCloseable {
       return Promise.done();
     }
     control.prepareShutdown();
-    var results = new ArrayList<Promise<Unit>>();
-    for (EventLoop loop : runtime.getEventLoops()) {
-      var result = new Promise<Unit>();
-      results.add(result);
-      loop.execute(
-          () ->
-              opened
-                  .getHost(loop)
-                  .handOverLeaderships(HAND_OVER_TIMEOUT_MILLIS)
-                  .onValue(done -> controlLoop.execute(() -> result.complete(done))));
-    }
-    return Promise.all(results).map(_ -> Unit.VALUE);
+    return LoopCalls.callAll(
+            runtime,
+            index ->
+                opened
+                    .getHost(runtime.getEventLoop(index))
+                    .handOverLeaderships(HAND_OVER_TIMEOUT_MILLIS))
+        .map(_ -> Unit.VALUE);
   }
 
   /** Closes the log's files. Called after the loops have stopped. */
@@ -174,7 +170,7 @@ public final class Node implements AutoCloseable {
 
   private StateMachine createStateMachine(Replica replica, byte @Nullable [] state) {
     int groupId = replica.getGroupId();
-    return groupId == METADATA_GROUP_ID
+    return groupId == Replica.METADATA_GROUP_ID
         ? control.createStateMachine(replica, state)
         : getPartitionHost(runtime.getEventLoop(groupId)).createStateMachine(replica, state);
   }

@@ -52,7 +52,15 @@ public final class GiantWorkspace {
   }
 
   /** Times from the first send of the DELETE. */
-  public record DeleteTimes(long startUnixMs, double acknowledgementMs, double completionMs) {}
+  public record DeleteTimes(long startUnixMs, double acknowledgementMs, double completionMs) {
+    public String formatText() {
+      return String.format(
+          Locale.ROOT,
+          "acknowledged after %,.0f ms, complete after %,.0f ms",
+          acknowledgementMs,
+          completionMs);
+    }
+  }
 
   private final SessionPool pool;
   private final Dataset dataset;

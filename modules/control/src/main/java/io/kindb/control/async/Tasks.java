@@ -1,6 +1,5 @@
 package io.kindb.control.async;
 
-import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
@@ -30,17 +29,6 @@ public final class Tasks {
       workers.add(worker.andFinally(queue::clear));
     }
     return Promise.all(workers).map(_ -> Unit.VALUE);
-  }
-
-  /** Calls {@code query} on {@code target} and delivers its result on {@code caller}. */
-  public static <T> Promise<T> queryLoop(EventLoop caller, EventLoop target, Supplier<T> query) {
-    var result = new Promise<T>();
-    target.execute(
-        () -> {
-          T value = query.get();
-          caller.execute(() -> result.complete(value));
-        });
-    return result;
   }
 
   /** Runs {@code attempt} until it yields a value, and fails if it fails. */

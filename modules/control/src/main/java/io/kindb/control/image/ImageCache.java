@@ -4,7 +4,6 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Unit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +30,8 @@ final class ImageCache {
 
   ImageCache(NodeRuntime runtime) {
     loop = runtime.getEventLoop(0);
-    imageFile =
-        new RecordFile<>(
-            runtime.getDisk(), "control/image", RecordCodec.create(ClusterImage.class));
-    peerFile =
-        new RecordFile<>(runtime.getDisk(), "control/peers", RecordCodec.create(PeerList.class));
+    imageFile = new RecordFile<>(runtime.getDisk(), "control/image", ClusterImage.class);
+    peerFile = new RecordFile<>(runtime.getDisk(), "control/peers", PeerList.class);
   }
 
   @Nullable ClusterImage readImage() {

@@ -25,8 +25,6 @@ import java.util.Optional;
  * founder, so a repeated, concurrent or interrupted request never puts a node into two clusters.
  */
 public final class ClusterInitializer {
-  /** Partition ids must stay clear of the storage group that replication keeps for itself. */
-  private static final int MAX_PARTITION_COUNT = 32_768;
 
   private static final long RESERVE_TIMEOUT_MILLIS = 5_000;
   private static final long FORWARD_TIMEOUT_MILLIS = 20_000;
@@ -46,11 +44,12 @@ public final class ClusterInitializer {
   public Promise<AdminResponse> initializeCluster(AdminRequest.Initialize request) {
     ClusterSettings settings = ClusterSettings.DEFAULT.withReplicaCount(request.replicaCount());
     Optional<String> problem = settings.findProblem();
-    if (request.partitionCount() < 1 || request.partitionCount() > MAX_PARTITION_COUNT) {
+    if (request.partitionCount() < 1
+        || request.partitionCount() > AdminRequest.MAX_PARTITION_COUNT) {
       problem =
           Optional.of(
               "the partition count is %d, but must be from 1 to %d"
-                  .formatted(request.partitionCount(), MAX_PARTITION_COUNT));
+                  .formatted(request.partitionCount(), AdminRequest.MAX_PARTITION_COUNT));
     }
     if (problem.isPresent()) {
       return Promise.of(new AdminResponse.Refused(problem.get()));

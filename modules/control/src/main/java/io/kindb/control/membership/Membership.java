@@ -16,7 +16,6 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,9 +66,7 @@ public final class Membership {
     this.imageStore = imageStore;
     this.metadataClient = metadataClient;
     loop = runtime.getEventLoop(0);
-    identityFile =
-        new RecordFile<>(
-            runtime.getDisk(), "control/identity", RecordCodec.create(StoreIdentity.class));
+    identityFile = new RecordFile<>(runtime.getDisk(), "control/identity", StoreIdentity.class);
     identity = identityFile.readValue();
     if (identity == null && imageStore.findImage() != null) {
       throw new InvalidStoreException("file %s is missing".formatted(identityFile.name()));

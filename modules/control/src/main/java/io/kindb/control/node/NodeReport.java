@@ -1,10 +1,10 @@
 package io.kindb.control.node;
 
 import io.kindb.catalog.SchemaRegistry;
-import io.kindb.control.async.Tasks;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicationNode;
+import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
@@ -26,16 +26,9 @@ record NodeReport(
   /** Collects the report from all loops. Called on loop 0. */
   static Promise<NodeReport> collectReport(
       NodeRuntime runtime, ReplicationNode replication, SchemaRegistry schemas, Request request) {
-    List<Promise<List<GroupStatus>>> replicasByLoop =
-        runtime.getEventLoops().stream()
-            .map(
-                loop ->
-                    Tasks.queryLoop(
-                        runtime.getEventLoop(0),
-                        loop,
-                        () -> replication.getHost(loop).listReplicas()))
-            .toList();
-    return Promise.all(replicasByLoop)
+    return LoopCalls.callAll(
+            runtime,
+            index -> Promise.of(replication.getHost(runtime.getEventLoop(index)).listReplicas()))
         .map(
             lists -> {
               List<GroupStatus> replicas =

@@ -2,7 +2,6 @@ package io.kindb.integrity.audit;
 
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
-import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Table;
@@ -139,16 +138,16 @@ final class TableAudit {
   }
 
   private Promise<Unit> checkReferences(Edge edge, List<Row> rows) {
-    List<Integer> columnIds = edge.getForeignKey().childColumnIds();
     return orphanSearch
         .findOrphans(edge, selectChildren(edge, rows))
         .map(
             orphans -> {
               for (Row orphan : orphans) {
                 String detail =
-                    "Key %s is not present in table \"%s\"."
-                        .formatted(
-                            formatKey(columnIds, orphan), edge.getParent().getTable().name());
+                    scope
+                        .errors()
+                        .createRowErrors(table.getTable(), orphan.values())
+                        .formatMissingParent(edge);
                 addFinding(Finding.Kind.ORPHAN, edge.getForeignKey().name(), orphan, detail);
               }
               return Unit.VALUE;
@@ -174,7 +173,8 @@ final class TableAudit {
                   String detail =
                       "Key %s has no index entry."
                           .formatted(formatKey(index.getIndex().columnIds(), row));
-                  addFinding(Finding.Kind.MISSING_INDEX_ENTRY, getDisplayName(index), row, detail);
+                  addFinding(
+                      Finding.Kind.MISSING_INDEX_ENTRY, table.getIndexName(index), row, detail);
                 }
               }
               return Unit.VALUE;
@@ -188,23 +188,11 @@ final class TableAudit {
       if (uniqueKey != null && Arrays.equals(uniqueKey, previousUniqueKey)) {
         String detail =
             "Key %s is duplicated.".formatted(formatKey(index.getIndex().columnIds(), row));
-        addFinding(Finding.Kind.DUPLICATE_KEY, getDisplayName(index), row, detail);
+        addFinding(Finding.Kind.DUPLICATE_KEY, table.getIndexName(index), row, detail);
       }
       previousUniqueKey = uniqueKey;
     }
     return Promise.done();
-  }
-
-  /** A reverse index without a name goes by that of its foreign key. */
-  private String getDisplayName(IndexSchema index) {
-    return table.getParentEdges().stream()
-        .map(Edge::getForeignKey)
-        .filter(
-            key ->
-                key.reverseIndexId() == index.getIndex().id() && index.getIndex().name().isEmpty())
-        .map(ForeignKey::name)
-        .findFirst()
-        .orElse(index.getIndex().name());
   }
 
   private void addFinding(Finding.Kind kind, String constraintName, Row row, String detail) {

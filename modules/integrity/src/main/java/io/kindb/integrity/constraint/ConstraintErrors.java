@@ -13,10 +13,9 @@ import io.kindb.catalog.SqlException.Field;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.RowErrors;
 import io.kindb.integrity.RowEvaluator;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Creates constraint violations with PostgreSQL's wording and error fields. */
@@ -29,11 +28,11 @@ public final class ConstraintErrors {
 
   /** Formats columns of a row as {@code (a, b)=(1, 2)}. */
   public String formatKey(Table table, List<Integer> columnIds, @Nullable Object[] values) {
-    String names =
-        columnIds.stream()
-            .map(id -> table.columns().get(id).name())
-            .collect(Collectors.joining(", "));
-    return "(%s)=(%s)".formatted(names, formatValues(table, columnIds, values));
+    return createRowErrors(table, values).formatKey(columnIds);
+  }
+
+  public RowErrors createRowErrors(Table table, @Nullable Object[] values) {
+    return new RowErrors(table, values, evaluator::formatValue);
   }
 
   /** {@code index} is null for the primary key. */
@@ -51,13 +50,9 @@ public final class ConstraintErrors {
   }
 
   SqlException createMissingParent(Edge edge, Row child) {
-    String key =
-        formatKey(
-            edge.getChild().getTable(), edge.getForeignKey().childColumnIds(), child.values());
     return createInvalidReference(
         edge,
-        "Key %s is not present in table \"%s\"."
-            .formatted(key, edge.getParent().getTable().name()));
+        createRowErrors(edge.getChild().getTable(), child.values()).formatMissingParent(edge));
   }
 
   SqlException createMixedNulls(Edge edge) {
@@ -106,24 +101,12 @@ public final class ConstraintErrors {
       if (value != null) {
         checkRange(column.type(), value);
       } else if (column.notNull() && column.state().isWritable()) {
-        throw new SqlException(
-                SqlState.NOT_NULL_VIOLATION,
-                "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-                    .formatted(column.name(), table.name()))
-            .withField(Field.DETAIL, describeFailingRow(table, values))
-            .withField(Field.TABLE, table.name())
-            .withField(Field.COLUMN, column.name());
+        throw createRowErrors(table, values).createNotNullViolation(column);
       }
     }
     for (CheckConstraint check : table.checks()) {
       if (check.state().isWritable() && !evaluator.compileCheck(table, check).test(values)) {
-        throw create(
-            SqlState.CHECK_VIOLATION,
-            "new row for relation \"%s\" violates check constraint \"%s\""
-                .formatted(table.name(), check.name()),
-            describeFailingRow(table, values),
-            table,
-            check.name());
+        throw createRowErrors(table, values).createCheckViolation(check.name());
       }
     }
   }
@@ -146,24 +129,6 @@ public final class ConstraintErrors {
           SqlState.STRING_DATA_RIGHT_TRUNCATION,
           "value too long for type %s(%d)".formatted(dataType.getSqlName(), maxLength));
     }
-  }
-
-  private String describeFailingRow(Table table, @Nullable Object[] values) {
-    List<Integer> columnIds =
-        table.columns().stream().filter(Column::isVisible).map(Column::id).toList();
-    return "Failing row contains (%s).".formatted(formatValues(table, columnIds, values));
-  }
-
-  private String formatValues(Table table, List<Integer> columnIds, @Nullable Object[] values) {
-    var texts = new ArrayList<String>();
-    for (int columnId : columnIds) {
-      Object value = values[columnId];
-      texts.add(
-          value == null
-              ? "null"
-              : evaluator.formatValue(table.columns().get(columnId).type(), value));
-    }
-    return String.join(", ", texts);
   }
 
   private static SqlException createInvalidReference(Edge edge, String detail) {

@@ -3,6 +3,7 @@ package io.kindb.replication.host;
 import io.kindb.replication.snapshot.SnapshotFile;
 import io.kindb.replication.store.CheckpointStore;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.StorageSession;

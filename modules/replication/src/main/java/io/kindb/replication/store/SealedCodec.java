@@ -32,14 +32,17 @@ public final class SealedCodec<T> {
 
   /** Throws {@link InvalidStoreException} if the checksum does not match. */
   public T decode(byte[] bytes) {
+    return decode(bytes, "a stored " + type.getSimpleName());
+  }
+
+  private T decode(byte[] bytes, String sourceName) {
     int length = bytes.length - Integer.BYTES;
     if (length < 1 || Bytes.getInt(bytes, length) != Checksums.compute(bytes, 0, length)) {
-      throw new InvalidStoreException("a stored " + type.getSimpleName() + " fails its checksum");
+      throw new InvalidStoreException(sourceName + " fails its checksum");
     }
     if (bytes[0] != version) {
       throw new IllegalStateException(
-          "a stored %s has version=%d, expected %d"
-              .formatted(type.getSimpleName(), bytes[0], version));
+          "%s has version=%d, expected %d".formatted(sourceName, bytes[0], version));
     }
     return codec.read(new ByteReader(bytes, 1, length - 1));
   }
@@ -47,6 +50,6 @@ public final class SealedCodec<T> {
   /** Blocks to read a file that {@link #encode} filled. Returns null if it is absent. */
   public @Nullable T readFile(Disk disk, String name) {
     byte[] content = disk.readFile(name);
-    return content == null ? null : decode(content);
+    return content == null ? null : decode(content, "file " + name);
   }
 }

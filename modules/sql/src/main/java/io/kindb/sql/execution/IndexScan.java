@@ -175,15 +175,9 @@ public record IndexScan(
         List.of());
   }
 
-  /** A reverse index that has no name of its own takes that of its foreign key. */
   private String getIndexName() {
-    if (index == null) {
-      return source.table().getTable().primaryKeyName();
-    }
-    return source.table().getParentEdges().stream()
-        .filter(edge -> edge.getReverseIndex().equals(index) && index.getIndex().name().isEmpty())
-        .map(edge -> edge.getForeignKey().name())
-        .findFirst()
-        .orElse(index.getIndex().name());
+    return index == null
+        ? source.table().getTable().primaryKeyName()
+        : source.table().getIndexName(index);
   }
 }

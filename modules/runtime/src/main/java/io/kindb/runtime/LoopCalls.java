@@ -1,8 +1,5 @@
-package io.kindb.replication.host;
+package io.kindb.runtime;
 
-import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.NodeRuntime;
-import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
