@@ -18,14 +18,15 @@ import java.util.function.IntFunction;
  * journal/cascade-congestion.md.
  */
 final class CongestionController {
-  static final double MIN_NODES_PER_SECOND = 40;
+  static final double MIN_NODES_PER_SECOND = 20;
 
   /** Overrides the rate, so that cascades meet their deadline (I11). */
-  static final long MAX_QUEUE_DELAY_MILLIS = 4_000;
+  static final long MAX_QUEUE_DELAY_MILLIS = 3_000;
 
   /** The tolerated excess of a probe's round trip over the shortest one. */
   static final long TARGET_EXCESS_MILLIS = 10;
 
+  private static final double INITIAL_NODES_PER_SECOND = 60;
   private static final double MAX_NODES_PER_SECOND = 5_000;
   private static final double RATE_INCREMENT = 3;
   private static final double RATE_DECREASE_FACTOR = 0.8;
@@ -34,7 +35,7 @@ final class CongestionController {
   private final EventLoop loop;
   private final IntFunction<Promise<?>> probe;
   private final SequencedMap<Integer, List<Runnable>> queuesByNodeId = new LinkedHashMap<>();
-  private double nodesPerSecond = 2 * MIN_NODES_PER_SECOND;
+  private double nodesPerSecond = INITIAL_NODES_PER_SECOND;
 
   /**
    * The rate that the largest recent backlog needs, to leave in {@link #MAX_QUEUE_DELAY_MILLIS}.

@@ -36,7 +36,7 @@ final class PartitionRoute {
   private static final long SILENCE_MILLIS = 200;
   private static final long MIN_PING_INTERVAL_MILLIS = 5;
   private static final long MAX_PING_INTERVAL_MILLIS = 50;
-  private static final long MAX_BACKGROUND_PING_INTERVAL_MILLIS = 1_000;
+  private static final long BACKGROUND_PING_INTERVAL_MILLIS = 1_000;
   private static final int MAX_REDIRECT_COUNT = 2;
 
   private static final class Delivery {
@@ -63,6 +63,7 @@ final class PartitionRoute {
   private final ClusterView cluster;
   private final int partitionId;
   private final IntFunction<NodeActivity> activities;
+  private final PingLimiter pingLimiter;
   private final SequencedSet<Delivery> deliveries = new LinkedHashSet<>();
 
   /** When each node was sent the latest ping that it has not answered. */
@@ -82,7 +83,12 @@ final class PartitionRoute {
   boolean active;
 
   PartitionRoute(
-      EventLoop loop, ClusterView cluster, int partitionId, IntFunction<NodeActivity> activities) {
+      EventLoop loop,
+      ClusterView cluster,
+      int partitionId,
+      IntFunction<NodeActivity> activities,
+      PingLimiter pingLimiter) {
+    this.pingLimiter = pingLimiter;
     this.activities = activities;
     this.loop = loop;
     this.cluster = cluster;
@@ -143,7 +149,7 @@ final class PartitionRoute {
     }
     if (activity.lastResponseMillis <= nowMillis - SILENCE_MILLIS / 2
         && nowMillis >= activity.nextPingMillis
-        && tryStartPing(leaderNodeId, nowMillis)) {
+        && pingLimiter.tryStartPing(activity, nowMillis)) {
       activity.nextPingMillis = nowMillis + SILENCE_MILLIS / 2;
       call(
           leaderNodeId,
@@ -233,12 +239,12 @@ final class PartitionRoute {
         || (nowMillis < nextBackgroundPingMillis && findOldestForegroundDelivery() == null)) {
       return;
     }
-    nextPingMillis = nowMillis + Math.min(MAX_PING_INTERVAL_MILLIS, pingIntervalMillis);
-    nextBackgroundPingMillis = nowMillis + pingIntervalMillis;
+    nextPingMillis = nowMillis + pingIntervalMillis;
+    nextBackgroundPingMillis = nowMillis + BACKGROUND_PING_INTERVAL_MILLIS;
     if (leaderMissing && pingIntervalMillis > MIN_PING_INTERVAL_MILLIS) {
       cluster.requestRefresh();
     }
-    pingIntervalMillis = Math.min(MAX_BACKGROUND_PING_INTERVAL_MILLIS, 2 * pingIntervalMillis);
+    pingIntervalMillis = Math.min(MAX_PING_INTERVAL_MILLIS, 2 * pingIntervalMillis);
     for (int nodeId : cluster.getReplicaNodeIds(partitionId)) {
       pingNode(nodeId, true);
     }
@@ -254,7 +260,7 @@ final class PartitionRoute {
     if (nodeId == Network.NO_NODE
         || (nodeId == leaderNodeId && !leaderMissing)
         || (pingMillis != null && nowMillis - pingMillis < PING_REPEAT_MILLIS)
-        || !tryStartPing(nodeId, nowMillis)) {
+        || !pingLimiter.tryStartPing(activities.apply(nodeId), nowMillis)) {
       return;
     }
     pingMillisByNodeId.put(nodeId, nowMillis);
@@ -270,10 +276,6 @@ final class PartitionRoute {
             pingNode(getSuggestedLeader(response), false);
           }
         });
-  }
-
-  private boolean tryStartPing(int nodeId, long nowMillis) {
-    return !cluster.isLarge() || activities.apply(nodeId).tryStartPing(nowMillis);
   }
 
   private void adoptLeader(int nodeId) {

@@ -32,6 +32,9 @@ public final class PartitionRouter {
   /** The default time for which a request is retried. */
   public static final long REQUEST_TIMEOUT_MILLIS = 10_000;
 
+  /** A sender of more requests at once should use {@link #sendInBackground} if it can wait. */
+  public static final int MAX_FOREGROUND_REQUEST_COUNT = 64;
+
   private static final long SWEEP_INTERVAL_MILLIS = 10;
   private static final int MAX_UNANSWERED_REQUESTS_PER_PARTITION = 1_024;
 
@@ -41,6 +44,7 @@ public final class PartitionRouter {
   private final ClusterView cluster;
   private final FollowedTerms followedTerms;
   private final CongestionController congestionController;
+  private final PingLimiter pingLimiter;
   private @Nullable PartitionRoute[] routes = new PartitionRoute[0];
 
   /** The routes that have had a request since the last sweep, or still have one. */
@@ -55,6 +59,7 @@ public final class PartitionRouter {
     this.followedTerms = followedTerms;
     this.loop = loop;
     this.cluster = cluster;
+    pingLimiter = new PingLimiter(cluster);
     congestionController = new CongestionController(loop, this::probeNode);
   }
 
@@ -223,7 +228,7 @@ public final class PartitionRouter {
     }
     PartitionRoute route = routes[partitionId];
     if (route == null) {
-      route = new PartitionRoute(loop, cluster, partitionId, this::getActivity);
+      route = new PartitionRoute(loop, cluster, partitionId, this::getActivity, pingLimiter);
       routes[partitionId] = route;
     }
     return route;

@@ -25,7 +25,7 @@ class CongestionControllerTest {
 
   @Test
   void rateFollowsQueueingDelay() {
-    for (int nodeId = 1; nodeId <= 100; nodeId++) {
+    for (int nodeId = 1; nodeId <= 50; nodeId++) {
       repeatSend(nodeId);
     }
     assertThat(measureRate()).isGreaterThan(400);

@@ -66,10 +66,8 @@ final class CascadeLevel {
   private static final int AGE_PER_LINGER = 8;
   private static final long MAX_LINGER_MILLIS = 200;
 
-  /** An older cascade, or a burst of more requests, is subject to congestion control. */
+  /** An older cascade is subject to congestion control. */
   private static final long MAX_FOREGROUND_AGE_MILLIS = 250;
-
-  private static final int MAX_FOREGROUND_REQUEST_COUNT = 64;
 
   private final Gateway gateway;
   private final Id id;
@@ -207,7 +205,7 @@ final class CascadeLevel {
       unsentOutboxes = new ArrayList<>();
       outboxesByPartitionId.clear();
       boolean background =
-          outboxes.size() > MAX_FOREGROUND_REQUEST_COUNT
+          inFlightCount + outboxes.size() > PartitionRouter.MAX_FOREGROUND_REQUEST_COUNT
               || computeAgeMillis() > MAX_FOREGROUND_AGE_MILLIS;
       for (Outbox outbox : outboxes) {
         sendRequest(outbox, background);

@@ -79,7 +79,7 @@ public final class ParticipantRecovery implements TransactionResolver {
   /** The primary forgets a commit only after every participant has applied it. */
   private Promise<Unit> confirmPrimaryForgot(TransactionId id, int primaryId) {
     return router
-        .send(primaryId, new PartitionRequest.RecoverVote(id))
+        .sendInBackground(primaryId, new PartitionRequest.RecoverVote(id))
         .then(
             response ->
                 response instanceof PartitionResponse.OutcomeUnknown
@@ -89,8 +89,9 @@ public final class ParticipantRecovery implements TransactionResolver {
   }
 
   private List<Promise<PartitionResponse>> sendToAll(int[] partitionIds, PartitionRequest request) {
+    boolean wide = partitionIds.length > PartitionRouter.MAX_FOREGROUND_REQUEST_COUNT;
     return Arrays.stream(partitionIds)
-        .mapToObj(partitionId -> router.send(partitionId, request))
+        .mapToObj(id -> wide ? router.sendInBackground(id, request) : router.send(id, request))
         .toList();
   }
 
