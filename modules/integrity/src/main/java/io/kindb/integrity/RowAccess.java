@@ -68,17 +68,12 @@ public interface RowAccess {
   Promise<Boolean> deleteByKey(TableSchema table, @Nullable Object[] keyValues);
 
   /**
-   * Returns whether {@link #patchByKey} may be called: on the first attempt of an autocommit
-   * statement.
+   * Declares that the statement does nothing but apply {@code patch} to the row with this primary
+   * key. Returns true, on the first attempt of an autocommit statement, if the partition will apply
+   * it: the statement assumes that it does, and is run again if not. Otherwise the statement must
+   * read and update the row.
    */
-  boolean acceptsPatch();
-
-  /**
-   * Has the partition update the row with this primary key, without a read. It must be the
-   * statement's only access to rows. The statement assumes that the patch applies, and is run again
-   * if it does not.
-   */
-  void patchByKey(TableSchema table, @Nullable Object[] keyValues, RowPatch patch);
+  boolean offerPatch(TableSchema table, @Nullable Object[] keyValues, RowPatch patch);
 
   /** For FOR UPDATE: the transaction commits only if {@code row} is still unchanged. */
   void lockRow(TableSchema table, Row row);

@@ -36,6 +36,19 @@ class RowPatchTest extends PartitionTestBase {
   }
 
   @Test
+  void patchDoesNotBuildOnPreparedPatch() {
+    Prepare single = addToParent(1);
+    Prepare prepared = createPrepare(WITH_OTHERS, single.conditions(), single.writes());
+    prepare(prepared);
+    partition.send(addToParent(2));
+    assertThat(partition.getUnappliedEntryCount()).isZero();
+
+    partition.call(new Resolve(prepared.id(), Resolve.ABORT));
+
+    assertThat(readValue(getParentKey(1), ReadTime.LATEST)).isEqualTo(12L);
+  }
+
+  @Test
   void duplicatePatchIsAppliedOnce() {
     Prepare patch = addToParent(1);
     partition.send(patch);

@@ -31,6 +31,8 @@ final class CommitPlan {
   private final Map<byte[], Condition> keyShareConditions = KeyMap.createMap();
   private final List<Condition> rangeConditions = new ArrayList<>(0);
   private final List<byte[]> staleEntryKeys = new ArrayList<>(0);
+  private final List<Condition> patchConditions = new ArrayList<>(0);
+  private final List<Write> patches = new ArrayList<>(0);
 
   /** Requires a live row, with {@code keyStamp} unless that is {@link Condition#ANY}. */
   void requireLive(byte[] key, long keyStamp) {
@@ -77,11 +79,22 @@ final class CommitPlan {
     staleEntryKeys.addAll(matches.getStaleEntryKeys());
   }
 
+  /**
+   * Updates a row of any version, which must have {@code keyStamp} unless that is {@link
+   * Condition#ANY}.
+   */
+  void addPatch(Write.PatchRow patch, long keyStamp) {
+    patchConditions.add(patch.createCondition(keyStamp));
+    patches.add(patch);
+  }
+
   CommitRequest createRequest(Schema schema, List<RowDelta> deltas, IntentSet intents) {
     var request = new CommitRequest(FenceTag.forTransaction(schema.getVersion()));
     for (RowDelta delta : deltas) {
       request.addCondition(createRowCondition(delta, intents.getToken(delta.change().key())));
     }
+    patchConditions.forEach(request::addCondition);
+    patches.forEach(request::addWrite);
     keyShareConditions.values().forEach(request::addCondition);
     rangeConditions.forEach(request::addCondition);
     deltas.forEach(delta -> addWrites(request, delta));

@@ -1,19 +1,25 @@
 package io.kindb.integrity.constraint;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowChange.Kind;
 import io.kindb.integrity.buffer.RowDelta;
+import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.CommitRequest;
 import io.kindb.txn.IntentSet;
 import io.kindb.txn.RetryException;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,9 +74,45 @@ public final class ConstraintChecker {
         .then(_ -> new TransientKeyCheck(scope, plan).checkHistory(history));
   }
 
-  /** Returns the transaction's commit, after {@link #checkConstraints} has succeeded. */
-  public CommitRequest createCommitRequest() {
-    return plan.createRequest(scope.schema(), deltas, intents);
+  /**
+   * Returns the transaction's commit, after {@link #checkConstraints} has succeeded.
+   *
+   * @param patches returns the patch that may replace the first update of a row key
+   */
+  public CommitRequest createCommitRequest(Function<byte[], Write.@Nullable PatchRow> patches) {
+    var unpatchedDeltas = new ArrayList<RowDelta>(deltas.size());
+    var patchedDeltas = new ArrayList<RowDelta>(0);
+    for (RowDelta delta : deltas) {
+      RowChange change = delta.change();
+      boolean patched =
+          change.base() != null && change.previous() == null && patches.apply(change.key()) != null;
+      (patched ? patchedDeltas : unpatchedDeltas).add(delta);
+    }
+    boolean needsKeys = !patchedDeltas.isEmpty() && mayDependOnKeys(unpatchedDeltas, patchedDeltas);
+    for (RowDelta delta : patchedDeltas) {
+      Row base = requireNonNull(delta.change().base());
+      plan.addPatch(
+          requireNonNull(patches.apply(base.key())), needsKeys ? base.keyStamp() : Condition.ANY);
+    }
+    return plan.createRequest(scope.schema(), unpatchedDeltas, intents);
+  }
+
+  /**
+   * Returns whether a check may have used the references or UNIQUE keys of a patched row. A plain
+   * insert into another table depends only on the row's existence.
+   */
+  private boolean mayDependOnKeys(List<RowDelta> unpatchedDeltas, List<RowDelta> patchedDeltas) {
+    var patchedTableIds = new IntArraySet();
+    patchedDeltas.forEach(delta -> patchedTableIds.add(delta.table().getId()));
+    for (RowDelta delta : unpatchedDeltas) {
+      if (KeySpan.mayRelease(delta.change())
+          || delta.change().rekeyed()
+          || patchedTableIds.contains(delta.table().getId())
+          || !InsertPlan.supportsTable(scope.schema(), delta.table(), request.chains())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A delete never crosses an edge while two actions are in force on it (I16). */

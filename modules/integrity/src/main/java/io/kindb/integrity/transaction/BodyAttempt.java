@@ -41,6 +41,7 @@ final class BodyAttempt implements RowAccess {
   private final StatementWrites writes;
   private @Nullable ConflictFinder conflictFinder;
   private Write.@Nullable PatchRow patch;
+  private boolean patchAccepted;
   private boolean schemaUsed;
   private boolean retryDisabled;
   private long memoryWaitMillis;
@@ -145,19 +146,13 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
-  public boolean acceptsPatch() {
-    return allowsBlindWrites && !retryDisabled;
-  }
-
-  @Override
-  public void patchByKey(TableSchema table, @Nullable Object[] keyValues, RowPatch rowPatch) {
-    checkInvariant(
-        acceptsPatch() && patch == null,
-        "tableId=%d cannot be patched by this attempt",
-        table.getId());
+  public boolean offerPatch(TableSchema table, @Nullable Object[] keyValues, RowPatch rowPatch) {
+    checkInvariant(patch == null, "tableId=%d gets the second patch of one attempt", table.getId());
     patch =
         new Write.PatchRow(
             requireNonNull(table.getPrimaryKeyCodec().encodePrefix(keyValues)), rowPatch);
+    patchAccepted = allowsBlindWrites && !retryDisabled;
+    return patchAccepted;
   }
 
   @Override
@@ -213,6 +208,11 @@ final class BodyAttempt implements RowAccess {
     return patch;
   }
 
+  /** Returns whether the body has left its patch to the partition, without a read. */
+  boolean isPatchAccepted() {
+    return patchAccepted;
+  }
+
   long getCatalogVersion() {
     return schema.getVersion();
   }
@@ -244,6 +244,9 @@ final class BodyAttempt implements RowAccess {
   }
 
   private Promise<Unit> prepareRead(TableSchema table) {
+    if (patch == null) {
+      state.discardPatches();
+    }
     return state.prepareRead(schema, table, cancellation);
   }
 }

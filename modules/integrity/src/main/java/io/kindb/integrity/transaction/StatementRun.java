@@ -123,10 +123,15 @@ final class StatementRun<T> {
 
   private Promise<Unit> runWrites(Schema schema, BodyAttempt attempt) {
     Write.PatchRow patch = attempt.getPatch();
-    if (patch != null) {
+    if (patch != null && attempt.isPatchAccepted()) {
       return getWriteAttempt(schema).commitPatch(patch);
     }
     StatementWrites writes = attempt.getWrites();
+    if (patch != null && !writes.changesRows()) {
+      state.discardPatches();
+    } else if (patch != null && kind == StatementKind.IN_BLOCK && !isRepeatableRead()) {
+      state.addPatch(patch);
+    }
     InsertPlan insertPlan = writes.findInsertPlan();
     if (insertPlan != null && optimistic) {
       return getWriteAttempt(schema).commitInserts(insertPlan);

@@ -43,6 +43,7 @@ final class TransactionBlock implements Transaction {
     savepoints.subList(savepoint + 1, savepoints.size()).clear();
     state.getBuffer().truncate(savepoints.getLast().bufferSize);
     state.setTiming(savepoints.getLast().timing);
+    state.discardPatches();
   }
 
   @Override

@@ -21,6 +21,7 @@ import io.kindb.integrity.constraint.WriteApplier;
 import io.kindb.integrity.constraint.WriteScope;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
@@ -57,6 +58,7 @@ final class TransactionState {
   private @Nullable Schema snapshotSchema;
   private @Nullable TransactionId age;
   private @Nullable RowLeases leases;
+  private @Nullable BlockPatches patches;
   private Promise<Unit> expansion = Promise.done();
 
   private boolean usedConflictLookup;
@@ -109,6 +111,24 @@ final class TransactionState {
 
   void recordConflictLookup() {
     usedConflictLookup = true;
+  }
+
+  void addPatch(Write.PatchRow patch) {
+    if (patches == null) {
+      patches = new BlockPatches(resources.leasedPatchKeys());
+    }
+    patches.addPatch(patch);
+  }
+
+  Write.@Nullable PatchRow findPatch(byte[] key) {
+    return patches == null ? null : patches.findPatch(key);
+  }
+
+  void discardPatches() {
+    if (patches != null) {
+      patches.recordDiscard();
+      patches = null;
+    }
   }
 
   /** Returns a check that stops the requests of a statement that was cancelled or abandoned. */
@@ -211,7 +231,8 @@ final class TransactionState {
       if (row != null
           && rows.size() < MAX_LEASES_PER_STATEMENT
           && resources.contendedKeys().isContended(row.key())
-          && buffer.findChange(row.key()) == null) {
+          && buffer.findChange(row.key()) == null
+          && (patches == null || !patches.avoidsConflict(row.key()))) {
         rows.add(row);
       }
     }

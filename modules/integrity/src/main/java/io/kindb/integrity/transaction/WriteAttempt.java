@@ -85,7 +85,8 @@ final class WriteAttempt {
                   .then(
                       unit ->
                           kind.commits()
-                              ? commit(check.createCommitRequest(), check.getDeltas())
+                              ? commit(
+                                  check.createCommitRequest(state::findPatch), check.getDeltas())
                               : Promise.of(unit));
             })
         .recover(this::confirmViolation);
@@ -94,9 +95,7 @@ final class WriteAttempt {
   /** Commits a statement that consists of {@code patch}, which needs no buffer and no checks. */
   Promise<Unit> commitPatch(Write.PatchRow patch) {
     var request = new CommitRequest(FenceTag.forTransaction(scope.schema().getVersion()));
-    request.addCondition(
-        new Condition.RowLive(
-            patch.key(), LockMode.PATCH, Condition.ANY, Condition.ANY, Condition.ANY));
+    request.addCondition(patch.createCondition(Condition.ANY));
     request.addWrite(patch);
     return commit(request, List.of());
   }
@@ -246,7 +245,10 @@ final class WriteAttempt {
     if (condition != null
         && condition.mode() == LockMode.PATCH
         && aborted.reason() != AbortReason.INTENT_CONFLICT) {
-      return new RetryException(Reason.WRITE_CONFLICT);
+      if (kind == StatementKind.AUTOCOMMIT) {
+        return new RetryException(Reason.WRITE_CONFLICT);
+      }
+      state.getResources().leasedPatchKeys().recordConflict(condition.key());
     }
     RowChange change = key == null ? null : scope.buffer().findChange(key);
     if (change == null || (change.base() == null && change.kind() == Kind.PUT)) {

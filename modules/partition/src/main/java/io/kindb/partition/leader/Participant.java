@@ -67,7 +67,9 @@ final class Participant {
     }
     var locks = new ArrayList<RowLock>(request.conditions().size());
     for (Condition condition : request.conditions()) {
-      locks.add(new RowLock(condition.key(), condition.mode()));
+      // No patch can build on one that may still abort.
+      boolean mayAbort = condition.mode() == LockMode.PATCH && request.participantIds().length > 1;
+      locks.add(new RowLock(condition.key(), mayAbort ? LockMode.UPDATE : condition.mode()));
     }
     Attempt attempt =
         addAttempt(

@@ -14,8 +14,10 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +28,11 @@ final class PrepareEvaluator {
 
   private final Leadership leadership;
   private final FenceKeeper fence;
-  private final RowPatcher patcher;
+  private final RowPatcher patcher = new RowPatcher();
 
   PrepareEvaluator(Leadership leadership, FenceKeeper fence) {
     this.leadership = leadership;
     this.fence = fence;
-    patcher = new RowPatcher(leadership);
   }
 
   /** Returns the no vote, or null after filling in {@code pending}. */
@@ -48,11 +49,7 @@ final class PrepareEvaluator {
         && request.conditions().stream().map(Condition::key).anyMatch(leadership::isClosed)) {
       return new PartitionResponse.Aborted(AbortReason.LOCK_CONFLICT, -1);
     }
-    if (request.writes().size() == 1
-        && request.writes().getFirst() instanceof Write.PatchRow patch) {
-      AbortReason reason = patcher.evaluatePatch(patch, schema, pending);
-      return reason == null ? null : new PartitionResponse.Aborted(reason, 0);
-    }
+
     List<Condition> conditions = List.copyOf(request.conditions());
     List<byte @Nullable []> storedValues = readConditionRows(conditions);
     for (int index = 0; index < conditions.size(); index++) {
@@ -61,13 +58,14 @@ final class PrepareEvaluator {
         return new PartitionResponse.Aborted(reason, index);
       }
     }
-    addWrites(request, schema, pending);
+    return addWrites(request, schema, pending);
+  }
+
+  private boolean isOverloaded(PartitionRequest.Prepare request, PendingMutation pending) {
     LoopContext context = leadership.context;
-    boolean overloaded =
-        (pending.getMutation().startsCascade() && context.stepScheduler().isOverloaded())
-            || (context.staleEntryCollector().isFull()
-                && request.writes().stream().anyMatch(this::mayQueueStaleEntry));
-    return overloaded ? new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1) : null;
+    return (pending.getMutation().startsCascade() && context.stepScheduler().isOverloaded())
+        || (context.staleEntryCollector().isFull()
+            && request.writes().stream().anyMatch(this::mayQueueStaleEntry));
   }
 
   private boolean mayQueueStaleEntry(Write write) {
@@ -125,18 +123,49 @@ final class PrepareEvaluator {
     return pendingWriters.isEmpty() ? null : AbortReason.LOCK_CONFLICT;
   }
 
-  private void addWrites(PartitionRequest.Prepare request, Schema schema, PendingMutation pending) {
+  private PartitionResponse.@Nullable Aborted addWrites(
+      PartitionRequest.Prepare request, Schema schema, PendingMutation pending) {
     var deletedKeys = new ArrayList<byte[]>(0);
+    var patchedRows = new ArrayList<Write.PutRow>(0);
     for (Write write : request.writes()) {
       if (write instanceof Write.DeleteRow(byte[] key)) {
         deletedKeys.add(key);
+      } else if (write instanceof Write.PatchRow patch) {
+        Write.PutRow put = patcher.evaluatePatch(patch, schema, pending);
+        if (put == null) {
+          return new PartitionResponse.Aborted(
+              AbortReason.ROW_CHANGED, findConditionIndex(request, patch.key()));
+        }
+        patchedRows.add(put);
+        pending.getMutation().writes().add(put);
       } else {
         pending.getMutation().writes().add(write);
       }
     }
-    if (deletedKeys.isEmpty()) {
-      return;
+    if (!deletedKeys.isEmpty()) {
+      addDeletes(request, deletedKeys, schema, pending);
     }
+    if (isOverloaded(request, pending)) {
+      return new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1);
+    }
+    if (request.participantIds().length == 1) {
+      patchedRows.forEach(put -> patcher.recordProposal(put, pending));
+    }
+    return null;
+  }
+
+  private static int findConditionIndex(PartitionRequest.Prepare request, byte[] key) {
+    return IntStream.range(0, request.conditions().size())
+        .filter(index -> Arrays.equals(request.conditions().get(index).key(), key))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void addDeletes(
+      PartitionRequest.Prepare request,
+      List<byte[]> deletedKeys,
+      Schema schema,
+      PendingMutation pending) {
     var writes = new CascadeWrites(leadership, pending);
     var deleter =
         new RowDeleter(

@@ -1,9 +1,10 @@
 package io.kindb.partition.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
-import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import java.util.Map;
@@ -15,43 +16,36 @@ import org.jspecify.annotations.Nullable;
  * any number of updates of a hot row.
  */
 final class RowPatcher {
-  private final Leadership leadership;
+  private record ProposedPatch(PendingMutation pending, Write.PutRow put) {}
 
   /** The last patch of each row, until it is applied. */
-  private final Map<byte[], PendingMutation> lastPatchesByKey = KeyMap.createLookupMap();
+  private final Map<byte[], ProposedPatch> lastPatchesByKey = KeyMap.createLookupMap();
 
-  RowPatcher(Leadership leadership) {
-    this.leadership = leadership;
+  /**
+   * Returns the result of {@code write}, whose row is locked and live, or null if it does not
+   * apply.
+   */
+  Write.@Nullable PutRow evaluatePatch(
+      Write.PatchRow write, Schema schema, PendingMutation pending) {
+    byte[] key = write.key();
+    ProposedPatch last = lastPatchesByKey.isEmpty() ? null : lastPatchesByKey.get(key);
+    if (last != null) {
+      pending.setBeforeImage(
+          key, RowCodec.createStoredValue(last.pending.getVoteTimestamp(), last.put.payload()));
+    }
+    byte[] storedValue =
+        requireNonNull(pending.readRow(key), "PatchRow without a RowLive condition");
+    byte[] payload =
+        write.patch().computePayload(schema.getTable(Keys.getRelationId(key)), key, storedValue);
+    return payload == null ? null : new Write.PutRow(key, payload);
   }
 
   /**
-   * Returns the reason for a no vote, or null after filling in {@code pending}, which must then be
-   * proposed.
+   * Lets later patches build on {@code put}. The commit of {@code pending} must be proposed next.
    */
-  @Nullable AbortReason evaluatePatch(
-      Write.PatchRow write, Schema schema, PendingMutation pending) {
-    byte[] key = write.key();
-    byte[] storedValue = readLatestValue(key);
-    if (storedValue == null) {
-      return AbortReason.ROW_ABSENT;
-    }
-    byte[] payload =
-        write.patch().computePayload(schema.getTable(Keys.getRelationId(key)), key, storedValue);
-    if (payload == null) {
-      return AbortReason.ROW_CHANGED;
-    }
-    pending.setBeforeImage(key, storedValue);
-    pending.getMutation().writes().add(new Write.PutRow(key, payload));
-    lastPatchesByKey.put(key, pending);
-    pending.awaitRelease().onValue(_ -> lastPatchesByKey.remove(key, pending));
-    return null;
-  }
-
-  private byte @Nullable [] readLatestValue(byte[] key) {
-    PendingMutation lastPatch = lastPatchesByKey.isEmpty() ? null : lastPatchesByKey.get(key);
-    return lastPatch != null
-            && lastPatch.getMutation().writes().getFirst() instanceof Write.PutRow put
-        ? RowCodec.createStoredValue(lastPatch.getVoteTimestamp(), put.payload())
-        : leadership.storage.get(key);
+  void recordProposal(Write.PutRow put, PendingMutation pending) {
+    var proposed = new ProposedPatch(pending, put);
+    lastPatchesByKey.put(put.key(), proposed);
+    pending.awaitRelease().onValue(_ -> lastPatchesByKey.remove(put.key(), proposed));
   }
 }

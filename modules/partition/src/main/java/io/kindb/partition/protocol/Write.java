@@ -34,9 +34,11 @@ public sealed interface Write {
   @Tag(5)
   record RemoveEntry(byte[] key) implements Write {}
 
-  /**
-   * Updates a row as the leader finds it. It is the only write of a single-partition transaction.
-   */
+  /** Updates a row as the leader finds it. */
   @Tag(6)
-  record PatchRow(byte[] key, RowPatch patch) implements Write {}
+  record PatchRow(byte[] key, RowPatch patch) implements Write {
+    public Condition createCondition(long keyStamp) {
+      return new Condition.RowLive(key, LockMode.PATCH, Condition.ANY, keyStamp, Condition.ANY);
+    }
+  }
 }

@@ -37,7 +37,7 @@ public record UpdateByKey(
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    return frame.getRowAccess().acceptsPatch() && submitPatch(frame)
+    return submitPatch(frame)
         ? RowSource.ofBatch(Promise.of(DeleteByKey.ONE_ROW))
         : fallback.open(frame, rowLimit);
   }
@@ -51,11 +51,9 @@ public record UpdateByKey(
     } catch (SqlException _) {
       return false; // The error counts only if a row matches.
     }
-    if (keys.isEmpty() || patch == null) {
-      return false;
-    }
-    frame.getRowAccess().patchByKey(lookup.source().table(), keys.getFirst(), patch);
-    return true;
+    return !keys.isEmpty()
+        && patch != null
+        && frame.getRowAccess().offerPatch(lookup.source().table(), keys.getFirst(), patch);
   }
 
   private @Nullable RowPatch createPatch(Frame frame) {
