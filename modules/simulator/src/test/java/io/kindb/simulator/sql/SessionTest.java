@@ -95,6 +95,25 @@ class SessionTest {
   }
 
   @Test
+  void rollbackToSavepointClosesOnlyLaterPortals() {
+    client.executeQuery("INSERT INTO t SELECT generate_series(1, 6000)");
+    client.executeQuery("BEGIN");
+    client.prepare("s", "SELECT id FROM t ORDER BY id");
+    session.bind("earlier", "s", new Object[0], new short[0]);
+    assertThat(simulation.await(session.execute("earlier", 10, true))).isTrue();
+    client.executeQuery("SAVEPOINT a; UPDATE t SET note = 'x' WHERE id = 6000");
+    session.bind("later", "s", new Object[0], new short[0]);
+    assertThat(simulation.await(session.execute("later", 10, true))).isTrue();
+
+    client.executeQuery("ROLLBACK TO a");
+
+    assertThat(simulation.await(session.execute("earlier", 0, true))).isFalse();
+    assertThat(client.commandTags).endsWith("SELECT 5990");
+    assertFails(
+        SqlState.INVALID_CURSOR_NAME, () -> simulation.await(session.execute("later", 0, true)));
+  }
+
+  @Test
   void slowClientPausesLongResult() {
     client.writable = new Promise<>();
     Promise<Unit> query = session.executeQuery(LONG_QUERY);

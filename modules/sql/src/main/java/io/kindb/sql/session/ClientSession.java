@@ -129,7 +129,11 @@ final class ClientSession implements Session {
       block.beginImplicit();
     }
     return portal.sendRows(
-        rowLimit, () -> dispatcher.startStatement(statement, portal, portal.getInterruption()));
+        rowLimit,
+        () -> {
+          portal.setSavepointNumber(block.getLastSavepointNumber());
+          return dispatcher.startStatement(statement, portal, portal.getInterruption());
+        });
   }
 
   @Override

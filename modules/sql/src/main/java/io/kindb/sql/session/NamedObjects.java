@@ -74,6 +74,14 @@ final class NamedObjects {
     portals.clear();
   }
 
+  /** Such portals may read the writes that a rollback to the savepoint has discarded. */
+  void closePortalsStartedAfter(long savepointNumber) {
+    portals.keySet().stream()
+        .filter(name -> getPortal(name).getSavepointNumber() >= savepointNumber)
+        .toList()
+        .forEach(this::closePortal);
+  }
+
   private static void checkCount(int count, int maxCount, String kind) {
     if (count >= maxCount) {
       throw new SqlException(

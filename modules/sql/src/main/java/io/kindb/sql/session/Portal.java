@@ -15,6 +15,9 @@ final class Portal implements PlanRun.PlanResolver {
   private @Nullable ResultSender sender;
   private boolean suspended;
 
+  /** The number of the session's last savepoint when the statement started. */
+  private long savepointNumber;
+
   Portal(PreparedStatement statement, @Nullable Object[] parameters, short[] resultFormats) {
     this.statement = statement;
     this.parameters = parameters;
@@ -31,6 +34,14 @@ final class Portal implements PlanRun.PlanResolver {
 
   Interruption getInterruption() {
     return interruption;
+  }
+
+  long getSavepointNumber() {
+    return savepointNumber;
+  }
+
+  void setSavepointNumber(long savepointNumber) {
+    this.savepointNumber = savepointNumber;
   }
 
   /** Sends up to {@code rowLimit} rows. {@code starter} runs the statement, on the first call. */

@@ -50,7 +50,8 @@ final class SessionCommands {
       case SessionStatement.ReleaseSavepoint(String name) ->
           complete("RELEASE", () -> block.releaseSavepoint(name));
       case SessionStatement.RollbackToSavepoint(String name) ->
-          complete("ROLLBACK", () -> block.rollbackToSavepoint(name));
+          complete(
+              "ROLLBACK", () -> objects.closePortalsStartedAfter(block.rollbackToSavepoint(name)));
       case SessionStatement.SetTransaction set -> complete("SET", () -> setTransaction(set));
       case SessionStatement.SetParameter set -> complete("SET", () -> setParameter(set));
       case SessionStatement.ResetParameter reset ->

@@ -37,6 +37,7 @@ final class TransactionBlock {
 
   private record Savepoint(
       String name,
+      long number,
       Transaction transaction,
       int marker,
       boolean hasWrites,
@@ -52,6 +53,7 @@ final class TransactionBlock {
   private @Nullable String isolation;
   private @Nullable String readOnly;
   private int permanentChangeCount;
+  private long lastSavepointNumber;
 
   TransactionBlock(Database database, SessionSettings settings, SessionLocks advisoryLocks) {
     this.database = database;
@@ -228,6 +230,7 @@ final class TransactionBlock {
     savepoints.add(
         new Savepoint(
             name,
+            ++lastSavepointNumber,
             current,
             current.createSavepoint(),
             current.hasWrites(),
@@ -240,7 +243,13 @@ final class TransactionBlock {
     savepoints.subList(findSavepoint(name), savepoints.size()).clear();
   }
 
-  void rollbackToSavepoint(String name) {
+  /** The savepoints of a session are numbered in the order of their creation. */
+  long getLastSavepointNumber() {
+    return lastSavepointNumber;
+  }
+
+  /** Returns the number of the savepoint. */
+  long rollbackToSavepoint(String name) {
     checkExplicit("ROLLBACK TO SAVEPOINT");
     int index = findSavepoint(name);
     Savepoint savepoint = savepoints.get(index);
@@ -256,6 +265,7 @@ final class TransactionBlock {
     savepoints.subList(index + 1, savepoints.size()).clear();
     settings.restoreState(savepoint.settings);
     mode = Mode.EXPLICIT;
+    return savepoint.number;
   }
 
   private int findSavepoint(String name) {
