@@ -53,11 +53,6 @@ public final class Keys {
     return HASHER.hashBytesToLong(key);
   }
 
-  /** As {@link #computeHash}, with 64 bits. */
-  public static long computeLongHash(byte[] key) {
-    return HASHER.hashBytesToLong(key);
-  }
-
   /** Returns the prefix of all keys of a table, index or sequence in one partition. */
   public static byte[] createRelationPrefix(int partitionId, int relationId) {
     return createKey(partitionId, relationId, new byte[0], 0, 0);
@@ -69,6 +64,11 @@ public final class Keys {
 
   public static int getRelationId(byte[] key) {
     return Bytes.getInt(key, 2);
+  }
+
+  /** Returns a copy of {@code key} for another relation in the same partition. */
+  public static byte[] replaceRelation(byte[] key, int relationId) {
+    return replaceHeader(key, getPartitionId(key), relationId);
   }
 
   /** Returns a copy of {@code key} for another partition and relation. */

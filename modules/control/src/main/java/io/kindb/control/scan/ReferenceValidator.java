@@ -115,9 +115,7 @@ final class ReferenceValidator implements PageProcessor {
     }
     int parentId = edge.getParent().getId();
     List<byte[]> parentKeys =
-        prefixes.stream()
-            .map(prefix -> Keys.replaceHeader(prefix, Keys.getPartitionId(prefix), parentId))
-            .toList();
+        prefixes.stream().map(prefix -> Keys.replaceRelation(prefix, parentId)).toList();
     return access
         .getRows(parentKeys)
         .map(

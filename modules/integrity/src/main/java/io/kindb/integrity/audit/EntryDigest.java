@@ -19,11 +19,11 @@ public record EntryDigest(long[] sums) {
   }
 
   void addRequiredEntry(byte[] rowKey, byte[] entryKey) {
-    sums[computeBucketIndex(rowKey)] += Keys.computeLongHash(entryKey);
+    sums[computeBucketIndex(rowKey)] += Keys.computeHash(entryKey);
   }
 
   void subtractStoredEntry(byte[] rowKey, byte[] entryKey) {
-    sums[computeBucketIndex(rowKey)] -= Keys.computeLongHash(entryKey);
+    sums[computeBucketIndex(rowKey)] -= Keys.computeHash(entryKey);
   }
 
   void addDigest(EntryDigest other) {

@@ -53,8 +53,7 @@ record IndexAudit(
     int[] parentIndexes = new int[entryKeys.size()];
     for (int position = 0; position < parentIndexes.length; position++) {
       byte[] prefix = Keys.getEntryPrefix(entryKeys.get(position));
-      byte[] parentKey =
-          Keys.replaceHeader(prefix, Keys.getPartitionId(prefix), edge.getParent().getId());
+      byte[] parentKey = Keys.replaceRelation(prefix, edge.getParent().getId());
       if (parentKeys.isEmpty() || !Arrays.equals(parentKeys.getLast(), parentKey)) {
         parentKeys.add(parentKey);
       }

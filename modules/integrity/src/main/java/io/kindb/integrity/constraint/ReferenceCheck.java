@@ -158,10 +158,8 @@ final class ReferenceCheck {
   private void addDanglingKeyCheck(TableSchema table, @Nullable Row oldRow, Row newRow) {
     for (Edge edge : table.getChildEdges()) {
       byte[] prefix =
-          edge.allowsDanglingReferences() ? edge.computeChildrenPrefix(newRow.values()) : null;
-      if (prefix == null
-          || (oldRow != null
-              && Arrays.equals(prefix, edge.computeChildrenPrefix(oldRow.values())))) {
+          edge.allowsDanglingReferences() ? Edges.computeChangedPrefix(edge, newRow, oldRow) : null;
+      if (prefix == null) {
         continue;
       }
       if (request.isOptimistic()) {

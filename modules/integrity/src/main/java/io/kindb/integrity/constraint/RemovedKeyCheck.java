@@ -80,8 +80,7 @@ final class RemovedKeyCheck {
     for (Edge edge : table.getChildEdges()) {
       if (edge.getDeleteBehavior().isBlocking()) {
         int indexId = edge.getReverseIndex().getIndex().id();
-        plan.requireNoEntries(
-            Keys.replaceHeader(key, Keys.getPartitionId(key), indexId), List.of());
+        plan.requireNoEntries(Keys.replaceRelation(key, indexId), List.of());
       }
     }
   }

@@ -9,7 +9,6 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.RowLock;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +24,7 @@ final class CascadeWrites {
   private final List<Write> writes;
 
   /** The rows and the entries of this partition that the mutation removes. Never iterated. */
-  private final Set<byte[]> removedKeys = Collections.newSetFromMap(KeyMap.createLookupMap());
+  private final Set<byte[]> removedKeys = KeyMap.createLookupSet();
 
   private final Map<byte[], List<Write>> setNullWritesByRowKey = KeyMap.createMap();
   private final List<RowLock> addedLocks = new ArrayList<>(0);
