@@ -71,6 +71,7 @@ public final class PartitionHost implements StateMachine.Factory {
   private final LoopContext context;
   private final FollowedTerms followedTerms;
   private final long startTimestamp;
+  private final FollowerBacklog followerBacklog = new FollowerBacklog();
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
 
   /** Must be called on {@code loop}. */
@@ -145,6 +146,10 @@ public final class PartitionHost implements StateMachine.Factory {
 
   FollowedTerms getFollowedTerms() {
     return followedTerms;
+  }
+
+  FollowerBacklog getFollowerBacklog() {
+    return followerBacklog;
   }
 
   long getStartTimestamp() {
@@ -222,6 +227,7 @@ public final class PartitionHost implements StateMachine.Factory {
     context.stepScheduler().handleTick();
     context.staleEntryCollector().handleTick(listStaleEntryQueues());
     visitLeaders(PartitionLeader::handleTick);
+    followerBacklog.applyAll();
     loop.schedule(TICK_MILLIS, this::handleTick);
   }
 

@@ -9,10 +9,15 @@ import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
 import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a partition: its state, and its request handlers while it leads. */
 final class PartitionReplica implements StateMachine {
+  private static final int MAX_DEFERRED_COMMAND_BYTES = 1 << 10;
+
+  private final List<byte[]> deferredCommands = new ArrayList<>(0);
   private final PartitionHost host;
   private final Replica replica;
   private final PartitionState state;
@@ -33,6 +38,7 @@ final class PartitionReplica implements StateMachine {
   }
 
   PartitionState getState() {
+    applyDeferredCommands();
     return state;
   }
 
@@ -41,6 +47,7 @@ final class PartitionReplica implements StateMachine {
   }
 
   Promise<PartitionResponse> getChecksum(long checksumId) {
+    applyDeferredCommands();
     return checksum != null && checksum.id() == checksumId
         ? checksum.value().map(PartitionResponse.Checksum::new)
         : Promise.of(new PartitionResponse.SnapshotUnavailable());
@@ -50,9 +57,26 @@ final class PartitionReplica implements StateMachine {
   public void apply(long index, byte[] command) {
     if (leader != null) {
       leader.applyProposal(index, this::applyEffect);
-    } else {
+      return;
+    }
+    deferredCommands.add(command);
+    // The outcome of a large transaction is a small command that takes long to apply.
+    if (command.length > MAX_DEFERRED_COMMAND_BYTES || preparedBudget.hasLargeTransaction()) {
+      applyDeferredCommands();
+      return;
+    }
+    if (deferredCommands.size() == 1) {
+      host.getFollowerBacklog().addReplica(this);
+    }
+    host.getFollowerBacklog().addCommandBytes(command.length);
+  }
+
+  /** Must precede every use of the state or the storage of a follower. */
+  void applyDeferredCommands() {
+    for (byte[] command : deferredCommands) {
       PartitionFormat.decodeEffects(command, this::applyEffect);
     }
+    deferredCommands.clear();
   }
 
   private void applyEffect(Effect effect) {
@@ -67,12 +91,12 @@ final class PartitionReplica implements StateMachine {
 
   @Override
   public byte[] serializeState() {
-    return state.serialize();
+    return getState().serialize();
   }
 
   @Override
   public void onLeadershipGained() {
-    leader = new PartitionLeader(host.getContext(), replica, state);
+    leader = new PartitionLeader(host.getContext(), replica, getState());
   }
 
   @Override
@@ -92,6 +116,7 @@ final class PartitionReplica implements StateMachine {
 
   @Override
   public void close() {
+    deferredCommands.clear();
     onLeadershipLost();
     preparedBudget.removeReplica(state);
     host.removeReplica(replica.getGroupId(), this);

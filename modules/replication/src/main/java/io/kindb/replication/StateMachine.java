@@ -17,7 +17,10 @@ public interface StateMachine {
     StateMachine createStateMachine(Replica replica, byte @Nullable [] state);
   }
 
-  /** Applies a committed command. Indexes increase, but skip Raft's own entries. */
+  /**
+   * Applies a committed command. Indexes increase, but skip Raft's own entries. Its storage writes
+   * may be deferred until the next {@link #serializeState}.
+   */
   void apply(long index, byte[] command);
 
   /** Returns the in-memory state as of the last applied command, for a checkpoint or snapshot. */

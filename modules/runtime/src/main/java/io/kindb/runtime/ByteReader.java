@@ -83,6 +83,11 @@ public final class ByteReader {
     return new String(buffer, skip(length), length, StandardCharsets.UTF_8);
   }
 
+  /** Returns the array that the positions of {@link #skip} refer to. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
   public int getRemaining() {
     return limit - position;
   }

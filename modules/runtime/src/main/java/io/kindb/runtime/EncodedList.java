@@ -12,7 +12,7 @@ import java.util.RandomAccess;
  * access. The garbage collector copies two arrays instead of several objects for each element.
  */
 public final class EncodedList<T> extends AbstractList<T> implements RandomAccess {
-  private static final int INITIAL_ELEMENT_COUNT = 16;
+  private static final int INITIAL_ELEMENT_COUNT = 4;
   private static final int INITIAL_BYTES_PER_ELEMENT = 40;
 
   private final Codec<T> codec;

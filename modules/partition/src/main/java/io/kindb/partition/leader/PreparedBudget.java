@@ -64,6 +64,10 @@ public final class PreparedBudget {
     state.getPrepared().forEach(prepare -> recordEffect(state, prepare));
   }
 
+  public boolean hasLargeTransaction() {
+    return usedBytes > 0;
+  }
+
   public void removeReplica(PartitionState state) {
     bytesByShare.keySet().stream()
         .filter(key -> key.replicaState.equals(state))

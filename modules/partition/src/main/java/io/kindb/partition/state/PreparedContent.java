@@ -20,6 +20,13 @@ import org.jspecify.annotations.Nullable;
 public final class PreparedContent {
   private record Decoded(Mutation mutation, List<RowLock> locks) {}
 
+  /** A part of an array, such as a log entry, that is shared instead of copied. */
+  private record Encoded(byte[] buffer, int offset, int length) {
+    ByteReader createReader() {
+      return new ByteReader(buffer, offset, length);
+    }
+  }
+
   private static final Codec<Mutation> MUTATION_CODEC = RecordCodec.create(Mutation.class);
   private static final Codec<Decoded> DECODED_CODEC = RecordCodec.create(Decoded.class);
 
@@ -37,7 +44,8 @@ public final class PreparedContent {
           if (content.decoded != null) {
             DECODED_CODEC.write(writer, content.decoded);
           } else {
-            writer.writeRaw(requireNonNull(content.encoded));
+            Encoded encoded = requireNonNull(content.encoded);
+            writer.writeRaw(encoded.buffer, encoded.offset, encoded.length);
           }
           Bytes.setInt(
               writer.getBuffer(), lengthOffset, writer.getSize() - lengthOffset - Integer.BYTES);
@@ -45,18 +53,24 @@ public final class PreparedContent {
 
         @Override
         public PreparedContent read(ByteReader reader) {
+          int keyCount = reader.readVarInt();
+          int dataBytes = reader.readVarInt();
+          int length = reader.readInt();
           return new PreparedContent(
-              reader.readVarInt(), reader.readVarInt(), null, reader.readRaw(reader.readInt()));
+              keyCount,
+              dataBytes,
+              null,
+              new Encoded(reader.getBuffer(), reader.skip(length), length));
         }
       };
 
   private final int keyCount;
   private final int dataBytes;
   private final @Nullable Decoded decoded;
-  private final byte @Nullable [] encoded;
+  private final @Nullable Encoded encoded;
 
   private PreparedContent(
-      int keyCount, int dataBytes, @Nullable Decoded decoded, byte @Nullable [] encoded) {
+      int keyCount, int dataBytes, @Nullable Decoded decoded, @Nullable Encoded encoded) {
     this.keyCount = keyCount;
     this.dataBytes = dataBytes;
     this.decoded = decoded;
@@ -80,7 +94,8 @@ public final class PreparedContent {
   public PreparedContent toEncoded() {
     var writer = new ByteWriter(estimateEncodedBytes());
     DECODED_CODEC.write(writer, requireNonNull(decoded));
-    return new PreparedContent(keyCount, dataBytes, null, writer.toByteArray());
+    return new PreparedContent(
+        keyCount, dataBytes, null, new Encoded(writer.getBuffer(), 0, writer.getSize()));
   }
 
   /** Returns the number of locks and writes. */
@@ -95,11 +110,14 @@ public final class PreparedContent {
 
   /** If the content is encoded, each call decodes the mutation again. */
   public Mutation readMutation() {
-    return decoded != null ? decoded.mutation : MUTATION_CODEC.decode(requireNonNull(encoded));
+    return decoded != null
+        ? decoded.mutation
+        : MUTATION_CODEC.read(requireNonNull(encoded).createReader());
   }
 
   public List<RowLock> readLocks() {
-    return (decoded != null ? decoded : DECODED_CODEC.decode(requireNonNull(encoded))).locks;
+    return (decoded != null ? decoded : DECODED_CODEC.read(requireNonNull(encoded).createReader()))
+        .locks;
   }
 
   int estimateEncodedBytes() {

@@ -37,6 +37,7 @@ final class SegmentFiles implements AutoCloseable {
   private static final String DIRECTORY = "wal";
   private static final int READ_AHEAD_BYTES = 512;
   private static final int WRITE_BUFFER_BYTES = 128 << 10;
+  private static final byte[] PADDING = new byte[256 << 10];
 
   private final Disk disk;
   private final int segmentSizeBytes;
@@ -47,6 +48,9 @@ final class SegmentFiles implements AutoCloseable {
 
   /** Joins the parts of a frame into few writes. */
   private final ByteBuffer writeBuffer = ByteBuffer.allocate(WRITE_BUFFER_BYTES);
+
+  /** A lower bound on the size of the newest segment's file. */
+  private long knownFileSizeBytes;
 
   SegmentFiles(Disk disk, ReplicationOptions options) {
     this.disk = disk;
@@ -96,7 +100,7 @@ final class SegmentFiles implements AutoCloseable {
         part.position(part.position() + length);
       }
     }
-    drainWriteBuffer(file, offset);
+    padFile(file, offset + drainWriteBuffer(file, offset));
     file.sync();
   }
 
@@ -139,6 +143,22 @@ final class SegmentFiles implements AutoCloseable {
     spareSegments.forEach(segment -> segment.file.close());
   }
 
+  /**
+   * Extends the file ahead of the frames. A sync also has to write the file system's metadata if
+   * the file has grown, or if its size was queried.
+   */
+  private void padFile(Disk.DiskFile file, long frameEndOffset) {
+    if (frameEndOffset < knownFileSizeBytes || frameEndOffset >= segmentSizeBytes) {
+      return;
+    }
+    knownFileSizeBytes = file.getSizeBytes();
+    if (frameEndOffset == knownFileSizeBytes) {
+      int length = (int) Math.min(PADDING.length, segmentSizeBytes - frameEndOffset);
+      file.write(frameEndOffset, PADDING, 0, length);
+      knownFileSizeBytes += length;
+    }
+  }
+
   /** Returns the number of bytes written. */
   private int drainWriteBuffer(Disk.DiskFile file, long offset) {
     int length = writeBuffer.position();
@@ -151,6 +171,7 @@ final class SegmentFiles implements AutoCloseable {
     Map.Entry<Long, Segment> last = liveSegments.lastEntry();
     if (last == null
         || (position > last.getKey() && position + length > last.getKey() + segmentSizeBytes)) {
+      knownFileSizeBytes = 0;
       liveSegments.put(position, spareSegments.isEmpty() ? createFile() : spareSegments.remove());
     }
     return liveSegments.lastEntry();

@@ -47,6 +47,27 @@ final class WriteAheadLogTest {
   }
 
   @Test
+  void recoversOneFrameOfCopiedAndAttachedPayloads() {
+    restart(disk, 0);
+    List<String> texts = List.of("a", "b".repeat(5_000), "c".repeat(300_000), "d");
+    texts.forEach(text -> append(writer, text));
+    simulation.runUntil(() -> wal.getDurablePosition() > 0);
+
+    restart(disk, 0);
+
+    assertThat(recoveredTexts).isEqualTo(texts);
+  }
+
+  @Test
+  void extendsFileAheadOfItsFrames() {
+    restart(disk, 0);
+
+    appendDurably("a");
+
+    assertThat(disk.openFile("wal/000000.wal").getSizeBytes()).isEqualTo(SEGMENT_BYTES);
+  }
+
+  @Test
   void recordsOfTwoLoopsShareOneFrame() {
     restart(disk, 0);
     long firstPosition = append(writer, "a");
@@ -189,7 +210,7 @@ final class WriteAheadLogTest {
               if (methodName.equals("sync")) {
                 throw new UncheckedIOException(new IOException("No space left on device"));
               }
-              return null;
+              return methodName.equals("getSizeBytes") ? 0L : null;
             });
     return createProxy(Disk.class, methodName -> methodName.equals("openFile") ? file : List.of());
   }
