@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class QueryProcessor {
   private static final Logger LOG = LoggerFactory.getLogger(QueryProcessor.class);
-  private static final Promise<Unit> DONE = Promise.done();
 
   private static final int MAX_GROUP_SIZE = 256;
 
@@ -58,7 +57,7 @@ final class QueryProcessor {
       skipsUntilSync = false;
     }
     try {
-      return skipsUntilSync ? DONE : dispatchMessage(message, syncFollows);
+      return skipsUntilSync ? Promise.done() : dispatchMessage(message, syncFollows);
     } catch (RuntimeException failure) {
       return Promise.failed(failure);
     }
@@ -119,19 +118,21 @@ final class QueryProcessor {
             session.describePortal(portalName).resultFormats(), session.getTimeZone());
         yield session
             .execute(portalName, rowLimit, syncFollows)
-            .then(isSuspended -> isSuspended ? acknowledge(EmptyMessage.PORTAL_SUSPENDED) : DONE);
+            .then(
+                isSuspended ->
+                    isSuspended ? acknowledge(EmptyMessage.PORTAL_SUSPENDED) : Promise.done());
       }
       case FrontendMessage.Close close -> closeObject(close);
       case FrontendMessage.Sync _ -> session.sync();
       case FrontendMessage.Flush _ -> {
         needsFlush = true;
-        yield DONE;
+        yield Promise.done();
       }
       // The remainder of a COPY that has already failed.
       case FrontendMessage.CopyData _, FrontendMessage.CopyDone _, FrontendMessage.CopyFail _ ->
-          DONE;
+          Promise.done();
       case FrontendMessage.Rejected rejected ->
-          rejected.type() == 'd' ? DONE : Promise.failed(rejected.error());
+          rejected.type() == 'd' ? Promise.done() : Promise.failed(rejected.error());
       case FrontendMessage.HandshakeMessage _,
           FrontendMessage.Terminate _,
           FrontendMessage.FramingError _ ->
@@ -166,7 +167,7 @@ final class QueryProcessor {
       }
     }
     if (parameterRows.size() < 2) {
-      return DONE;
+      return Promise.done();
     }
     announcedBindCount = parameterRows.size() - 1;
     return session.executeAhead(first.statementName(), parameterRows);
@@ -204,7 +205,7 @@ final class QueryProcessor {
       writer.writeParameterDescription(statement.parameterTypeOids());
       writer.writeRowDescription(statement.columns(), FormatCodes.ALL_TEXT);
     }
-    return DONE;
+    return Promise.done();
   }
 
   private Promise<Unit> closeObject(FrontendMessage.Close close) {
@@ -218,7 +219,7 @@ final class QueryProcessor {
 
   private Promise<Unit> acknowledge(EmptyMessage response) {
     writer.writeEmptyMessage(response);
-    return DONE;
+    return Promise.done();
   }
 
   private static boolean isSync(FrontendMessage message) {

@@ -1,11 +1,11 @@
 package io.kindb.pgwire;
 
 import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Bytes;
 import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +18,9 @@ final class RowEncoder {
   private final TypeCodec[] codecs;
   private final short[] formats;
   private final ZoneId zone;
-  private final ByteWriter binaryValue = new ByteWriter();
+
+  /** A row is assembled here, since each write to a pooled buffer has several checks. */
+  private final ByteWriter row = new ByteWriter(256);
 
   RowEncoder(List<ResultColumn> columns, short[] formats, ZoneId zone) {
     FormatCodes.checkCount(formats, columns.size());
@@ -30,27 +32,25 @@ final class RowEncoder {
 
   /** Writes a whole row, or nothing if a value cannot be encoded. */
   void writeRow(OutputBuffer output, @Nullable Object[] values) {
-    ByteBuf message = output.beginMessage('D').writeShort(codecs.length);
+    row.truncate(0);
+    row.writeShort(codecs.length);
     for (int index = 0; index < codecs.length; index++) {
-      writeValue(message, index, values[index]);
+      writeValue(index, values[index]);
     }
-    output.endMessage(message);
+    output.endMessage(output.beginMessage('D').writeBytes(row.getBuffer(), 0, row.getSize()));
   }
 
-  private void writeValue(ByteBuf message, int columnIndex, @Nullable Object value) {
+  private void writeValue(int columnIndex, @Nullable Object value) {
+    row.writeInt(NULL_LENGTH);
     if (value == null) {
-      message.writeInt(NULL_LENGTH);
-    } else if (FormatCodes.isBinary(formats, columnIndex)) {
-      binaryValue.truncate(0);
-      codecs[columnIndex].writeBinary(binaryValue, value);
-      message
-          .writeInt(binaryValue.getSize())
-          .writeBytes(binaryValue.getBuffer(), 0, binaryValue.getSize());
-    } else {
-      int lengthIndex = message.writerIndex();
-      int length =
-          ByteBufUtil.writeUtf8(message.writeInt(0), codecs[columnIndex].formatText(value, zone));
-      message.setInt(lengthIndex, length);
+      return;
     }
+    int valueOffset = row.getSize();
+    if (FormatCodes.isBinary(formats, columnIndex)) {
+      codecs[columnIndex].writeBinary(row, value);
+    } else {
+      row.writeRaw(codecs[columnIndex].formatText(value, zone).getBytes(StandardCharsets.UTF_8));
+    }
+    Bytes.setInt(row.getBuffer(), valueOffset - Integer.BYTES, row.getSize() - valueOffset);
   }
 }

@@ -22,6 +22,9 @@ public sealed class Promise<T> {
     void accept(@Nullable T value, @Nullable RuntimeException failure);
   }
 
+  /** A promise that is done never changes, so all loops share this one. */
+  private static final Promise<Unit> DONE = of(Unit.VALUE);
+
   private @Nullable T value;
   private @Nullable RuntimeException failure;
   private @Nullable Callback<T> firstCallback;
@@ -34,7 +37,7 @@ public sealed class Promise<T> {
   }
 
   public static Promise<Unit> done() {
-    return of(Unit.VALUE);
+    return DONE;
   }
 
   public static <T> Promise<T> failed(RuntimeException failure) {
@@ -86,23 +89,9 @@ public sealed class Promise<T> {
 
   /** Runs {@code iteration} until it yields false or fails, in constant stack depth. */
   public static Promise<Unit> repeatWhile(Supplier<Promise<Boolean>> iteration) {
-    var finished = new Promise<Unit>();
-    continueLoop(iteration, of(true), finished);
-    return finished;
-  }
-
-  private static void continueLoop(
-      Supplier<Promise<Boolean>> iteration, Promise<Boolean> previous, Promise<Unit> finished) {
-    Promise<Boolean> current = previous;
-    while (Boolean.TRUE.equals(current.value)) {
-      current = start(iteration);
-    }
-    Promise<Boolean> last = current;
-    if (last.isDone()) {
-      finished.settle(last.failure == null ? Unit.VALUE : null, last.failure);
-    } else {
-      last.onComplete((_, _) -> continueLoop(iteration, last, finished));
-    }
+    var repetition = new Repetition(iteration);
+    repetition.accept(true, null);
+    return repetition;
   }
 
   public boolean isDone() {
@@ -150,11 +139,19 @@ public sealed class Promise<T> {
     if (isDone()) {
       target.settle(value, failure);
     } else {
-      onComplete(target::settle);
+      onComplete(new Forwarding<>(target));
     }
   }
 
   public <R> Promise<R> map(Function<T, R> transformation) {
+    T input = value;
+    if (input != null) {
+      try {
+        return of(transformation.apply(input));
+      } catch (RuntimeException exception) {
+        return failed(exception);
+      }
+    }
     var derived = new Mapping<>(transformation);
     onComplete(derived);
     return derived;
@@ -214,11 +211,50 @@ public sealed class Promise<T> {
     List<Callback<T>> later = laterCallbacks;
     firstCallback = null;
     laterCallbacks = null;
-    if (first != null) {
+    // Testing for the common classes is much cheaper than an interface call with many targets.
+    if (first instanceof Mapping<T, ?> mapping) {
+      mapping.accept(result, cause);
+    } else if (first instanceof Continuation<T, ?> continuation) {
+      continuation.accept(result, cause);
+    } else if (first instanceof Forwarding<T>(Promise<T> target)) {
+      target.settle(result, cause);
+    } else if (first instanceof Repetition repetition) {
+      repetition.accept((Boolean) result, cause);
+    } else if (first != null) {
       first.accept(result, cause);
     }
     if (later != null) {
       later.forEach(callback -> callback.accept(result, cause));
+    }
+  }
+
+  private record Forwarding<T>(Promise<T> target) implements Callback<T> {
+    @Override
+    public void accept(@Nullable T result, @Nullable RuntimeException cause) {
+      target.settle(result, cause);
+    }
+  }
+
+  private static final class Repetition extends Promise<Unit> implements Callback<Boolean> {
+    private final Supplier<Promise<Boolean>> iteration;
+
+    Repetition(Supplier<Promise<Boolean>> iteration) {
+      this.iteration = iteration;
+    }
+
+    @Override
+    public void accept(@Nullable Boolean continues, @Nullable RuntimeException cause) {
+      if (cause != null) {
+        fail(cause);
+      } else if (!requireNonNull(continues)) {
+        complete(Unit.VALUE);
+      } else {
+        Promise<Boolean> current;
+        do {
+          current = start(iteration);
+        } while (Boolean.TRUE.equals(current.value));
+        current.onComplete(this);
+      }
     }
   }
 
