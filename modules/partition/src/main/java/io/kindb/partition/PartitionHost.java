@@ -193,9 +193,7 @@ public final class PartitionHost implements StateMachine.Factory {
         .map(
             answers ->
                 new MergedScan.Answer(
-                    answers.loopCount(),
-                    MergedScan.mergePages(
-                        answers.responses(), request.scan().descending(), request.limit())));
+                    answers.loopCount(), request.combinePages(answers.responses())));
   }
 
   private @Nullable PartitionLeader findLeader(int partitionId) {

@@ -17,7 +17,7 @@ public record Gateway(
     Committer committer) {
   public static Gateway create(
       EventLoop loop, NodeRuntime runtime, ClusterView cluster, FollowedTerms followedTerms) {
-    var router = new PartitionRouter(loop, cluster, followedTerms);
+    var router = new PartitionRouter(loop, runtime.getNetwork(), cluster, followedTerms);
     return new Gateway(
         loop,
         runtime.getClock(),

@@ -1,6 +1,7 @@
 package io.kindb.txn;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.FollowedTerms;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,7 @@ public final class PartitionRouter {
   private static final long PROBE_TIMEOUT_MILLIS = 200;
 
   private final EventLoop loop;
+  private final Network network;
   private final ClusterView cluster;
   private final FollowedTerms followedTerms;
   private final CongestionController congestionController;
@@ -55,7 +58,9 @@ public final class PartitionRouter {
   private boolean sweepScheduled;
   private long requestCount;
 
-  public PartitionRouter(EventLoop loop, ClusterView cluster, FollowedTerms followedTerms) {
+  public PartitionRouter(
+      EventLoop loop, Network network, ClusterView cluster, FollowedTerms followedTerms) {
+    this.network = network;
     this.followedTerms = followedTerms;
     this.loop = loop;
     this.cluster = cluster;
@@ -130,7 +135,7 @@ public final class PartitionRouter {
       requestCount++;
       return getBatcher(nodeId).addRead(partitionId, request);
     }
-    return sendOrRefuse(partitionId, request);
+    return startLongRead(nodeId, () -> sendOrRefuse(partitionId, request));
   }
 
   /**
@@ -154,11 +159,15 @@ public final class PartitionRouter {
   }
 
   /**
-   * Yields the first {@code limit} keys that {@code scan} has in all partitions, or fewer. Yields
-   * nothing if a partition cannot answer at once; the caller then asks each by itself.
+   * Yields the first {@code limit} keys that {@code scan} has in all partitions, or fewer; with a
+   * {@code projection}, the results of the nodes' loops. Yields nothing if a partition cannot
+   * answer at once; the caller then asks each by itself.
    */
   public Promise<Optional<PartitionResponse.Page>> sendMergedScan(
-      PartitionRequest.Scan scan, int limit, int partitionCount) {
+      PartitionRequest.Scan scan,
+      int limit,
+      @Nullable RowProjection projection,
+      int partitionCount) {
     var partitionsByNodeId = new Int2ObjectLinkedOpenHashMap<IntList>();
     for (int partitionId = 1; partitionId <= partitionCount; partitionId++) {
       int nodeId = findBatchNodeId(partitionId);
@@ -168,11 +177,17 @@ public final class PartitionRouter {
       partitionsByNodeId.computeIfAbsent(nodeId, _ -> new IntArrayList()).add(partitionId);
     }
     requestCount += partitionCount;
-    var pages = new ArrayList<Promise<Optional<PartitionResponse.Page>>>();
+    var pages = new ArrayList<Promise<List<Optional<PartitionResponse.Page>>>>();
     partitionsByNodeId.forEach(
         (nodeId, partitionIds) ->
-            pages.addAll(getBatcher(nodeId).sendMergedScans(scan, limit, partitionIds)));
+            pages.add(
+                startLongRead(
+                    nodeId,
+                    () ->
+                        getBatcher(nodeId)
+                            .sendMergedScans(scan, limit, projection, partitionIds))));
     return Promise.all(pages)
+        .map(nodePages -> nodePages.stream().flatMap(List::stream).toList())
         .map(
             answers ->
                 answers.contains(Optional.empty())
@@ -220,6 +235,16 @@ public final class PartitionRouter {
   /** Returns the node that last answered for the partition, or else its preferred leader. */
   public int getLeaderNodeId(int partitionId) {
     return getRoute(partitionId).getLeaderNodeId();
+  }
+
+  /** A read of the local node waits a turn, so that the other nodes' reads run at the same time. */
+  private <T> Promise<T> startLongRead(int nodeId, Supplier<Promise<T>> read) {
+    if (nodeId != network.getLocalNodeId()) {
+      return read.get();
+    }
+    var result = new Promise<T>();
+    loop.executeNextTurn(() -> read.get().forwardTo(result));
+    return result;
   }
 
   private PartitionRoute getRoute(int partitionId) {

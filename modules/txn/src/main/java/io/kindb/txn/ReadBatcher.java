@@ -1,6 +1,7 @@
 package io.kindb.txn;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowProjection;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -81,8 +82,11 @@ final class ReadBatcher {
   }
 
   /** Yields the merged page of each loop that leads some of {@code partitionIds}, or nothing. */
-  List<Promise<Optional<PartitionResponse.Page>>> sendMergedScans(
-      PartitionRequest.Scan scan, int limit, IntList partitionIds) {
+  Promise<List<Optional<PartitionResponse.Page>>> sendMergedScans(
+      PartitionRequest.Scan scan,
+      int limit,
+      @Nullable RowProjection projection,
+      IntList partitionIds) {
     var groups = new IntArrayList[loopCount];
     Arrays.setAll(groups, _ -> new IntArrayList());
     partitionIds.forEach(partitionId -> groups[partitionId % groups.length].add(partitionId));
@@ -91,7 +95,7 @@ final class ReadBatcher {
       if (!group.isEmpty()) {
         long[] terms = new long[group.size()];
         Arrays.setAll(terms, index -> followedTerms.getTerm(group.getInt(index)));
-        var request = new MergedScan(scan, limit, group.toIntArray(), terms);
+        var request = new MergedScan(scan, limit, projection, group.toIntArray(), terms);
         pages.add(
             loop.getMessenger()
                 .call(MergedScan.SERVICE, nodeId, group.getInt(0), request, CALL_TIMEOUT_MILLIS)
@@ -103,7 +107,7 @@ final class ReadBatcher {
                     }));
       }
     }
-    return pages;
+    return Promise.all(pages);
   }
 
   Promise<PartitionResponse> addRead(int partitionId, PartitionRequest.Read request) {

@@ -1,6 +1,7 @@
 package io.kindb.partition.protocol;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowProjection;
 import io.kindb.partition.protocol.PartitionResponse.Page;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
@@ -15,10 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param scan the request for each partition, apart from the partition id in its keys
  * @param limit the most keys in the answer
+ * @param projection if not null, the answer has at most one item, the result for all rows read
  * @param followedTerms for each partition, as in {@link ReadBatch.Item}
  */
 public record MergedScan(
-    PartitionRequest.Scan scan, int limit, int[] partitionIds, long[] followedTerms) {
+    PartitionRequest.Scan scan,
+    int limit,
+    @Nullable RowProjection projection,
+    int[] partitionIds,
+    long[] followedTerms) {
   /** The service that carries merged scans. Its shard is the id of one of the partitions. */
   public static final Service<MergedScan, Answer> SERVICE =
       new Service<>(22, RecordCodec.create(MergedScan.class), RecordCodec.create(Answer.class));
@@ -36,6 +42,25 @@ public record MergedScan(
           new ReadBatch.Item(partitionId, followedTerms[index], scan.withPartition(partitionId)));
     }
     return new ReadBatch(items, List.of());
+  }
+
+  /** Returns the page of the answer, given the {@code responses} to {@link #createBatch}. */
+  public @Nullable Page combinePages(List<@Nullable PartitionResponse> responses) {
+    if (projection == null) {
+      return mergePages(responses, scan.descending(), limit);
+    }
+    var keys = new ArrayList<byte[]>();
+    var values = new ArrayList<byte @Nullable []>();
+    boolean hasMore = false;
+    for (PartitionResponse response : responses) {
+      if (!(response instanceof Page page)) {
+        return null;
+      }
+      keys.addAll(page.keys());
+      values.addAll(page.values());
+      hasMore |= page.hasMore();
+    }
+    return new Page(0, 0, keys, values, hasMore).projectRows(projection);
   }
 
   /**

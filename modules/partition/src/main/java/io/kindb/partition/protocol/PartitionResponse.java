@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.catalog.RowProjection;
 import io.kindb.runtime.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +58,16 @@ public sealed interface PartitionResponse {
       List<byte[]> keys,
       List<byte @Nullable []> values,
       boolean hasMore)
-      implements PartitionResponse {}
+      implements PartitionResponse {
+    /** Returns a page of at most one item: the last key, with the result for all the rows. */
+    public Page projectRows(RowProjection projection) {
+      if (keys.isEmpty()) {
+        return this;
+      }
+      List<byte @Nullable []> result = List.of(projection.encodeRows(values));
+      return new Page(timestamp, observedClock, List.of(keys.getLast()), result, hasMore);
+    }
+  }
 
   @Tag(9)
   record Pinned(int nodeId) implements PartitionResponse {}

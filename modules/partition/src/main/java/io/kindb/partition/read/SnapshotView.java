@@ -115,7 +115,8 @@ public final class SnapshotView {
     return switch (request) {
       case PartitionRequest.GetRows get -> getRows(get.keys(), hasTombstone);
       case PartitionRequest.ScanRows scan -> scanRows(scan);
-      case PartitionRequest.ProjectRows scan -> projectRows(scan);
+      case PartitionRequest.ProjectRows scan ->
+          scanRows(scan.scan()).projectRows(scan.projection());
       case PartitionRequest.ScanEntries scan -> scanEntries(scan);
     };
   }
@@ -139,16 +140,6 @@ public final class SnapshotView {
         scanRange(request.startKey(), request.endKey(), request.descending(), request.limit());
     return new PartitionResponse.Page(
         timestamp, observedClock, batch.keys, batch.values, batch.hasMore);
-  }
-
-  private PartitionResponse.Page projectRows(PartitionRequest.ProjectRows request) {
-    PartitionResponse.Page page = scanRows(request.scan());
-    if (page.keys().isEmpty()) {
-      return page;
-    }
-    List<byte @Nullable []> result = List.of(request.projection().encodeRows(page.values()));
-    return new PartitionResponse.Page(
-        timestamp, observedClock, List.of(page.keys().getLast()), result, page.hasMore());
   }
 
   private PartitionResponse.Page scanEntries(PartitionRequest.ScanEntries request) {

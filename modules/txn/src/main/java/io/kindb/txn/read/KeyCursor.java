@@ -6,7 +6,7 @@ import java.util.List;
 
 /** A scan in progress. Its memory does not depend on the size of the range. */
 public sealed interface KeyCursor
-    permits PartitionCursor, FirstKeysCursor, MergingCursor, ParallelCursor {
+    permits PartitionCursor, FirstKeysCursor, MergingCursor, UnorderedCursor, ParallelCursor {
   /** The most keys that one request reads. */
   int MAX_PAGE_SIZE = 1_024;
 
@@ -21,9 +21,6 @@ public sealed interface KeyCursor
     if (range.getPartitionId() != KeyCodec.ANY_PARTITION) {
       return new PartitionCursor(reader, range);
     }
-    return ordered
-        ? new FirstKeysCursor(reader, range)
-        : new ParallelCursor(
-            reader, PartitionCursor.openAll(reader, range), range.projection() != null);
+    return ordered ? new FirstKeysCursor(reader, range) : new UnorderedCursor(reader, range);
   }
 }

@@ -220,8 +220,9 @@ public final class KeyReader {
   }
 
   /**
-   * Reads up to {@code limit} first keys of a range that spans all partitions. Yields nothing if
-   * that needs a wait, a restart or a certain snapshot.
+   * Reads up to {@code limit} first keys of a range that spans all partitions. With a projection,
+   * the page is valid only if it ends the range. Yields nothing if that needs a wait, a restart or
+   * a certain snapshot.
    */
   Promise<Optional<PartitionResponse.Page>> readFirstKeys(KeyRange range, int limit) {
     if (scannedPartitionIds != null
@@ -238,6 +239,7 @@ public final class KeyReader {
         .sendMergedScan(
             range.createScan(tag, snapshot.getUnobservedReadTime(), pageSize),
             limit,
+            range.projection(),
             partitionCount)
         .map(
             page -> {

@@ -16,7 +16,7 @@ final class ParallelCursor implements KeyCursor {
   /** Projected rows are small, and are decoded one page at a time. */
   private static final int MAX_PROJECTED_KEYS_PER_ROUND = 65_536;
 
-  private static final int SMALL_RANGE_KEY_COUNT = 8_192;
+  static final int SMALL_RANGE_KEY_COUNT = 8_192;
   private static final int MIN_PAGE_SIZE = 8;
 
   private final KeyReader reader;
