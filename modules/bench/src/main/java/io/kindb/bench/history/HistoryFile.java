@@ -20,7 +20,7 @@ import java.util.zip.GZIPOutputStream;
 
 /** A gzip file with a header line and then one JSON entry per line. Thread-safe. */
 public final class HistoryFile implements AutoCloseable {
-  private static final String HEADER = "{\"format\":\"kindb-history\",\"version\":1}";
+  private static final String HEADER = "{\"format\":\"kindb-history\",\"version\":2}";
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   private final Writer writer;

@@ -83,7 +83,7 @@ final class FamilyChecker {
     for (Exchange exchange : exchanges) {
       Response response = exchange.response();
       if (response.wasRefused()
-          || (response.hasUnknownOutcome() && exchange.request() instanceof FamilyRequest.Read)) {
+          || (response.hasUnknownOutcome() && FamilyRequest.isReadOnly(exchange.request()))) {
         continue;
       }
       var invocation = new Invocation(invocationCount++, exchange, findLinkActions(exchange));

@@ -73,7 +73,8 @@ public final class HistoryChecker {
     }
     familyCheckers
         .computeIfAbsent(
-            round.family(), family -> new FamilyChecker(family, getTimeline(Rule.ACTION)))
+            round.family(),
+            family -> new FamilyChecker(family, getTimeline(Rule.getActionRule(family.layout()))))
         .checkRound(round.exchanges(), micros -> recordCascade(round.family(), micros))
         .ifPresent(violation -> recordViolation(violation.guarantee(), violation.description()));
   }

@@ -32,7 +32,7 @@ public record HistoryReport(
 
   public String formatText() {
     var text = new StringBuilder("Responses by SQLSTATE%n".formatted());
-    responseCounts.forEach((type, counts) -> text.append("  %-14s %s%n".formatted(type, counts)));
+    responseCounts.forEach((type, counts) -> text.append("  %-20s %s%n".formatted(type, counts)));
     text.append("From a delete's acknowledgement to a read without orphans%n".formatted())
         .append(LatencySummary.HEADER)
         .append(narrowCascades.formatLine("narrow families"))

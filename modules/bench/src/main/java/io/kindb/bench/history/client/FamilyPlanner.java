@@ -3,35 +3,45 @@ package io.kindb.bench.history.client;
 import io.kindb.bench.history.model.DeleteAction;
 import io.kindb.bench.history.model.Family;
 import io.kindb.bench.history.model.FamilyRequest;
+import io.kindb.bench.history.model.FamilyRequest.Block;
+import io.kindb.bench.history.model.FamilyRequest.ChangeKey;
 import io.kindb.bench.history.model.FamilyRequest.Delete;
 import io.kindb.bench.history.model.FamilyRequest.Insert;
+import io.kindb.bench.history.model.FamilyRequest.ListTasks;
 import io.kindb.bench.history.model.FamilyRequest.Read;
 import io.kindb.bench.history.model.FamilyRequest.Reparent;
 import io.kindb.bench.history.model.FamilyRequest.Transfer;
+import io.kindb.bench.history.model.KeyLayout;
 import io.kindb.bench.history.model.RowGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Chooses the requests of one family. Each group is inserted by at most one request. */
+/** Chooses the requests of one family. */
 final class FamilyPlanner {
   /**
-   * @param setup inserts that run in order
+   * @param setup requests that run in order
    * @param racingRequests requests that start together with {@code delete}
    * @param lateRequests requests that start when {@code delete} has returned
+   * @param reinserts inserts of the deleted key and of descendants, in order, beside {@code
+   *     lateRequests}
    */
   record Plan(
-      List<Insert> setup,
-      Delete delete,
+      List<FamilyRequest> setup,
+      FamilyRequest delete,
       List<FamilyRequest> racingRequests,
-      List<FamilyRequest> lateRequests) {}
+      List<FamilyRequest> lateRequests,
+      List<Insert> reinserts) {}
 
   private static final int RACING_REQUEST_COUNT = 5;
   private static final int LATE_REQUEST_COUNT = 2;
+  private static final List<RowGroup> CASCADE_PATH =
+      List.of(RowGroup.WORKSPACE, RowGroup.PROJECT_0, RowGroup.TASK_0, RowGroup.COMMENT_0);
 
   private final RandomGenerator random;
   private final boolean isWide;
+  private final KeyLayout layout;
   private final List<RowGroup> insertedChildren = new ArrayList<>();
   private final List<RowGroup> remainingChildren = new ArrayList<>();
 
@@ -41,13 +51,14 @@ final class FamilyPlanner {
   FamilyPlanner(Family family, RandomGenerator random) {
     this.random = random;
     isWide = family.width() > 1;
+    layout = family.layout();
   }
 
   Plan createPlan() {
-    var setup = new ArrayList<Insert>();
+    var setup = new ArrayList<FamilyRequest>();
     for (RowGroup group : listGroups()) {
-      if (group.getParents().isEmpty()) {
-        setup.add(new Insert(group, null));
+      if (!group.isBelowProject()) {
+        setup.add(createInsertUnderFirstParent(group));
       } else if (random.nextDouble() < getSetupProbability(group)) {
         insertedChildren.add(group);
         setup.add(new Insert(group, chooseParent(group, 0.75)));
@@ -55,9 +66,21 @@ final class FamilyPlanner {
         remainingChildren.add(group);
       }
     }
-    var delete = new Delete(isWide || random.nextInt(4) > 0 ? RowGroup.PROJECT_0 : RowGroup.TASK_0);
+    // A server that caches this list has to update it during the race.
+    setup.add(new ListTasks(RowGroup.PROJECT_0));
+    List<RowGroup> deletedPath = CASCADE_PATH.subList(chooseDepth(), CASCADE_PATH.size());
     return new Plan(
-        setup, delete, chooseRequests(RACING_REQUEST_COUNT), chooseRequests(LATE_REQUEST_COUNT));
+        setup,
+        chooseCommitMode(new Delete(deletedPath.getFirst())),
+        chooseRequests(RACING_REQUEST_COUNT),
+        chooseRequests(LATE_REQUEST_COUNT),
+        random.nextInt(4) == 0
+            ? deletedPath.stream().map(FamilyPlanner::createInsertUnderFirstParent).toList()
+            : List.of());
+  }
+
+  private static Insert createInsertUnderFirstParent(RowGroup group) {
+    return new Insert(group, group.getParents().isEmpty() ? null : group.getParents().getFirst());
   }
 
   /** A wide family has no group that can restrict its delete. */
@@ -67,7 +90,7 @@ final class FamilyPlanner {
             group ->
                 !isWide
                     || group.getTable().getAction(DeleteAction.RESTRICT) != DeleteAction.RESTRICT
-                    || group.getParents().isEmpty())
+                    || !group.isBelowProject())
         .toList();
   }
 
@@ -88,19 +111,42 @@ final class FamilyPlanner {
     if (percentile < 35 && !remainingChildren.isEmpty()) {
       RowGroup group = remainingChildren.remove(random.nextInt(remainingChildren.size()));
       insertedChildren.add(group);
-      return new Insert(group, chooseParent(group, 0.8));
+      return chooseCommitMode(new Insert(group, chooseParent(group, 0.8)));
     }
     if (percentile < 60) {
-      return new Reparent(child, chooseParent(child, 0.4));
+      return chooseCommitMode(new Reparent(child, chooseParent(child, 0.4)));
     }
     if (percentile < 70 && !isWide) {
-      return new Delete(random.nextInt(3) == 0 ? RowGroup.PROJECT_1 : child);
+      return chooseCommitMode(new Delete(random.nextInt(3) == 0 ? RowGroup.PROJECT_1 : child));
     }
-    if (percentile < 90) {
-      transferAmount *= 2;
-      return new Transfer(transferAmount);
+    if (percentile < 78 && layout == KeyLayout.UNIQUE) {
+      return chooseCommitMode(new ChangeKey(CASCADE_PATH.get(chooseDepth())));
     }
-    return new Read(random.nextBoolean());
+    if (percentile < 84) {
+      return createTransfer();
+    }
+    return percentile < 92
+        ? new ListTasks(chooseParent(RowGroup.TASK_0, 0.7))
+        : new Read(random.nextBoolean());
+  }
+
+  /**
+   * Returns the index in {@link #CASCADE_PATH} of a group that has one row and can have children.
+   */
+  private int chooseDepth() {
+    return random.nextInt(isWide ? 2 : 3);
+  }
+
+  /** Returns {@code write} as an autocommit statement or in a transaction block. */
+  private FamilyRequest chooseCommitMode(FamilyRequest write) {
+    return random.nextInt(5) == 0
+        ? new Block(write, createTransfer(), random.nextBoolean())
+        : write;
+  }
+
+  private Transfer createTransfer() {
+    transferAmount *= 2;
+    return new Transfer(transferAmount);
   }
 
   private RowGroup chooseParent(RowGroup group, double firstProbability) {

@@ -33,11 +33,12 @@ final class FamilyRound {
 
   /** Inserts the family and, if every insert is acknowledged, races requests against a delete. */
   HistoryEntry.Round executePlan(FamilyPlanner.Plan plan) {
-    if (plan.setup().stream().allMatch(this::insertWithRetry)) {
+    if (plan.setup().stream().allMatch(this::executeWithRetry)) {
       try (var tasks = new TaskGroup()) {
         plan.racingRequests().forEach(request -> tasks.startTask(() -> executeAfterDelay(request)));
         executeAfterDelay(plan.delete());
         plan.lateRequests().forEach(request -> tasks.startTask(() -> executeRequest(request)));
+        tasks.startTask(() -> plan.reinserts().forEach(this::executeRequest));
         pollUntilNoOrphan();
       }
     }
@@ -50,13 +51,13 @@ final class FamilyRound {
     return new HistoryEntry.Round(family, List.copyOf(exchanges));
   }
 
-  private boolean insertWithRetry(FamilyRequest insert) {
-    Response response = executeRequest(insert);
+  private boolean executeWithRetry(FamilyRequest request) {
+    Response response = executeRequest(request);
     for (int attemptCount = 1;
         response.wasRefused() && attemptCount < MAX_SETUP_ATTEMPT_COUNT;
         attemptCount++) {
       LockSupport.parkNanos(MIN_POLL_DELAY_NANOS << attemptCount);
-      response = executeRequest(insert);
+      response = executeRequest(request);
     }
     return response.hasSucceeded();
   }

@@ -3,59 +3,99 @@ package io.kindb.bench.history.client;
 import io.kindb.bench.history.client.Client.Reply;
 import io.kindb.bench.history.model.Family;
 import io.kindb.bench.history.model.FamilyRequest;
+import io.kindb.bench.history.model.FamilyRequest.Block;
+import io.kindb.bench.history.model.FamilyRequest.ChangeKey;
 import io.kindb.bench.history.model.FamilyRequest.Delete;
 import io.kindb.bench.history.model.FamilyRequest.Insert;
+import io.kindb.bench.history.model.FamilyRequest.ListTasks;
 import io.kindb.bench.history.model.FamilyRequest.Read;
 import io.kindb.bench.history.model.FamilyRequest.Reparent;
 import io.kindb.bench.history.model.FamilyRequest.Transfer;
 import io.kindb.bench.history.model.HistoryTable;
+import io.kindb.bench.history.model.KeyLayout;
 import io.kindb.bench.history.model.Response;
 import io.kindb.bench.history.model.RowGroup;
 import io.kindb.bench.jdbc.Session;
+import java.nio.charset.StandardCharsets;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /** Executes the requests of {@code family} as SQL on {@code session}. */
 record FamilyStatements(Session session, Family family) {
+  private static final int INSERTED_COLUMN_COUNT = 4;
+
+  /** One of this many groups is inserted with COPY. */
+  private static final int COPY_INTERVAL = 7;
+
   Reply executeRequest(FamilyRequest request) throws SQLException {
     return switch (request) {
       case Insert(RowGroup group, RowGroup parent) -> new Reply(insertGroup(group, parent), null);
       case Reparent(RowGroup group, RowGroup parent) ->
           new Reply(reparentGroup(group, parent), null);
       case Delete(RowGroup group) -> new Reply(changeGroup("DELETE FROM %s", group), null);
+      case ChangeKey(RowGroup group) ->
+          new Reply(changeGroup("UPDATE %s SET unique_id = -id", group), null);
       case Transfer(long amount) ->
-          new Reply(
-              session.runTransaction(
-                  _ ->
-                      addBalance(RowGroup.ACCOUNT_0, -amount)
-                          + addBalance(RowGroup.ACCOUNT_1, amount)),
-              null);
+          new Reply(session.runTransaction(_ -> transferAmount(amount)), null);
+      case Block block -> session.runTransaction(_ -> executeBlock(block));
+      case ListTasks(RowGroup project) -> new Reply(countTasks(project), null);
       case Read(boolean usesReverseIndex) -> new Reply(0, readSnapshot(usesReverseIndex));
     };
   }
 
+  private Reply executeBlock(Block block) throws SQLException {
+    Reply reply = executeRequest(block.write());
+    if (reply.rowCount() > 0) {
+      transferAmount(block.transfer().amount());
+    }
+    if (block.readsFamily()) {
+      readSnapshot(true);
+    }
+    return reply;
+  }
+
   private int insertGroup(RowGroup group, @Nullable RowGroup parent) throws SQLException {
     int rowCount = family.getRowCount(group);
-    PreparedStatement statement =
-        session.prepareStatement(
-            "INSERT INTO %s (id, parent_id) VALUES %s"
-                .formatted(
-                    group.getTable().getSqlName(),
-                    String.join(",", Collections.nCopies(rowCount, "(?,?)"))));
+    var values = new ArrayList<@Nullable Long>();
     for (int index = 0; index < rowCount; index++) {
-      statement.setLong(2 * index + 1, family.getRowId(group, index));
-      statement.setObject(
-          2 * index + 2, parent == null ? null : family.getParentId(parent, index), Types.BIGINT);
+      long rowId = family.getRowId(group, index);
+      values.addAll(List.of(family.id(), rowId, rowId));
+      values.add(parent == null ? null : family.getParentId(parent, index));
     }
-    return statement.executeUpdate();
+    String target =
+        family.layout().getTableName(group.getTable()) + " (tenant_id, id, unique_id, parent_id)";
+    if ((family.id() + group.getIndex()) % COPY_INTERVAL == 0
+        && session.getConnection().getAutoCommit()) {
+      return copyRows(target, values);
+    }
+    String rows = String.join(",", Collections.nCopies(rowCount, "(?,?,?,?)"));
+    return bindStatement("INSERT INTO " + target + " VALUES " + rows, values).executeUpdate();
+  }
+
+  private int copyRows(String target, List<@Nullable Long> values) throws SQLException {
+    var text = new StringBuilder();
+    for (int index = 0; index < values.size(); index++) {
+      text.append(values.get(index)).append((index + 1) % INSERTED_COLUMN_COUNT == 0 ? '\n' : '\t');
+    }
+    byte[] input = text.toString().getBytes(StandardCharsets.UTF_8);
+    CopyIn copy =
+        session
+            .getConnection()
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY " + target + " FROM STDIN (NULL 'null')");
+    copy.writeToCopy(input, 0, input.length);
+    return (int) copy.endCopy();
   }
 
   private int reparentGroup(RowGroup group, RowGroup parent) throws SQLException {
@@ -66,43 +106,82 @@ record FamilyStatements(Session session, Family family) {
             "UPDATE %s SET parent_id = id + ?", group, parentId - family.getRowId(group, 0));
   }
 
-  private int addBalance(RowGroup account, long amount) throws SQLException {
-    return changeGroup("UPDATE %s SET balance = balance + ?", account, amount);
+  private int transferAmount(long amount) throws SQLException {
+    String sqlFormat = "UPDATE %s SET balance = balance + ?";
+    return changeGroup(sqlFormat, RowGroup.ACCOUNT_0, -amount)
+        + changeGroup(sqlFormat, RowGroup.ACCOUNT_1, amount);
   }
 
-  private int changeGroup(String sqlFormat, RowGroup group, long... parameters)
+  private int changeGroup(String sqlFormat, RowGroup group, Object... assignedValues)
       throws SQLException {
-    long[] rowIds = listRowIds(List.of(group));
-    String condition = rowIds.length == 1 ? " WHERE id = ?" : " WHERE id = ANY (?)";
-    PreparedStatement statement =
-        session.prepareStatement(sqlFormat.formatted(group.getTable().getSqlName()) + condition);
-    for (int index = 0; index < parameters.length; index++) {
-      statement.setLong(index + 1, parameters[index]);
+    var parameters = new ArrayList<>(List.of(assignedValues));
+    String sql =
+        sqlFormat.formatted(family.layout().getTableName(group.getTable()))
+            + formatCondition("id", List.of(group), parameters);
+    return bindStatement(sql, parameters).executeUpdate();
+  }
+
+  private int countTasks(RowGroup project) throws SQLException {
+    var parameters = new ArrayList<>();
+    String sql =
+        formatSelect(HistoryTable.TASKS)
+            + formatCondition("parent_id", List.of(project), parameters);
+    try (ResultSet result = bindStatement(sql, parameters).executeQuery()) {
+      int rowCount = 0;
+      while (result.next()) {
+        rowCount++;
+      }
+      return rowCount;
     }
-    statement.setObject(parameters.length + 1, rowIds.length == 1 ? (Object) rowIds[0] : rowIds);
-    return statement.executeUpdate();
   }
 
   private Response.Snapshot readSnapshot(boolean usesReverseIndex) throws SQLException {
     var queries = new ArrayList<String>();
-    var keys = new ArrayList<long[]>();
+    var parameters = new ArrayList<>();
     for (HistoryTable table : HistoryTable.values()) {
       boolean isByReference = usesReverseIndex && table == HistoryTable.TASKS;
       HistoryTable keyTable = isByReference ? HistoryTable.PROJECTS : table;
+      List<RowGroup> groups =
+          Stream.of(RowGroup.values()).filter(group -> group.getTable() == keyTable).toList();
       queries.add(
-          "SELECT id, parent_id, balance FROM %s WHERE %s = ANY (?)"
-              .formatted(table.getSqlName(), isByReference ? "parent_id" : "id"));
-      keys.add(
-          listRowIds(
-              Stream.of(RowGroup.values()).filter(group -> group.getTable() == keyTable).toList()));
+          formatSelect(table)
+              + formatCondition(isByReference ? "parent_id" : "id", groups, parameters));
     }
-    PreparedStatement statement = session.prepareStatement(String.join(" UNION ALL ", queries));
-    for (int index = 0; index < keys.size(); index++) {
-      statement.setObject(index + 1, keys.get(index));
-    }
-    try (ResultSet result = statement.executeQuery()) {
+    try (ResultSet result =
+        bindStatement(String.join(" UNION ALL ", queries), parameters).executeQuery()) {
       return new SnapshotReader(family).readRows(result);
     }
+  }
+
+  private String formatSelect(HistoryTable table) {
+    return "SELECT " + SnapshotReader.COLUMNS + " FROM " + family.layout().getTableName(table);
+  }
+
+  /** Returns a WHERE clause for the ids of {@code groups}, and appends to {@code parameters}. */
+  private String formatCondition(String column, List<RowGroup> groups, List<Object> parameters) {
+    boolean isColocated = family.layout() == KeyLayout.COLOCATED;
+    if (isColocated) {
+      parameters.add(family.id());
+    }
+    long[] rowIds = listRowIds(groups);
+    if (column.equals("parent_id") && family.layout() == KeyLayout.UNIQUE) {
+      // A ChangeKey may have negated the references.
+      rowIds = LongStream.of(rowIds).flatMap(rowId -> LongStream.of(rowId, -rowId)).toArray();
+    }
+    parameters.add(rowIds.length == 1 ? (Object) rowIds[0] : rowIds);
+    return " WHERE "
+        + (isColocated ? "tenant_id = ? AND " : "")
+        + column
+        + (rowIds.length == 1 ? " = ?" : " = ANY (?)");
+  }
+
+  private PreparedStatement bindStatement(String sql, List<? extends @Nullable Object> parameters)
+      throws SQLException {
+    PreparedStatement statement = session.prepareStatement(sql);
+    for (int index = 0; index < parameters.size(); index++) {
+      statement.setObject(index + 1, parameters.get(index));
+    }
+    return statement;
   }
 
   private long[] listRowIds(List<RowGroup> groups) {

@@ -2,6 +2,7 @@ package io.kindb.bench.history.client;
 
 import io.kindb.bench.history.model.DeleteAction;
 import io.kindb.bench.history.model.HistoryTable;
+import io.kindb.bench.history.model.KeyLayout;
 import io.kindb.bench.history.model.Rule;
 import io.kindb.bench.jdbc.Database;
 import io.kindb.bench.jdbc.Session;
@@ -16,15 +17,16 @@ final class HistorySchema {
   /** Replaces the tables with empty ones, at version 0 of every rule. */
   static void recreateTables(Database database) throws SQLException {
     try (var session = new Session(database, 0)) {
-      String tableNames =
-          Stream.of(HistoryTable.values())
-              .map(HistoryTable::getSqlName)
-              .collect(Collectors.joining(", "));
-      session.executeStatement("DROP TABLE IF EXISTS " + Rule.PROBE_TABLE + ", " + tableNames);
-      for (HistoryTable table : HistoryTable.values()) {
-        session.executeStatement(
-            "CREATE TABLE %s (id bigint PRIMARY KEY, parent_id bigint %s, balance bigint DEFAULT 0)"
-                .formatted(table.getSqlName(), formatReference(table)));
+      session.executeStatement("DROP TABLE IF EXISTS " + Rule.PROBE_TABLE);
+      for (KeyLayout layout : KeyLayout.values()) {
+        String tableNames =
+            Stream.of(HistoryTable.values())
+                .map(layout::getTableName)
+                .collect(Collectors.joining(", "));
+        session.executeStatement("DROP TABLE IF EXISTS " + tableNames);
+        for (HistoryTable table : HistoryTable.values()) {
+          session.executeStatement(formatCreateTable(layout, table));
+        }
       }
       session.executeStatement(
           "CREATE TABLE " + Rule.PROBE_TABLE + " (id bigint PRIMARY KEY, marker integer)");
@@ -34,14 +36,18 @@ final class HistorySchema {
     }
   }
 
-  private static String formatReference(HistoryTable table) {
-    HistoryTable parent = table.getParent();
-    if (parent == null || table == HistoryTable.LINKS) {
-      return "";
-    }
-    return "REFERENCES "
-        + parent.getSqlName()
-        + " "
-        + table.getAction(DeleteAction.getLinkAction(0)).formatSql();
+  /** A CASCADE reference is NOT NULL, which the range deletion of a subtree requires. */
+  private static String formatCreateTable(KeyLayout layout, HistoryTable table) {
+    boolean hasFixedReference = table.getParent() != null && table != HistoryTable.LINKS;
+    DeleteAction action = table.getAction(DeleteAction.SET_NULL);
+    return """
+        CREATE TABLE %s (
+          tenant_id bigint, id bigint, unique_id bigint, parent_id bigint %s, balance bigint DEFAULT 0, %s%s)
+        """
+        .formatted(
+            layout.getTableName(table),
+            action == DeleteAction.CASCADE ? "NOT NULL" : "",
+            layout.formatKeys(table),
+            hasFixedReference ? ", " + layout.formatForeignKey(table, action) : "");
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.bench.history.client;
 
 import io.kindb.bench.history.HistoryEntry;
 import io.kindb.bench.history.model.Family;
+import io.kindb.bench.history.model.KeyLayout;
 import io.kindb.bench.history.model.Rule;
 import io.kindb.bench.jdbc.Database;
 import java.sql.SQLException;
@@ -64,7 +65,9 @@ public final class HistoryWorkload {
   private void startFamilies(ClientPool clients, TaskGroup tasks, long endMicros) {
     long wideInterval = (long) WIDE_FAMILY_INTERVAL_SECONDS * settings.familyRate();
     for (long id = 0; getClockMicros() < endMicros; id++) {
-      var family = new Family(id, id % wideInterval == 0 ? settings.width() : 1);
+      KeyLayout layout =
+          KeyLayout.values()[ThreadLocalRandom.current().nextInt(KeyLayout.values().length)];
+      var family = new Family(id, id % wideInterval == 0 ? settings.width() : 1, layout);
       FamilyPlanner.Plan plan = new FamilyPlanner(family, ThreadLocalRandom.current()).createPlan();
       startRound(tasks, () -> new FamilyRound(clients, family).executePlan(plan));
       if (!idleFamilies.isEmpty()) {

@@ -14,7 +14,17 @@ import org.jspecify.annotations.Nullable;
  * Summarizes the result of a read. A row that no request can have written is recorded as SQLSTATE
  * XX001, which the checker rejects.
  */
-record SnapshotReader(Family family) {
+final class SnapshotReader {
+  static final String COLUMNS = "id, parent_id, balance, unique_id";
+
+  private final Family family;
+  private int originalKeyGroups;
+  private int changedKeyGroups;
+
+  SnapshotReader(Family family) {
+    this.family = family;
+  }
+
   Response.Snapshot readRows(ResultSet result) throws SQLException {
     var rows = new RowStates(0);
     var rowIds = new HashSet<Long>();
@@ -29,6 +39,7 @@ record SnapshotReader(Family family) {
       rows = rows.addStates(group, findReferenceState(rowId, result.getObject(2, Long.class)));
       rowCounts.merge(group, 1, Integer::sum);
       balances.put(group, result.getLong(3));
+      recordKey(group, result.getLong(4));
     }
     for (RowGroup group : RowGroup.values()) {
       if (rowCounts.getOrDefault(group, 0) < family.getRowCount(group)) {
@@ -37,8 +48,18 @@ record SnapshotReader(Family family) {
     }
     return new Response.Snapshot(
         rows,
+        originalKeyGroups,
+        changedKeyGroups,
         balances.getOrDefault(RowGroup.ACCOUNT_0, 0L),
         balances.getOrDefault(RowGroup.ACCOUNT_1, 0L));
+  }
+
+  private void recordKey(RowGroup group, long key) {
+    if (key < 0) {
+      changedKeyGroups |= group.getMask();
+    } else {
+      originalKeyGroups |= group.getMask();
+    }
   }
 
   private int findReferenceState(long rowId, @Nullable Long parentId) throws SQLException {
@@ -47,7 +68,8 @@ record SnapshotReader(Family family) {
     }
     RowGroup group = Family.getGroup(rowId);
     for (RowGroup parent : group.getParents()) {
-      if (family.getParentId(parent, Family.getRowIndex(rowId)) == parentId) {
+      if (family.getParentId(parent, Family.getRowIndex(rowId)) == Math.abs(parentId)) {
+        recordKey(parent, parentId);
         return RowStates.getReferenceState(group, parent);
       }
     }

@@ -8,7 +8,7 @@ public enum DeleteAction {
   SET_NULL,
   RESTRICT;
 
-  /** Returns the action of {@link HistoryTable#LINKS} at a version of {@link Rule#ACTION}. */
+  /** Returns the action of {@link HistoryTable#LINKS} at a version of its {@link Rule}. */
   public static DeleteAction getLinkAction(int version) {
     // The cycle contains each transition between two actions once.
     return List.of(CASCADE, SET_NULL, RESTRICT, CASCADE, RESTRICT, SET_NULL).get(version % 6);

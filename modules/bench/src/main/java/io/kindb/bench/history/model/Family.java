@@ -1,16 +1,16 @@
 package io.kindb.bench.history.model;
 
 /**
- * The rows of all {@link RowGroup}s with one id. No id is inserted again after it was deleted.
+ * The rows of all {@link RowGroup}s with one id.
  *
- * @param width the row count of each group that has a parent; a root group is one row
+ * @param width the row count of each group below a project; any other group is one row
  */
-public record Family(long id, int width) {
+public record Family(long id, int width, KeyLayout layout) {
   public static final int MAX_WIDTH = 10_000;
   private static final int GROUP_COUNT = RowGroup.values().length;
 
   public int getRowCount(RowGroup group) {
-    return group.getParents().isEmpty() ? 1 : width;
+    return group.isBelowProject() ? width : 1;
   }
 
   public long getRowId(RowGroup group, int rowIndex) {

@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(FamilyRequest.Insert.class),
   @JsonSubTypes.Type(FamilyRequest.Reparent.class),
   @JsonSubTypes.Type(FamilyRequest.Delete.class),
+  @JsonSubTypes.Type(FamilyRequest.ChangeKey.class),
   @JsonSubTypes.Type(FamilyRequest.Transfer.class),
+  @JsonSubTypes.Type(FamilyRequest.Block.class),
+  @JsonSubTypes.Type(FamilyRequest.ListTasks.class),
   @JsonSubTypes.Type(FamilyRequest.Read.class)
 })
 public sealed interface FamilyRequest {
@@ -20,11 +23,31 @@ public sealed interface FamilyRequest {
 
   record Delete(RowGroup group) implements FamilyRequest {}
 
+  /** Negates the UNIQUE key of a group of one row. Requests reference only the original key. */
+  record ChangeKey(RowGroup group) implements FamilyRequest {}
+
   /** A transaction that moves {@code amount} from the first account to the second. */
   record Transfer(long amount) implements FamilyRequest {}
+
+  /**
+   * A transaction that executes {@code write} and, if that changed a row, {@code transfer}. Its row
+   * count is that of {@code write}.
+   *
+   * @param readsFamily whether it ends with a read, which makes a delete's cascade part of the
+   *     transaction
+   */
+  record Block(FamilyRequest write, Transfer transfer, boolean readsFamily)
+      implements FamilyRequest {}
+
+  /** A query for the tasks of one project. Only its row count is recorded. */
+  record ListTasks(RowGroup project) implements FamilyRequest {}
 
   /**
    * One statement that reads the whole family; its tasks by reference if {@code usesReverseIndex}.
    */
   record Read(boolean usesReverseIndex) implements FamilyRequest {}
+
+  static boolean isReadOnly(FamilyRequest request) {
+    return request instanceof Read || request instanceof ListTasks;
+  }
 }

@@ -9,45 +9,54 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A delete takes effect at one instant. A descendant is then <em>doomed</em>: it may be read as
  * present or absent until one read finds it absent. It cannot be re-parented, and accepts only new
- * CASCADE children, which are doomed too. A reference that will be nulled is treated likewise.
+ * references that do not restrict, which the cascade reaches too. A reference that will be nulled
+ * is treated likewise. A key is inserted again only after its cascade has completed.
  *
  * @param deletedGroups one bit for each group that was deleted or doomed
+ * @param changedKeyGroups one bit for each group whose key has changed since its last insert
  * @param balance the sum of all transfers
  */
-public record FamilyState(RowStates rows, int deletedGroups, long balance) {
-  public static final FamilyState EMPTY = new FamilyState(RowStates.ALL_ABSENT, 0, 0);
+public record FamilyState(RowStates rows, int deletedGroups, int changedKeyGroups, long balance) {
+  public static final FamilyState EMPTY = new FamilyState(RowStates.ALL_ABSENT, 0, 0, 0);
 
-  Transition insertGroup(RowGroup group, @Nullable RowGroup parent) {
-    if (rows.includesPresent(group)) {
+  Transition insertGroup(RowGroup group, @Nullable RowGroup parent, DeleteAction linkAction) {
+    if (!rows.includesAbsent(group)) {
       return new Rejected(Guarantee.SAVED_WRITES);
     }
-    FamilyState inserted = replaceStates(group, RowStates.getReferenceState(group, parent));
-    if (parent == null || !rows.includesAbsent(parent)) {
-      return new Accepted(inserted);
-    }
-    if (group.getTable().isAlwaysRestricting()) {
-      return new Rejected(Guarantee.RESTRICT);
-    }
-    return rows.includesPresent(parent)
-        ? new Accepted(inserted.doomGroup(group))
-        : new Rejected(Guarantee.NO_NEW_CHILD);
+    return new FamilyState(
+            rows.completeCascade(group),
+            deletedGroups,
+            changedKeyGroups & ~group.getMask(),
+            balance)
+        .writeReference(group, parent, linkAction);
   }
 
-  Transition reparentGroup(RowGroup group, RowGroup parent) {
+  Transition reparentGroup(RowGroup group, RowGroup parent, DeleteAction linkAction) {
     if (!rows.includesPresent(group)) {
       return new Rejected(classifyUnexpectedRow(group));
     }
-    if (rows.includesReference(group, parent)) {
+    boolean setsNull = group.getTable().getAction(linkAction) == DeleteAction.SET_NULL;
+    if (rows.includesReference(group, parent) && !hasChangedKey(parent)) {
       return new Accepted(this);
     }
-    if (rows.includesAbsent(parent)) {
-      return new Rejected(
-          group.getTable().isAlwaysRestricting() ? Guarantee.RESTRICT : Guarantee.NO_NEW_CHILD);
+    if (rows.includesAbsent(parent) && !setsNull) {
+      return rejectReference(group);
     }
     if (rows.includesAbsent(group)) {
       return new Rejected(Guarantee.CASCADE_COMPLETES);
     }
-    return new Accepted(replaceStates(group, RowStates.getReferenceState(group, parent)));
+    return writeReference(group, parent, linkAction);
+  }
+
+  Transition changeKey(RowGroup group) {
+    return rows.includesPresent(group)
+        ? new Accepted(
+            new FamilyState(rows, deletedGroups, changedKeyGroups | group.getMask(), balance))
+        : new Rejected(classifyUnexpectedRow(group));
+  }
+
+  FamilyState addBalance(long amount) {
+    return new FamilyState(rows, deletedGroups, changedKeyGroups, balance + amount);
   }
 
   Transition deleteGroup(RowGroup group, DeleteAction linkAction) {
@@ -73,12 +82,23 @@ public record FamilyState(RowStates rows, int deletedGroups, long balance) {
         narrowed = narrowed.replaceStates(group, observed);
       }
     }
+    if ((snapshot.originalKeyGroups() & changedKeyGroups) != 0) {
+      return new Rejected(Guarantee.SAVED_WRITES);
+    }
+    if ((snapshot.changedKeyGroups() & ~changedKeyGroups) != 0) {
+      return new Rejected(Guarantee.REFUSAL_CHANGES_NOTHING);
+    }
     if (snapshot.firstBalance() != -snapshot.secondBalance()) {
       return new Rejected(Guarantee.ATOMICITY);
     }
     return snapshot.secondBalance() == balance
         ? new Accepted(narrowed)
         : new Rejected(Guarantee.SAVED_WRITES);
+  }
+
+  /** Returns whether a reference to the original key of {@code group} may find no row. */
+  boolean mayLackOriginalKey(RowGroup group) {
+    return rows.includesAbsent(group) || hasChangedKey(group);
   }
 
   /** Returns whether a RESTRICT reference leads to {@code group} or to a CASCADE descendant. */
@@ -95,12 +115,37 @@ public record FamilyState(RowStates rows, int deletedGroups, long balance) {
   }
 
   Guarantee classifyUnexpectedRow(RowGroup group) {
-    boolean wasDeleted = (deletedGroups & (1 << group.getIndex())) != 0;
+    boolean wasDeleted = (deletedGroups & group.getMask()) != 0;
     return wasDeleted ? Guarantee.NO_REAPPEARANCE : Guarantee.REFUSAL_CHANGES_NOTHING;
   }
 
   Guarantee classifyMissingRow() {
     return deletedGroups == 0 ? Guarantee.SAVED_WRITES : Guarantee.NO_WRONG_CASCADE;
+  }
+
+  private boolean hasChangedKey(RowGroup group) {
+    return (changedKeyGroups & group.getMask()) != 0;
+  }
+
+  private Transition writeReference(
+      RowGroup group, @Nullable RowGroup parent, DeleteAction linkAction) {
+    int reference = RowStates.getReferenceState(group, parent);
+    if (parent == null || !mayLackOriginalKey(parent)) {
+      return new Accepted(replaceStates(group, reference));
+    }
+    if (!rows.includesPresent(parent) || hasChangedKey(parent)) {
+      return rejectReference(group);
+    }
+    return switch (group.getTable().getAction(linkAction)) {
+      case CASCADE -> new Accepted(replaceStates(group, reference).doomGroup(group));
+      case SET_NULL -> new Accepted(replaceStates(group, reference | RowStates.UNATTACHED));
+      case RESTRICT -> rejectReference(group);
+    };
+  }
+
+  private static Transition rejectReference(RowGroup group) {
+    return new Rejected(
+        group.getTable().isAlwaysRestricting() ? Guarantee.RESTRICT : Guarantee.NO_NEW_CHILD);
   }
 
   private Guarantee classifyUnexpectedStates(RowGroup group, int unexpected) {
@@ -133,10 +178,14 @@ public record FamilyState(RowStates rows, int deletedGroups, long balance) {
 
   private FamilyState doomGroup(RowGroup group) {
     return new FamilyState(
-        rows.addStates(group, RowStates.ABSENT), deletedGroups | (1 << group.getIndex()), balance);
+        rows.addStates(group, RowStates.ABSENT),
+        deletedGroups | group.getMask(),
+        changedKeyGroups,
+        balance);
   }
 
   private FamilyState replaceStates(RowGroup group, int states) {
-    return new FamilyState(rows.replaceStates(group, states), deletedGroups, balance);
+    return new FamilyState(
+        rows.replaceStates(group, states), deletedGroups, changedKeyGroups, balance);
   }
 }

@@ -1,18 +1,18 @@
 package io.kindb.bench.history.model;
 
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The tables of the workload, parents first. Each has the columns id, parent_id and balance. */
+/** The tables of the workload, parents first. All have the same columns. */
 public enum HistoryTable {
   ACCOUNTS(null, null),
-  PROJECTS(null, null),
+  WORKSPACES(null, null),
+  PROJECTS(WORKSPACES, DeleteAction.CASCADE),
   TASKS(PROJECTS, DeleteAction.CASCADE),
   COMMENTS(TASKS, DeleteAction.CASCADE),
   NOTES(PROJECTS, DeleteAction.SET_NULL),
   INVOICES(PROJECTS, DeleteAction.RESTRICT),
   APPROVALS(TASKS, DeleteAction.RESTRICT),
-  /** Its action changes during a run: see {@link Rule#ACTION}. */
+  /** Its action changes during a run: see {@link Rule#getActionRule}. */
   LINKS(PROJECTS, null);
 
   private final @Nullable HistoryTable parent;
@@ -34,9 +34,5 @@ public enum HistoryTable {
 
   public boolean isAlwaysRestricting() {
     return fixedAction == DeleteAction.RESTRICT;
-  }
-
-  public String getSqlName() {
-    return "history_" + name().toLowerCase(Locale.ROOT);
   }
 }

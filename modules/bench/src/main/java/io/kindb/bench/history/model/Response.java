@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * How a request ended.
  *
  * @param sqlState {@link #SUCCESS}, {@link #NOT_SENT} or the error's SQLSTATE
- * @param rowCount the update count of a successful write
+ * @param rowCount the update count of a successful write, or the length of a list
  * @param snapshot the result of a successful {@link FamilyRequest.Read}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -23,8 +23,19 @@ public record Response(
   public static final String SUCCESS = "00000";
   public static final String NOT_SENT = "08001";
 
-  /** The rows of a family, and the balances of its accounts. */
-  public record Snapshot(RowStates rows, long firstBalance, long secondBalance) {}
+  /**
+   * The rows of a family, and the balances of its accounts.
+   *
+   * @param originalKeyGroups one bit for each group whose original key was read, in its row or in a
+   *     reference
+   * @param changedKeyGroups the same for the key after a {@link FamilyRequest.ChangeKey}
+   */
+  public record Snapshot(
+      RowStates rows,
+      int originalKeyGroups,
+      int changedKeyGroups,
+      long firstBalance,
+      long secondBalance) {}
 
   public boolean hasSucceeded() {
     return sqlState.equals(SUCCESS);

@@ -6,14 +6,14 @@ import java.util.List;
 public enum RowGroup {
   ACCOUNT_0(HistoryTable.ACCOUNTS, 0),
   ACCOUNT_1(HistoryTable.ACCOUNTS, 1),
-  PROJECT_0(HistoryTable.PROJECTS, 2),
-  PROJECT_1(HistoryTable.PROJECTS, 3),
-  TASK_0(HistoryTable.TASKS, 4),
-  TASK_1(HistoryTable.TASKS, 5),
-  TASK_2(HistoryTable.TASKS, 6),
-  COMMENT_0(HistoryTable.COMMENTS, 7),
-  COMMENT_1(HistoryTable.COMMENTS, 8),
-  COMMENT_2(HistoryTable.COMMENTS, 9),
+  WORKSPACE(HistoryTable.WORKSPACES, 2),
+  PROJECT_0(HistoryTable.PROJECTS, 3),
+  PROJECT_1(HistoryTable.PROJECTS, 4),
+  TASK_0(HistoryTable.TASKS, 5),
+  TASK_1(HistoryTable.TASKS, 6),
+  TASK_2(HistoryTable.TASKS, 7),
+  COMMENT_0(HistoryTable.COMMENTS, 8),
+  COMMENT_1(HistoryTable.COMMENTS, 9),
   NOTE_0(HistoryTable.NOTES, 10),
   NOTE_1(HistoryTable.NOTES, 11),
   INVOICE(HistoryTable.INVOICES, 12),
@@ -38,13 +38,22 @@ public enum RowGroup {
     return index;
   }
 
-  /** Returns the groups that this one can reference: two, or none for a root. */
+  /** Returns the group's bit in a set of groups. */
+  public int getMask() {
+    return 1 << index;
+  }
+
+  public boolean isBelowProject() {
+    return table.getParent() != null && table != HistoryTable.PROJECTS;
+  }
+
+  /** Returns the groups that this one can reference, at most two. */
   public List<RowGroup> getParents() {
-    if (table.getParent() == null) {
-      return List.of();
-    }
-    return table.getParent() == HistoryTable.TASKS
-        ? List.of(TASK_0, TASK_1)
-        : List.of(PROJECT_0, PROJECT_1);
+    return switch (table) {
+      case ACCOUNTS, WORKSPACES -> List.of();
+      case PROJECTS -> List.of(WORKSPACE);
+      case TASKS, NOTES, INVOICES, LINKS -> List.of(PROJECT_0, PROJECT_1);
+      case COMMENTS, APPROVALS -> List.of(TASK_0, TASK_1);
+    };
   }
 }

@@ -47,6 +47,18 @@ public record RowStates(long bits) {
         && (getStates(child) & getReferenceState(child, parent)) != 0;
   }
 
+  /** Returns the states in which the cascade from the deleted {@code group} has no step left. */
+  RowStates completeCascade(RowGroup group) {
+    RowStates result = this;
+    for (RowGroup child : RowGroup.values()) {
+      if (includesReference(child, group)) {
+        int remainingStates = getStates(child) & ~getReferenceState(child, group);
+        result = result.replaceStates(child, remainingStates).completeCascade(child);
+      }
+    }
+    return result;
+  }
+
   /** Returns whether a group references a group that is at least partly absent. */
   public boolean containsOrphan() {
     for (RowGroup group : RowGroup.values()) {

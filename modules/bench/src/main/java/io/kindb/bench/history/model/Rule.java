@@ -7,14 +7,25 @@ import java.util.Locale;
  * the previous version has, so a delayed duplicate fails instead of restoring an old rule.
  */
 public enum Rule {
-  /** The delete action of {@link HistoryTable#LINKS}. */
+  /** The delete action of {@link HistoryTable#LINKS} in the scattered layout. */
   ACTION,
+  COLOCATED_ACTION,
+  UNIQUE_ACTION,
   /** A CHECK that rejects the marker that equals its version. */
   CHECK,
   /** A column with a foreign key, which replaces the previous version's column. */
   REFERENCE;
 
   public static final String PROBE_TABLE = "history_probes";
+
+  /** Returns the rule for the delete action of the links of {@code layout}. */
+  public static Rule getActionRule(KeyLayout layout) {
+    return switch (layout) {
+      case SCATTERED -> ACTION;
+      case COLOCATED -> COLOCATED_ACTION;
+      case UNIQUE -> UNIQUE_ACTION;
+    };
+  }
 
   /** Returns the prefix of the name of the constraint that identifies the installed version. */
   public String getConstraintPrefix() {
@@ -23,27 +34,29 @@ public enum Rule {
 
   /** Returns the DDL that installs {@code version} over its predecessor, if it has one. */
   public String formatChange(int version) {
-    String projects = HistoryTable.PROJECTS.getSqlName();
-    String constraint = "CONSTRAINT " + getConstraintPrefix();
+    String constraint = "CONSTRAINT " + getConstraintPrefix() + version;
+    for (KeyLayout layout : KeyLayout.values()) {
+      if (this == getActionRule(layout)) {
+        String foreignKey =
+            layout.formatForeignKey(HistoryTable.LINKS, DeleteAction.getLinkAction(version));
+        return formatReplacement(
+            layout.getTableName(HistoryTable.LINKS), version, constraint + " " + foreignKey);
+      }
+    }
     String addition =
-        switch (this) {
-          case ACTION ->
-              "%s%d FOREIGN KEY (parent_id) REFERENCES %s %s"
-                  .formatted(
-                      constraint,
-                      version,
-                      projects,
-                      DeleteAction.getLinkAction(version).formatSql());
-          case CHECK -> "%s%d CHECK (marker <> %d)".formatted(constraint, version, version);
-          case REFERENCE ->
-              "COLUMN reference_%d bigint %s%d REFERENCES %s ON DELETE SET NULL"
-                  .formatted(version, constraint, version, projects);
-        };
-    String predecessor = (this == REFERENCE ? "COLUMN reference_" : constraint) + (version - 1);
+        this == CHECK
+            ? "%s CHECK (marker <> %d)".formatted(constraint, version)
+            : "COLUMN reference_%d bigint %s REFERENCES %s ON DELETE SET NULL"
+                .formatted(
+                    version, constraint, KeyLayout.SCATTERED.getTableName(HistoryTable.PROJECTS));
+    return formatReplacement(PROBE_TABLE, version, addition);
+  }
+
+  private String formatReplacement(String tableName, int version, String addition) {
+    String predecessor =
+        (this == REFERENCE ? "COLUMN reference_" : "CONSTRAINT " + getConstraintPrefix())
+            + (version - 1);
     return "ALTER TABLE %s %sADD %s"
-        .formatted(
-            this == ACTION ? HistoryTable.LINKS.getSqlName() : PROBE_TABLE,
-            version == 0 ? "" : "DROP " + predecessor + ", ",
-            addition);
+        .formatted(tableName, version == 0 ? "" : "DROP " + predecessor + ", ", addition);
   }
 }

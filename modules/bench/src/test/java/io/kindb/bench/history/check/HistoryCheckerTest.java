@@ -11,36 +11,50 @@ import static io.kindb.bench.history.model.RowGroup.PROJECT_0;
 import static io.kindb.bench.history.model.RowGroup.PROJECT_1;
 import static io.kindb.bench.history.model.RowGroup.TASK_0;
 import static io.kindb.bench.history.model.RowGroup.TASK_1;
+import static io.kindb.bench.history.model.RowGroup.WORKSPACE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.bench.history.HistoryEntry;
 import io.kindb.bench.history.model.Exchange;
 import io.kindb.bench.history.model.Family;
 import io.kindb.bench.history.model.FamilyRequest;
+import io.kindb.bench.history.model.FamilyRequest.Block;
+import io.kindb.bench.history.model.FamilyRequest.ChangeKey;
 import io.kindb.bench.history.model.FamilyRequest.Delete;
 import io.kindb.bench.history.model.FamilyRequest.Insert;
+import io.kindb.bench.history.model.FamilyRequest.ListTasks;
 import io.kindb.bench.history.model.FamilyRequest.Read;
 import io.kindb.bench.history.model.FamilyRequest.Reparent;
 import io.kindb.bench.history.model.FamilyRequest.Transfer;
 import io.kindb.bench.history.model.Guarantee;
+import io.kindb.bench.history.model.KeyLayout;
 import io.kindb.bench.history.model.Probe;
 import io.kindb.bench.history.model.Response;
 import io.kindb.bench.history.model.RowGroup;
 import io.kindb.bench.history.model.RowStates;
 import io.kindb.bench.history.model.Rule;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Each history starts with both accounts, both projects and one task of the first project. */
+/**
+ * Each history starts with both accounts, the workspace, both projects and one task of the first
+ * project.
+ */
 class HistoryCheckerTest {
-  private static final Family FAMILY = new Family(1, 1);
+  private static final Family FAMILY = new Family(1, 1, KeyLayout.SCATTERED);
+  private static final List<Insert> ROOT_INSERTS =
+      List.of(
+          new Insert(ACCOUNT_0, null),
+          new Insert(ACCOUNT_1, null),
+          new Insert(WORKSPACE, null),
+          new Insert(PROJECT_0, WORKSPACE),
+          new Insert(PROJECT_1, WORKSPACE));
   private static final RowStates ROOTS =
-      Stream.of(ACCOUNT_0, ACCOUNT_1, PROJECT_0, PROJECT_1)
+      ROOT_INSERTS.stream()
           .reduce(
               RowStates.ALL_ABSENT,
-              (rows, root) -> attachGroup(rows, root, null),
+              (rows, insert) -> attachGroup(rows, insert.group(), insert.parent()),
               (first, _) -> first);
   private static final RowStates INITIAL = attachGroup(ROOTS, TASK_0, PROJECT_0);
   private static final RowStates ORPHANED = removeGroup(INITIAL, PROJECT_0);
@@ -51,9 +65,7 @@ class HistoryCheckerTest {
 
   @BeforeEach
   void insertInitialRows() {
-    for (RowGroup root : List.of(ACCOUNT_0, ACCOUNT_1, PROJECT_0, PROJECT_1)) {
-      recordWrite(new Insert(root, null));
-    }
+    ROOT_INSERTS.forEach(this::recordWrite);
     recordWrite(new Insert(TASK_0, PROJECT_0));
   }
 
@@ -204,8 +216,7 @@ class HistoryCheckerTest {
   @Test
   void rejectsHalfOfATransfer() {
     recordError(new Transfer(2), "40003");
-    recordExchange(
-        new Read(false), createResponse(Response.SUCCESS, new Response.Snapshot(INITIAL, -2, 0)));
+    recordSnapshot(new Response.Snapshot(INITIAL, 0, 0, -2, 0));
     assertViolations(Guarantee.ATOMICITY);
   }
 
@@ -220,7 +231,7 @@ class HistoryCheckerTest {
     var read =
         new Exchange(
             new Read(false),
-            createResponse(Response.SUCCESS, new Response.Snapshot(INITIAL, 0, 0)));
+            createResponse(Response.SUCCESS, new Response.Snapshot(INITIAL, 0, 0, 0, 0)));
     checker.checkEntry(new HistoryEntry.Round(FAMILY, List.of(read, read)));
     assertViolations();
   }
@@ -229,6 +240,86 @@ class HistoryCheckerTest {
   void rejectsTwoEqualInsertsThatBothSucceed() {
     recordRace(new Insert(TASK_1, PROJECT_0), new Insert(TASK_1, PROJECT_0));
     assertThat(checker.createReport(true).violationCounts()).hasSize(1);
+  }
+
+  @Test
+  void rejectsAnOldChildOfAReinsertedKey() {
+    recordWrite(new Delete(PROJECT_0));
+    recordWrite(new Insert(PROJECT_0, WORKSPACE));
+    assertViolations();
+    recordRead(INITIAL);
+    assertViolations(Guarantee.NO_REAPPEARANCE);
+  }
+
+  @Test
+  void rejectsALateStepOnAReinsertedRow() {
+    recordWrite(new Delete(PROJECT_0));
+    recordWrite(new Insert(PROJECT_0, WORKSPACE));
+    recordWrite(new Insert(TASK_0, PROJECT_0));
+    recordRead(INITIAL);
+    assertViolations();
+    recordRead(ROOTS);
+    assertViolations(Guarantee.NO_WRONG_CASCADE);
+  }
+
+  @Test
+  void rejectsADuplicateKeyErrorOnlyForAnAbsentRow() {
+    recordError(new Insert(TASK_0, PROJECT_0), "23505");
+    recordWrite(new Delete(TASK_0));
+    assertViolations();
+    recordError(new Insert(TASK_0, PROJECT_0), "23505");
+    assertViolations(Guarantee.NO_REAPPEARANCE);
+  }
+
+  @Test
+  void acceptsOnlyANonRestrictingReferenceToADoomedProject() {
+    recordWrite(new Delete(WORKSPACE));
+    recordWrite(new Insert(NOTE_0, PROJECT_0));
+    recordWrite(new Reparent(NOTE_0, PROJECT_1));
+    assertViolations();
+    recordWrite(new Insert(INVOICE, PROJECT_0));
+    assertViolations(Guarantee.RESTRICT);
+  }
+
+  @Test
+  void rejectsANewReferenceToAChangedKey() {
+    recordWrite(new ChangeKey(PROJECT_0));
+    recordError(new Insert(TASK_1, PROJECT_0), "23503");
+    assertViolations();
+    recordWrite(new Insert(TASK_1, PROJECT_0));
+    assertViolations(Guarantee.NO_NEW_CHILD);
+  }
+
+  @Test
+  void rejectsAReferenceThatMissedAKeyChange() {
+    recordWrite(new ChangeKey(PROJECT_0));
+    recordSnapshot(new Response.Snapshot(INITIAL, 0, PROJECT_0.getMask(), 0, 0));
+    assertViolations();
+    recordSnapshot(new Response.Snapshot(INITIAL, PROJECT_0.getMask(), PROJECT_0.getMask(), 0, 0));
+    assertViolations(Guarantee.SAVED_WRITES);
+  }
+
+  @Test
+  void rejectsARestrictingInsertInABlockAndAConcurrentDelete() {
+    recordRace(
+        new Block(new Insert(APPROVAL, TASK_0), new Transfer(2), false), new Delete(WORKSPACE));
+    assertViolations(Guarantee.RESTRICT);
+  }
+
+  @Test
+  void rejectsTheInsertOfABlockWithoutItsTransfer() {
+    recordError(new Block(new Insert(TASK_1, PROJECT_0), new Transfer(2), false), "40003");
+    recordRead(attachGroup(INITIAL, TASK_1, PROJECT_0));
+    assertThat(checker.createReport(true).violationCounts()).hasSize(1);
+  }
+
+  @Test
+  void rejectsAStaleList() {
+    recordExchange(new ListTasks(PROJECT_0), createResponse(Response.SUCCESS, null));
+    recordWrite(new Reparent(TASK_0, PROJECT_1));
+    assertViolations();
+    recordExchange(new ListTasks(PROJECT_0), createResponse(Response.SUCCESS, null));
+    assertViolations(Guarantee.NO_REAPPEARANCE);
   }
 
   private void deleteLinkByCascadeAfterChangeToSetNull(String ddlSqlState) {
@@ -267,8 +358,11 @@ class HistoryCheckerTest {
   }
 
   private void recordRead(RowStates rows) {
-    recordExchange(
-        new Read(false), createResponse(Response.SUCCESS, new Response.Snapshot(rows, 0, 0)));
+    recordSnapshot(new Response.Snapshot(rows, 0, 0, 0, 0));
+  }
+
+  private void recordSnapshot(Response.Snapshot snapshot) {
+    recordExchange(new Read(false), createResponse(Response.SUCCESS, snapshot));
   }
 
   private void recordExchange(FamilyRequest request, Response response) {
