@@ -88,6 +88,24 @@ abstract class StorageContractTest {
     assertThat(scan(session, FIRST_KEY, LAST_KEY, false, 10)).containsExactly(key + "=aa");
   }
 
+  @Test
+  void readsOfEveryPrefixLengthSeeAPendingWrite() {
+    var random = new SplittableRandom(1);
+    for (int keyLength = 8; keyLength <= 40; keyLength++) {
+      for (int prefixLength = 8; prefixLength <= keyLength; prefixLength++) {
+        byte[] key = new byte[keyLength];
+        random.nextBytes(key);
+        key[0] = 0;
+        session.put(key, new byte[0]);
+        assertThat(session.get(key)).isEmpty();
+        session.put(key, parseHex("aa"));
+        byte[] prefix = Arrays.copyOf(key, prefixLength);
+        assertThat(scan(session, prefix, Bytes.computePrefixEnd(prefix), random.nextBoolean(), 2))
+            .containsExactly(Bytes.formatHex(key) + "=aa");
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void randomOperationsMatchASortedMap(long seed) {

@@ -76,11 +76,11 @@ final class GroupBatches implements AutoCloseable {
     }
   }
 
-  /** Submits the writes that may have the filter prefix of {@code key}. */
-  void submitPrefix(byte[] key) {
+  /** Submits the writes that {@link PendingBatch#mayAffectPrefix} reports. */
+  void submitPrefix(byte[] key, int length) {
     int groupId = Storage.getGroupId(key);
     PendingBatch batch = batchesByGroupId.get(groupId);
-    if (batch != null && batch.mayAffectPrefix(key)) {
+    if (batch != null && batch.mayAffectPrefix(key, length)) {
       submitGroup(groupId);
     }
   }

@@ -7,11 +7,11 @@ import java.util.Arrays;
 
 /**
  * One group's unsubmitted writes, in RocksDB's serialized batch format, so that a whole batch
- * crosses JNI in one call. A small filter tells which reads may depend on them.
+ * crosses JNI in one call. Small filters tell which reads may depend on them.
  */
 final class PendingBatch {
   /** The memory of an empty batch. */
-  static final int OVERHEAD_BYTES = 1 << 10;
+  static final int OVERHEAD_BYTES = 1_536;
 
   /** A sequence number (8 bytes) and the record count (4 bytes, little-endian). */
   private static final int HEADER_SIZE_BYTES = 12;
@@ -21,7 +21,14 @@ final class PendingBatch {
   private static final int PUT_RECORD = 0x1;
   private static final int FILTER_WORD_INDEX_BITS = 6;
 
+  /** Covers a uuid and the first eight bytes of the next column. */
+  private static final int MAX_PREFIX_LENGTH = Storage.FILTER_PREFIX_LENGTH + 2 * Long.BYTES;
+
   private final long[] prefixFilter = new long[1 << FILTER_WORD_INDEX_BITS];
+
+  /** Holds longer prefixes, since all composite keys of a tenant share their filter prefix. */
+  private final long[] longPrefixFilter = new long[1 << FILTER_WORD_INDEX_BITS];
+
   private final ByteWriter records = new ByteWriter(INITIAL_CAPACITY_BYTES);
   private int recordCount;
 
@@ -50,6 +57,7 @@ final class PendingBatch {
 
   void clear() {
     Arrays.fill(prefixFilter, 0);
+    Arrays.fill(longPrefixFilter, 0);
     records.truncate(HEADER_SIZE_BYTES);
     recordCount = 0;
   }
@@ -58,11 +66,20 @@ final class PendingBatch {
     return records.getSize() - HEADER_SIZE_BYTES;
   }
 
-  /** Returns false if no pending write affects a key with the same filter prefix as {@code key}. */
-  boolean mayAffectPrefix(byte[] key) {
+  /**
+   * Returns false if no pending key starts with the first {@code length} bytes of {@code key}. That
+   * length covers the filter prefix, or else the whole key, which then has to match exactly.
+   */
+  boolean mayAffectPrefix(byte[] key, int length) {
     long hash = hashPrefix(key);
-    long mask = computeMask(hash);
-    return (prefixFilter[computeWordIndex(hash)] & mask) == mask;
+    boolean found = containsHash(prefixFilter, hash);
+    for (int offset = Storage.FILTER_PREFIX_LENGTH;
+        found && hasWord(length, offset);
+        offset += Long.BYTES) {
+      hash = extendHash(hash, key, offset);
+      found = containsHash(longPrefixFilter, hash);
+    }
+    return found;
   }
 
   byte[] serialize() {
@@ -76,7 +93,26 @@ final class PendingBatch {
     records.writeBytes(key);
     recordCount++;
     long hash = hashPrefix(key);
-    prefixFilter[computeWordIndex(hash)] |= computeMask(hash);
+    addHash(prefixFilter, hash);
+    for (int offset = Storage.FILTER_PREFIX_LENGTH;
+        hasWord(key.length, offset);
+        offset += Long.BYTES) {
+      hash = extendHash(hash, key, offset);
+      addHash(longPrefixFilter, hash);
+    }
+  }
+
+  private static boolean hasWord(int length, int offset) {
+    return offset + Long.BYTES <= Math.min(length, MAX_PREFIX_LENGTH);
+  }
+
+  private static void addHash(long[] filter, long hash) {
+    filter[computeWordIndex(hash)] |= computeMask(hash);
+  }
+
+  private static boolean containsHash(long[] filter, long hash) {
+    long mask = computeMask(hash);
+    return (filter[computeWordIndex(hash)] & mask) == mask;
   }
 
   private static int computeWordIndex(long hash) {
@@ -93,9 +129,11 @@ final class PendingBatch {
     if (key.length < Storage.FILTER_PREFIX_LENGTH) {
       return 0;
     }
-    long hash =
-        Bytes.getLong(key, 0) * 0xC2B2AE3D27D4EB4FL
-            + Bytes.getLong(key, Storage.FILTER_PREFIX_LENGTH - Long.BYTES);
-    return (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L;
+    return extendHash(Bytes.getLong(key, 0), key, Storage.FILTER_PREFIX_LENGTH - Long.BYTES);
+  }
+
+  private static long extendHash(long hash, byte[] key, int offset) {
+    long sum = hash * 0xC2B2AE3D27D4EB4FL + Bytes.getLong(key, offset);
+    return (sum ^ (sum >>> 32)) * 0x9E3779B97F4A7C15L;
   }
 }

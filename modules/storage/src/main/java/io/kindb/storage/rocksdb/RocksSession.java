@@ -74,12 +74,12 @@ final class RocksSession implements StorageSession {
       keys.forEach(key -> values.add(readStoredValue(key)));
       return values;
     }
-    keys.forEach(batches::submitPrefix);
+    keys.forEach(key -> batches.submitPrefix(key, key.length));
     return multiGet.getAll(keys);
   }
 
   private byte @Nullable [] readStoredValue(byte[] key) {
-    batches.submitPrefix(key);
+    batches.submitPrefix(key, key.length);
     try {
       return database.get(key);
     } catch (RocksDBException exception) {
@@ -106,7 +106,7 @@ final class RocksSession implements StorageSession {
           visitor);
       return;
     }
-    batches.submitPrefix(startKey);
+    batches.submitPrefix(startKey, ScopeLengths.computeSharedLength(startKey, endKey));
     prefixScanner.scan(startKey, limit, descending, visitor);
   }
 

@@ -56,7 +56,7 @@ final class ScopeLengths {
   }
 
   /** Returns how many leading bytes of {@code startKey} all keys of the range share. */
-  private static int computeSharedLength(byte[] startKey, byte[] endKey) {
+  static int computeSharedLength(byte[] startKey, byte[] endKey) {
     int length = Arrays.mismatch(startKey, endKey);
     if (length < startKey.length
         && length == endKey.length - 1
