@@ -3,6 +3,7 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.type.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Predicate;
@@ -55,9 +56,8 @@ final class ObjectNames {
         columnBytes--;
       }
     }
-    String middle =
-        columnPart.isEmpty() ? "" : "_" + Identifiers.truncateName(columnPart, columnBytes);
-    return Identifiers.truncateName(tablePart, tableBytes) + middle + "_" + label;
+    String middle = columnPart.isEmpty() ? "" : "_" + Utf8.truncateText(columnPart, columnBytes);
+    return Utf8.truncateText(tablePart, tableBytes) + middle + "_" + label;
   }
 
   private static boolean isRelationName(CatalogDraft draft, String name) {

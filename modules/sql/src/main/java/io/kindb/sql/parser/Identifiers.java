@@ -3,6 +3,7 @@ package io.kindb.sql.parser;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.type.Utf8;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -43,21 +44,6 @@ public final class Identifiers {
         schema == null ? null : unquoteIdentifier(schema), unquoteIdentifier(matcher.group(2)));
   }
 
-  /** Returns the longest prefix of {@code name} that has at most {@code maxBytes} in UTF-8. */
-  public static String truncateName(String name, int maxBytes) {
-    int byteCount = 0;
-    int offset = 0;
-    while (offset < name.length()) {
-      int codePoint = name.codePointAt(offset);
-      byteCount += codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
-      if (byteCount > maxBytes) {
-        break;
-      }
-      offset += Character.charCount(codePoint);
-    }
-    return name.substring(0, offset);
-  }
-
   /** Converts ASCII letters to lower case and leaves all other characters unchanged. */
   static String foldCase(String word) {
     char[] characters = word.toCharArray();
@@ -74,7 +60,7 @@ public final class Identifiers {
         text.startsWith("\"")
             ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
             : foldCase(text);
-    return truncateName(name, MAX_LENGTH_BYTES);
+    return Utf8.truncateText(name, MAX_LENGTH_BYTES);
   }
 
   static boolean isWordStart(int character) {

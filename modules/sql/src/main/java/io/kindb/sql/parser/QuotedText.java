@@ -2,10 +2,8 @@ package io.kindb.sql.parser;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.Utf8;
 import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 
 /** Scans string constants and quoted identifiers. Each method starts at the opening delimiter. */
 final class QuotedText {
@@ -123,20 +121,7 @@ final class QuotedText {
       cursor.acceptText("\\");
       bytes.write(cursor.acceptText("x") ? scanDigits(cursor, 16, 2) : scanDigits(cursor, 8, 3));
     }
-    String text;
-    try {
-      text =
-          StandardCharsets.UTF_8
-              .newDecoder()
-              .decode(ByteBuffer.wrap(bytes.toByteArray()))
-              .toString();
-    } catch (CharacterCodingException _) {
-      throw createEncodingError();
-    }
-    if (text.indexOf(0) >= 0) {
-      throw createEncodingError();
-    }
-    return text;
+    return Utf8.decode(bytes.toByteArray());
   }
 
   private static int scanCodePoint(SourceCursor cursor) {
@@ -178,10 +163,5 @@ final class QuotedText {
 
   private static int parseDigit(int character, int radix) {
     return character >= 0 && character < 0x80 ? Character.digit(character, radix) : -1;
-  }
-
-  private static SqlException createEncodingError() {
-    return new SqlException(
-        SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
   }
 }

@@ -28,6 +28,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RIGHT_P
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEMI_COLON;
 
 import io.kindb.catalog.SqlException;
+import io.kindb.sql.type.Utf8;
 import org.antlr.v4.runtime.Token;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 
@@ -222,7 +223,7 @@ final class Tokenizer {
   }
 
   private static String truncateIdentifier(String name) {
-    return Identifiers.truncateName(name, Identifiers.MAX_LENGTH_BYTES);
+    return Utf8.truncateText(name, Identifiers.MAX_LENGTH_BYTES);
   }
 
   private static boolean isSign(int character) {

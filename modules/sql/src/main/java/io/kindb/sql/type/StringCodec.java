@@ -47,24 +47,11 @@ record StringCodec(SqlType type) implements TypeCodec {
         JsonText.parse(text);
         yield text;
       }
-      case NAME -> truncateToBytes(text, MAX_NAME_BYTES);
-      case INTERNAL_CHAR -> truncateToBytes(text, 1);
+      case NAME -> Utf8.truncateText(text, MAX_NAME_BYTES);
+      case INTERNAL_CHAR -> Utf8.truncateText(text, 1);
       case VOID -> "";
       case RECORD -> throw SqlException.createUnsupported("input of the type record");
       default -> text;
     };
-  }
-
-  /** Returns the longest prefix of whole characters within {@code maxByteCount} bytes. */
-  private static String truncateToBytes(String text, int maxByteCount) {
-    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    if (bytes.length <= maxByteCount) {
-      return text;
-    }
-    int end = maxByteCount;
-    while ((bytes[end] & 0xC0) == 0x80) {
-      end--;
-    }
-    return new String(bytes, 0, end, StandardCharsets.UTF_8);
   }
 }

@@ -34,6 +34,19 @@ public final class Utf8 {
     return text;
   }
 
+  /** Returns the longest prefix of whole characters within {@code maxByteCount} bytes. */
+  public static String truncateText(String text, int maxByteCount) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    if (bytes.length <= maxByteCount) {
+      return text;
+    }
+    int end = maxByteCount;
+    while ((bytes[end] & 0xC0) == 0x80) {
+      end--;
+    }
+    return new String(bytes, 0, end, StandardCharsets.UTF_8);
+  }
+
   private static SqlException createEncodingError(int firstByte) {
     return new SqlException(
         SqlState.CHARACTER_NOT_IN_REPERTOIRE,
