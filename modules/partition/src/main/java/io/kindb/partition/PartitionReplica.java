@@ -24,6 +24,7 @@ final class PartitionReplica implements StateMachine {
   private final PreparedBudget preparedBudget;
   private @Nullable PartitionLeader leader;
   private @Nullable ReplicaChecksum checksum;
+  private boolean mayHoldLargePrepare;
 
   PartitionReplica(PartitionHost host, Replica replica, byte @Nullable [] serializedState) {
     this.host = host;
@@ -61,8 +62,14 @@ final class PartitionReplica implements StateMachine {
     }
     deferredCommands.add(command);
     // The outcome of a large transaction is a small command that takes long to apply.
-    if (command.length > MAX_DEFERRED_COMMAND_BYTES || preparedBudget.hasLargeTransaction()) {
+    mayHoldLargePrepare |= command.length > MAX_DEFERRED_COMMAND_BYTES;
+    if (mayHoldLargePrepare || preparedBudget.hasLargeTransaction()) {
       applyDeferredCommands();
+      mayHoldLargePrepare =
+          mayHoldLargePrepare
+              && state.getPrepared().stream()
+                  .anyMatch(
+                      prepare -> prepare.content().getDataBytes() > MAX_DEFERRED_COMMAND_BYTES);
       return;
     }
     if (deferredCommands.size() == 1) {

@@ -8,10 +8,10 @@ import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
 import org.junit.jupiter.api.Test;
 
-/** The test partition's budget is 1 MiB, and a row of these transactions counts as 350 bytes. */
+/** The test partition's budget is 1 MiB, and a row of these transactions counts as 110 bytes. */
 class PreparedBudgetTest extends PartitionTestBase {
-  private static final int TWO_THIRDS_ROW_COUNT = 2_000;
-  private static final int OVERSIZED_ROW_COUNT = 4_000;
+  private static final int TWO_THIRDS_ROW_COUNT = 6_400;
+  private static final int OVERSIZED_ROW_COUNT = 12_800;
 
   private long nextRowId = 1;
 

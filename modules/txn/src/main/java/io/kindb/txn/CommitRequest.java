@@ -60,6 +60,14 @@ public final class CommitRequest {
         .add(new Write.RemoveEntry(entryKey));
   }
 
+  int getWriteCount() {
+    return writeCount;
+  }
+
+  boolean isLarge() {
+    return writeCount >= MIN_ENCODED_WRITE_COUNT;
+  }
+
   int getParticipantCount() {
     return participants.size();
   }
@@ -80,7 +88,7 @@ public final class CommitRequest {
 
   private Participant putEmptyParticipant(int partitionId) {
     Participant participant =
-        writeCount < MIN_ENCODED_WRITE_COUNT
+        !isLarge()
             ? new Participant(partitionId, new ArrayList<>(2), new ArrayList<>(2))
             : new Participant(
                 partitionId, new EncodedList<>(CONDITION_CODEC), new EncodedList<>(WRITE_CODEC));

@@ -12,7 +12,6 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.Unit;
 import io.kindb.txn.CommitRequest.Participant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,22 +29,21 @@ import org.jspecify.annotations.Nullable;
 public final class Committer {
   private static final int LOOP_INDEX_BITS = 8;
 
-  private static final int MAX_CONCURRENT_PARTICIPANT_COUNT = 512;
-
   private final EventLoop loop;
   private final NodeRuntime runtime;
   private final PartitionRouter router;
+  private final LargeCommitQueue largeCommits;
 
   /** The id timestamps of multi-partition attempts that a participant may not have resolved. */
   private final TreeSet<Long> unresolvedTimestamps = new TreeSet<>();
 
   private long resolvedRangeStart;
-  private Promise<Unit> lastWideCommit = Promise.done();
 
   public Committer(EventLoop loop, NodeRuntime runtime, PartitionRouter router) {
     this.loop = loop;
     this.runtime = runtime;
     this.router = router;
+    largeCommits = new LargeCommitQueue(loop);
     resolvedRangeStart = runtime.getClock().nextTimestamp();
   }
 
@@ -55,22 +53,10 @@ public final class Committer {
     return new TransactionId(runtime.getClock().nextTimestamp(), origin);
   }
 
-  /**
-   * Runs {@code attempt}, which commits {@code request}. Attempts with very many participants take
-   * turns: together they would exceed the partitions' budget for prepared writes, and each refusal
-   * costs log entries in all participants.
-   */
+  /** Runs {@code attempt}, which commits {@code request}. A large one may wait for others first. */
   public Promise<CommitOutcome> runInTurn(
-      CommitRequest request, Supplier<Promise<CommitOutcome>> attempt) {
-    if (request.getParticipantCount() <= MAX_CONCURRENT_PARTICIPANT_COUNT) {
-      return attempt.get();
-    }
-    Promise<Unit> previous = lastWideCommit;
-    var finished = new Promise<Unit>();
-    lastWideCommit = finished;
-    return previous
-        .then(_ -> attempt.get())
-        .andFinally(() -> loop.execute(() -> finished.complete(Unit.VALUE)));
+      CommitRequest request, TransactionId age, Supplier<Promise<CommitOutcome>> attempt) {
+    return largeCommits.runAttempt(request, age, attempt);
   }
 
   /** Makes one attempt to commit {@code request}, which must not be empty. Never fails. */

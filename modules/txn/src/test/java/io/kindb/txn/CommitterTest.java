@@ -10,6 +10,8 @@ import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.Aborted;
 import io.kindb.partition.protocol.PartitionResponse.Prepared;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,14 +37,40 @@ class CommitterTest {
     CommitRequest wide = ScriptedCluster.createCommit(IntStream.rangeClosed(1, 600).toArray());
     var firstOutcome = new Promise<CommitOutcome>();
     Promise<CommitOutcome> committed = Promise.of(new CommitOutcome.Committed(5, false));
-    committer.runInTurn(wide, () -> firstOutcome);
-    Promise<CommitOutcome> second = committer.runInTurn(wide, () -> committed);
-    assertThat(committer.runInTurn(ScriptedCluster.createCommit(1, 2), () -> committed).isDone())
+    TransactionId age = committer.createTransactionId();
+    committer.runInTurn(wide, age, () -> firstOutcome);
+    Promise<CommitOutcome> second = committer.runInTurn(wide, age, () -> committed);
+    assertThat(
+            committer.runInTurn(ScriptedCluster.createCommit(1, 2), age, () -> committed).isDone())
         .isTrue();
     cluster.simulation.runFor(100);
     assertThat(second.isDone()).isFalse();
     firstOutcome.fail(new RetryException(RetryException.Reason.OVERLOADED));
     assertThat(cluster.simulation.await(second)).isEqualTo(committed.getValue());
+  }
+
+  @Test
+  void largeCommitsRunOneAtATimeByAgeAfterARefusal() {
+    Committer committer = cluster.gateway.committer();
+    CommitRequest large = ScriptedCluster.createCommit(1, 2);
+    IntStream.range(0, 1_000)
+        .forEach(id -> large.addWrite(new Write.PutEntry(Keys.createRelationPrefix(1, id))));
+    TransactionId olderAge = committer.createTransactionId();
+    TransactionId youngerAge = committer.createTransactionId();
+    Promise<CommitOutcome> refused =
+        Promise.of(new CommitOutcome.Aborted(AbortReason.OVERLOADED, null));
+    Promise<CommitOutcome> committed = Promise.of(new CommitOutcome.Committed(5, false));
+    committer.runInTurn(large, olderAge, () -> refused);
+    committer.runInTurn(large, olderAge, () -> refused);
+
+    Promise<CommitOutcome> younger = committer.runInTurn(large, youngerAge, () -> committed);
+    var olderOutcome = new Promise<CommitOutcome>();
+    committer.runInTurn(large, olderAge, () -> olderOutcome);
+    cluster.simulation.runFor(3_000);
+    assertThat(younger.isDone()).isFalse();
+
+    olderOutcome.complete(committed.getValue());
+    assertThat(cluster.simulation.await(younger)).isEqualTo(committed.getValue());
   }
 
   @Test

@@ -193,6 +193,7 @@ final class WriteAttempt {
         .committer()
         .runInTurn(
             request,
+            state.getAge(),
             () ->
                 gateway
                     .router()

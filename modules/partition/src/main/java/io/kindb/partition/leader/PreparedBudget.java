@@ -26,7 +26,11 @@ public final class PreparedBudget {
   /** A transaction below this size, extrapolated to all its participants, is never counted. */
   private static final long MIN_COUNTED_BYTES = 256 << 10;
 
-  private static final long HEAP_BYTES_PER_KEY = 150;
+  /** A leader holds a small transaction as objects, and a larger one encoded. */
+  private static final int MAX_DECODED_KEY_COUNT = 32;
+
+  private static final long HEAP_BYTES_PER_DECODED_KEY = 150;
+  private static final long HEAP_BYTES_PER_ENCODED_KEY = 30;
 
   /** The exemption of a transaction that has stopped retrying ends after this time. */
   private static final long EXEMPTION_MILLIS = 3_000;
@@ -126,8 +130,12 @@ public final class PreparedBudget {
   }
 
   private static long computeCountedBytes(Effect.Prepare prepare) {
+    int keyCount = prepare.content().getKeyCount();
     long sizeBytes =
-        HEAP_BYTES_PER_KEY * prepare.content().getKeyCount() + prepare.content().getDataBytes();
+        prepare.content().getDataBytes()
+            + Math.max(
+                HEAP_BYTES_PER_DECODED_KEY * Math.min(keyCount, MAX_DECODED_KEY_COUNT),
+                HEAP_BYTES_PER_ENCODED_KEY * keyCount);
     int participantCount = ParticipantLists.getParticipantCount(prepare.participantIds());
     return sizeBytes * participantCount < MIN_COUNTED_BYTES ? 0 : sizeBytes;
   }
