@@ -104,3 +104,25 @@ Each machine ran consecutive seeds from its own first seed until a deadline. A s
 The seven seeds of 910f039 pass on 60b4205. That is weaker evidence than the scripted tests, because a change of the code can change a
 seed's trace. The fault of 60b4205 did not appear in the 123,546 seeds before it, so a clean sweep of 15,000 seeds says little about
 faults of that frequency. The sweep of 05804d7 ended with the machine budget.
+
+## Three key layouts
+
+A second reading of the checker against the promises found a rule for each, but a workload that reached none of the paths for
+co-located rows. The tables now exist in three layouts under one specification. A family has a workspace above its projects, because
+range deletion needs a root whose whole key is the prefix. A layout with the project's id in every key was rejected: a client would
+have to read a task's project before each write, and that race has errors of its own.
+
+| Addition | Rule in the specification |
+|---|---|
+| A key is inserted again | Its cascade is complete at that instant. 23505 requires a row that may be present |
+| A key changes | Every reference changes with it, and a new reference to the old key fails |
+| A block | Its write and its transfer take effect at one instant |
+| A list of one project's tasks | Its length lies between the live rows and the live and doomed rows |
+
+PostgreSQL found one error in the new client: a read by reference missed the rows whose key had changed.
+
+JFR's method timing confirmed that the paths are reached. In 100 s on four local nodes it counted 6,047 local cascade steps,
+33,617 direct insert commits, 12,881 patches in blocks and 74,944 updates of cached scans, but only 4 range deletions of a subtree.
+So a wide family now starts every second instead of every five, and the additional ones are co-located.
+
+Two local runs, of 200 s and 420 s with 21 kills and 21 pauses in all, had no violation in 23,302 families.

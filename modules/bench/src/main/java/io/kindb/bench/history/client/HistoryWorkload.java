@@ -24,12 +24,12 @@ import java.util.function.Supplier;
 public final class HistoryWorkload {
   /**
    * @param familyRate families started per second
-   * @param width the width of the wide families, one of which starts every five seconds
+   * @param width the width of the wide families, one of which starts every second
    */
   public record Settings(Duration duration, int familyRate, int width, int connectionCount) {}
 
   private static final int MAX_RUNNING_ROUND_COUNT = 256;
-  private static final int WIDE_FAMILY_INTERVAL_SECONDS = 5;
+  private static final int WIDE_LAYOUT_CHOICE_INTERVAL = 5;
   private static final long RULE_CHANGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long FINAL_READ_TIMEOUT_MICROS = TimeUnit.MINUTES.toMicros(10);
 
@@ -63,11 +63,8 @@ public final class HistoryWorkload {
   }
 
   private void startFamilies(ClientPool clients, TaskGroup tasks, long endMicros) {
-    long wideInterval = (long) WIDE_FAMILY_INTERVAL_SECONDS * settings.familyRate();
     for (long id = 0; getClockMicros() < endMicros; id++) {
-      KeyLayout layout =
-          KeyLayout.values()[ThreadLocalRandom.current().nextInt(KeyLayout.values().length)];
-      var family = new Family(id, id % wideInterval == 0 ? settings.width() : 1, layout);
+      Family family = chooseFamily(id);
       FamilyPlanner.Plan plan = new FamilyPlanner(family, ThreadLocalRandom.current()).createPlan();
       startRound(tasks, () -> new FamilyRound(clients, family).executePlan(plan));
       if (!idleFamilies.isEmpty()) {
@@ -77,6 +74,16 @@ public final class HistoryWorkload {
       }
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1) / settings.familyRate());
     }
+  }
+
+  /** Most wide families are co-located, because the others write to every partition. */
+  private Family chooseFamily(long id) {
+    boolean isWide = id % settings.familyRate() == 0;
+    KeyLayout layout =
+        isWide && id / settings.familyRate() % WIDE_LAYOUT_CHOICE_INTERVAL != 0
+            ? KeyLayout.COLOCATED
+            : KeyLayout.values()[ThreadLocalRandom.current().nextInt(KeyLayout.values().length)];
+    return new Family(id, isWide ? settings.width() : 1, layout);
   }
 
   private void changeRules(ClientPool clients, long endMicros) {
