@@ -72,6 +72,18 @@ class SubtreeRemovalTest extends PartitionTestBase {
   }
 
   @Test
+  void unresolvedTransactionLeavesTheRowsToTheDriver() {
+    prepare(updateParent(WITH_OTHERS, 3, 1));
+    commit(deleteRow(getParentKey(2)));
+    assertThat(partition.tombstones).isEmpty();
+
+    partition.runFor(6);
+
+    assertThat(partition.tombstones).hasSize(1);
+    commit(updateRow(ALONE, lastChild));
+  }
+
+  @Test
   void laterCatalogVersionLeavesTheRowsToTheDriver() {
     partition.send(deleteRow(getParentKey(2)));
     partition.installCatalog(2);

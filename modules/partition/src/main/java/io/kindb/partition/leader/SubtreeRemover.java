@@ -25,6 +25,9 @@ final class SubtreeRemover {
 
   private static final int SCANNED_ROWS_PER_COST = 4;
 
+  /** A transaction may be waiting for a partition that the cascade does not need. */
+  private static final long BARRIER_TIMEOUT_MILLIS = 5_000;
+
   private final Leadership leadership;
   private final FenceKeeper fence;
   private final CleanupWriter cleanup;
@@ -89,12 +92,14 @@ final class SubtreeRemover {
 
   private Promise<Unit> removePrefixes(List<byte[]> prefixes, long catalogVersion) {
     leadership.closedPrefixes.addAll(prefixes);
-    return transactionBarrier
-        .get()
+    var drained = new Promise<Boolean>();
+    transactionBarrier.get().onValue(_ -> drained.complete(true));
+    leadership.context.loop().schedule(BARRIER_TIMEOUT_MILLIS, () -> drained.complete(false));
+    return drained
         .then(
-            _ -> {
+            isDrained -> {
               // A later version may have allowed rows without a parent, as DROP NOT NULL does.
-              if (fence.hasAcceptedVersionAbove(catalogVersion)) {
+              if (!isDrained || fence.hasAcceptedVersionAbove(catalogVersion)) {
                 return Promise.done();
               }
               prefixes.forEach(prefix -> cleanup.addRange(prefix, Bytes.computePrefixEnd(prefix)));

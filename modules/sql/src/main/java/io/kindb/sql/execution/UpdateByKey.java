@@ -101,7 +101,7 @@ public record UpdateByKey(
     PlanDescription description = fallback.describe();
     return new PlanDescription(
         description.title(),
-        List.of("Evaluated by the row's partition in autocommit mode"),
+        List.of("Evaluated by the row's partition at commit, if possible"),
         description.children());
   }
 }
