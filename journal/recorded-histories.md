@@ -126,3 +126,5 @@ JFR's method timing confirmed that the paths are reached. In 100 s on four local
 So a wide family now starts every second instead of every five, and the additional ones are co-located.
 
 Two local runs, of 200 s and 420 s with 21 kills and 21 pauses in all, had no violation in 23,302 families.
+Two faults that were planted in the server were both found: cached scans that ignore inserts (347 of 744 families), and local
+cascade steps that take no row locks (20 of 1,483).
