@@ -16,6 +16,7 @@ import io.kindb.partition.protocol.PartitionRequest.AcquireIntent;
 import io.kindb.partition.protocol.PartitionRequest.ApplySteps;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.StepList;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.Arrays;
@@ -175,6 +176,29 @@ class CascadeRaceTest extends IntegrityTestBase {
     releaseCascadeFor(delete);
     assertThat(await(delete)).isEqualTo(1);
     assertThat(selectAll("tasks")).isEmpty();
+  }
+
+  @Test
+  void secondSetNullOnOneEdgeNeedsNoRetry() {
+    startTracker();
+    cluster.cascadeGate.holdRequests(ApplySteps.class::isInstance);
+    Promise<Integer> delete = client.start(deleteRow("users", 7));
+    cluster.simulation.runUntil(cluster.cascadeGate::hasHeldRequests);
+    PartitionRequest.Envelope envelope = cluster.cascadeGate.findRequest(ApplySteps.class);
+    var request = (ApplySteps) envelope.request();
+    var steps = new StepList.Builder();
+    request.steps().decodeSteps().forEach(steps::addStep);
+    request.steps().decodeSteps().forEach(steps::addStep);
+    var doubledRequest =
+        new ApplySteps(
+            request.catalogVersion(), request.cascadeId(), request.depth(), steps.build());
+    var results =
+        (PartitionResponse.StepResults)
+            await(otherClient.gateway.router().send(envelope.partitionId(), doubledRequest));
+    assertThat(results.statuses()).hasSize(2).containsOnly(PartitionResponse.StepStatus.DONE);
+    assertThat(results.rowCount()).isEqualTo(1);
+    releaseCascadeFor(delete);
+    assertThat(selectAll("tasks")).containsExactly("[111, 11, null]");
   }
 
   @Test

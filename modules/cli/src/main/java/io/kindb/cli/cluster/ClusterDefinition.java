@@ -21,7 +21,7 @@ public record ClusterDefinition(
 
   static final int FORMAT_VERSION = 1;
 
-  private static final long MAX_DEFAULT_MEMORY_BYTES = 8L << 30;
+  private static final long MAX_DEFAULT_MEMORY_BYTES = 16L << 30;
   private static final int MAX_DEFAULT_LOOP_COUNT = 4;
 
   /** Shares the processors and half the memory among the nodes, leaving room for more nodes. */

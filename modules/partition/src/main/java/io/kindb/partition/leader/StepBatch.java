@@ -105,8 +105,12 @@ final class StepBatch {
     RowStep writer = null;
     for (RowStep step : steps) {
       if (writer != null && Arrays.equals(writer.rowKey, step.rowKey)) {
-        // A row is written once per log entry, so its second SET NULL is sent again.
-        step.status = writer.deletesRow() ? step.status : PartitionResponse.StepStatus.PENDING;
+        // A row is written once per log entry, so a SET NULL on another edge is sent again. A step
+        // on the writer's edge is stale or repeated.
+        if (!writer.deletesRow()
+            && step.edge.getForeignKey().id() != writer.edge.getForeignKey().id()) {
+          step.status = PartitionResponse.StepStatus.PENDING;
+        }
       } else {
         evaluateStep(step, writes, deleter);
         writer = step.changedRow ? step : null;
