@@ -60,3 +60,16 @@ reads from them. Raft and its host fell from about 7% of a local profile to 5%, 
 A checkpoint flushes the memtable, so its limit of 64 MiB of log was also the size of every new file. It now grows with the node's
 memory, to 256 MiB. All replicas log the same bytes and so flushed in the same second, which takes a quarter of the cores when three
 nodes share twelve. Each checkpoint now starts at a random point between half of its limit and the limit.
+
+## Syncs of a growing file
+
+Until its segments are reused, a node appends to new files, and each sync also writes the file's size. I timed 1,000 writes of 6,000 bytes,
+each followed by `fdatasync`, on ext4 without a journal, in three alternating runs:
+
+| File | Elapsed, µs | CPU, µs |
+|---|---|---|
+| Growing | 612; 620; 750 | 199; 217; 243 |
+| Extended with 256 KiB of zeros at a time (chosen) | 320; 273; 331 | 98; 88; 92 |
+| The same, with an `fstat` before each sync (my first version) | 447; 398; 470 | 143; 147; 155 |
+| Reused | 269; 287; 311 | 84; 105; 105 |
+| Reused, with direct I/O. Not built: frames would need block alignment | 205; 261; 213 | 53; 85; 56 |

@@ -135,3 +135,20 @@ The remaining figures are local, from the busy machine at different times:
 
 My first attempt to time grouped inserts used a pgbench pipeline and showed nothing. pgbench prepares each line of a script separately, so
 no two executions share a statement.
+
+## The writes of the mix, by profile
+
+Three saturated nodes with one loop each on four CPUs of a busy machine, 513,507 rows. I had expected writes to take over half of the
+CPU. They take 41%, without their clients' sockets and SQL: Raft 8.6%, log syncs 7.8%, votes 6.5%, applying on leaders 4.6%, the gateway
+4.1%, applying on followers 3.7%, cascades 3.1% and routing 2.7%. Apart from system calls and RocksDB, no method exceeds 0.6%, and the
+largest are the first accesses to a partition's objects. The shares below are from one profile each.
+
+| Attempt | Result |
+|---|---|
+| Followers apply small commands in batches, within 100 ms | 3.7% to 2.3%. Kept. The first version also deferred the outcomes of large transactions, and one tick then applied a whole COPY |
+| A pass over each Raft batch that touches its groups first, so that the cache misses overlap | 8.6% to 7.6%, while unchanged parts moved by as much. Removed |
+| Send appends at once to one follower only, and to the other in batches | Not built. It would save about 3%, and each commit would depend on that follower's pauses |
+| Send the outcomes of a turn in one call for each node | Not built. It would save about 1% |
+
+A node without the batches, the [insert plan](bulk-load.md) and the [padded log files](wal-group-commit.md) used 1 to 2% more loop CPU than
+its two peers, in one run. That is within the noise, so no gain is claimed for the mix.

@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One loop's end of a connection, in both directions. The messages of a turn form one frame: the
- * sender's clock, followed by {@link Envelope envelopes}.
+ * One loop's end of a connection, in both directions. The messages of a turn form one frame, unless
+ * it fills up: the sender's clock, followed by {@link Envelope envelopes}.
  *
  * <p>A message is dropped when the peer does not keep up, so memory per connection is bounded.
  */
