@@ -21,16 +21,19 @@ final class CongestionController {
   static final double MIN_NODES_PER_SECOND = 20;
 
   /** Overrides the rate, so that cascades meet their deadline (I11). */
-  static final long MAX_QUEUE_DELAY_MILLIS = 3_000;
+  static final long MAX_QUEUE_DELAY_MILLIS = 8_000;
+
+  /** The delay is divided by the requests per node, down to this. Few loops have such a backlog. */
+  static final long MAX_DENSE_QUEUE_DELAY_MILLIS = 5_000;
 
   /** The tolerated excess of a probe's round trip over the shortest one. */
   static final long TARGET_EXCESS_MILLIS = 10;
 
   private static final double INITIAL_NODES_PER_SECOND = 60;
   private static final double MAX_NODES_PER_SECOND = 5_000;
-  private static final double RATE_INCREMENT = 3;
-  private static final double RATE_DECREASE_FACTOR = 0.8;
-  private static final long PROBE_INTERVAL_MILLIS = 25;
+  private static final double RATE_INCREMENT = 4;
+  private static final double RATE_DECREASE_FACTOR = 0.7;
+  private static final long PROBE_INTERVAL_MILLIS = 100;
 
   private final EventLoop loop;
   private final IntFunction<Promise<?>> probe;
@@ -46,6 +49,7 @@ final class CongestionController {
   private double nextSendMillis = Double.NEGATIVE_INFINITY;
   private long nextProbeMillis = Long.MIN_VALUE;
   private long minRoundTripMillis = Long.MAX_VALUE;
+  private int queuedSendCount;
   private boolean scheduled;
 
   CongestionController(EventLoop loop, IntFunction<Promise<?>> probe) {
@@ -57,7 +61,11 @@ final class CongestionController {
   void submitSend(int nodeId, Runnable send) {
     queuesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>(2)).add(send);
     long nowMillis = loop.getMonotonicMillis();
-    double requiredRate = 1_000.0 * queuesByNodeId.size() / MAX_QUEUE_DELAY_MILLIS;
+    queuedSendCount++;
+    double requiredRate =
+        Math.min(
+            1_000.0 * queuedSendCount / MAX_QUEUE_DELAY_MILLIS,
+            1_000.0 * queuesByNodeId.size() / MAX_DENSE_QUEUE_DELAY_MILLIS);
     if (requiredRate >= boostedNodesPerSecond || nowMillis >= boostEndMillis) {
       boostedNodesPerSecond = requiredRate;
       boostEndMillis = nowMillis + MAX_QUEUE_DELAY_MILLIS;
@@ -82,6 +90,7 @@ final class CongestionController {
             .onComplete(
                 (_, failure) -> adjustRate(loop.getMonotonicMillis() - nowMillis, failure == null));
       }
+      queuedSendCount -= queue.getValue().size();
       queue.getValue().forEach(Runnable::run);
     }
     scheduled = !queuesByNodeId.isEmpty();

@@ -36,7 +36,7 @@ final class PartitionRoute {
   private static final long SILENCE_MILLIS = 200;
   private static final long MIN_PING_INTERVAL_MILLIS = 5;
   private static final long MAX_PING_INTERVAL_MILLIS = 50;
-  private static final long BACKGROUND_PING_INTERVAL_MILLIS = 1_000;
+  private static final long BACKGROUND_PING_INTERVAL_MILLIS = 3_000;
   private static final int MAX_REDIRECT_COUNT = 2;
 
   private static final class Delivery {

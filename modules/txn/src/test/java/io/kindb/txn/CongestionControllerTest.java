@@ -28,7 +28,7 @@ class CongestionControllerTest {
     for (int nodeId = 1; nodeId <= 50; nodeId++) {
       repeatSend(nodeId);
     }
-    assertThat(measureRate()).isGreaterThan(400);
+    assertThat(measureRate()).isGreaterThan(200);
 
     roundTripMillis += 2 * CongestionController.TARGET_EXCESS_MILLIS;
     assertThat(measureRate())
@@ -46,6 +46,16 @@ class CongestionControllerTest {
 
     simulation.runFor(CongestionController.MAX_QUEUE_DELAY_MILLIS / 2 + 50);
     assertThat(sentNodeIds).hasSize(1_000);
+  }
+
+  @Test
+  void denseBacklogLeavesSooner() {
+    roundTripMillis = 60_000;
+    for (int index = 0; index < 4_000; index++) {
+      submitSend(index % 1_000);
+    }
+    simulation.runFor(CongestionController.MAX_DENSE_QUEUE_DELAY_MILLIS + 50);
+    assertThat(sentNodeIds).hasSize(4_000);
   }
 
   private void submitSend(int nodeId) {

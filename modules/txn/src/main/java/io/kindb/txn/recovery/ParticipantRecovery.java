@@ -11,7 +11,9 @@ import io.kindb.runtime.UnreachableException;
 import io.kindb.txn.Gateway;
 import io.kindb.txn.PartitionRouter;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Decides a transaction on behalf of a participant that is still prepared (I5). The transaction is
@@ -19,9 +21,17 @@ import java.util.List;
  * not voted vote no, so concurrent recoveries and the gateway all reach the same outcome.
  */
 public final class ParticipantRecovery implements TransactionResolver {
+  /** In a large cluster, a primary then gets about 100 queries a second, at any width. */
+  private static final long MAX_QUERY_DELAY_MILLIS_PER_PARTICIPANT = 20;
+
+  /** In a large cluster, bounds the responses that queue at the sender of an outcome. */
+  private static final int DELIVERY_BATCH_SIZE = 8;
+
+  private final Gateway gateway;
   private final PartitionRouter router;
 
   public ParticipantRecovery(Gateway gateway) {
+    this.gateway = gateway;
     router = gateway.router();
   }
 
@@ -54,10 +64,27 @@ public final class ParticipantRecovery implements TransactionResolver {
   public Promise<Unit> deliverOutcome(
       TransactionId id, long commitTimestamp, int[] participantIds) {
     if (ParticipantLists.isDelegating(participantIds)) {
-      return confirmPrimaryForgot(id, ParticipantLists.getPrimaryId(participantIds));
+      return delayQuery(ParticipantLists.getParticipantCount(participantIds))
+          .then(_ -> confirmPrimaryForgot(id, ParticipantLists.getPrimaryId(participantIds)));
     }
-    return Promise.all(sendToAll(participantIds, new PartitionRequest.Resolve(id, commitTimestamp)))
-        .map(_ -> Unit.VALUE);
+    var request = new PartitionRequest.Resolve(id, commitTimestamp);
+    int batchSize = gateway.cluster().isLarge() ? DELIVERY_BATCH_SIZE : participantIds.length;
+    Iterator<int[]> batches =
+        IntStream.iterate(0, start -> start < participantIds.length, start -> start + batchSize)
+            .mapToObj(
+                start ->
+                    Arrays.copyOfRange(
+                        participantIds, start, Math.min(participantIds.length, start + batchSize)))
+            .iterator();
+    return Promise.repeatWhile(
+        () -> Promise.all(sendToAll(batches.next(), request)).map(_ -> batches.hasNext()));
+  }
+
+  private Promise<Unit> delayQuery(int participantCount) {
+    long maxDelayMillis = participantCount * MAX_QUERY_DELAY_MILLIS_PER_PARTICIPANT;
+    return gateway.cluster().isLarge()
+        ? gateway.loop().sleep(gateway.loop().getRandom().nextLong(maxDelayMillis))
+        : Promise.done();
   }
 
   /** Does nothing while the primary is prepared, because the primary then recovers by itself. */
