@@ -47,6 +47,7 @@ old cache zeroed a table four times as large on its loop, and started empty.
   successor's clock is above the read. It gains nothing where gateways rarely hold the partition, as on 48 nodes.
 - **Scans in the cache** are keyed by their bounds, and valid while they are newer than a marker that every write in their prefix
   removes. In the mix most lists are first reads of their parent, so RocksDB still had 5.5 of the scans' 6.0% of the CPU.
+  [Cached ranges](storage.md#cached-ranges) have since replaced them.
 - **Rows are cached when written**, on leaders only. With the ring alone, first reads of rows were still 5.9% of the mix; now they are 1.5%.
 - **A short scan without the round of clocks** may restart, so statements with sequence or advisory lock calls keep the round.
 
@@ -73,6 +74,63 @@ other, and the second had a busy host, so only large differences count.
 The last row got worse. Such a scan now makes one wasted round of 8,192 rows, which is 0.2% of it, so I suspect the host; that is not confirmed.
 The gain of these changes on the mix was not measured by itself.
 
+## A second pass
+
+Three nodes with one loop each on three virtual CPUs of a loaded machine. Between runs the mix moved from 157 to 223 µs per request
+with no change that explains it, so I compared variants inside one run. A temporary flag switched all nodes every 200 ms, and each
+node summed its loop's CPU time and statements by variant. The cells are µs of loop time per statement in each third of that run.
+
+| Variant | The mix, 513,507 rows, 64 partitions | Newest 20 children, 100,000 rows |
+|---|---|---|
+| All three changes | 124; 123; 123 | 95; 107; 110 |
+| Without row reads | 122; 123; 125 | 113; 120; 144 |
+| Without [writing to clients last](transport.md#the-order-of-a-turn) | 123; 128; 134 | 105; 111; 129 |
+| Without reading all clients before processing any | 120; 120; 125 | |
+| None of them | 136; 131; 140 | |
+
+- **Row reads.** Each row of a list was a request with its own view, clock reading, lists and three promises. A stored row whose
+  version is at most the timestamp, and that has no prepared write, is the answer whatever the clocks say. I had expected 4% of the
+  mix and measured none, probably because its lists are short. It gains a sixth on a list of 20.
+- **Small scans** are projected at the nodes, in one call per loop, instead of in 256 requests that each carried the table's columns.
+- **Long scans** kept three CPUs half busy, because the gateway read its own partitions before the turn sent the other nodes' requests.
+  A long local read now waits one turn; the CPUs are 79% busy.
+- **Promises** test for their own classes before an interface call, and a row is encoded in an array. Interface dispatch stayed at
+  2.4 to 2.6% of the mix, so the first is at most a small gain. Neither was timed alone.
+
+Statements a second, before (b298187) and after (bb357ef, which has other changes too): medians of three alternating one-second runs,
+prepared, with 48 clients over three nodes.
+
+| Statement | 1,000 rows | 1,000,000 rows |
+|---|---|---|
+| By key | 99,700; 122,700 | 96,700; 124,200 |
+| By 5 keys | 62,200; 91,300 | 51,400; 74,300 |
+| Newest 20 children | 24,000; 37,400 | 18,700; 28,000 |
+| Range of 20 keys | 34,300; 64,000 | 25,500; 41,400 |
+| Last 20 rows by key | 5,660; 6,870 | 5,320; 7,270 |
+| `count(*)`, one client | 1,180; 2,130 | 2.2; 3.7 |
+| Filter without an index, one client | 965; 1,740 | 2.3; 3.3 |
+
+The Java code of all reads and of every statement's session is now about a fifth of the mix, and no method of it exceeds 1.5%. Writing
+to clients is 13%, of which 5.5% wakes the generator's CPU. So the read path cannot supply the 40% that the target of 75 µs needs.
+
+| Tried or sized, and left | Result |
+|---|---|
+| Narrowing each partition's range once a merged scan has enough keys | Before and after: 2,708 and 2,344; 2,711 and 2,669; 4,247 and 5,833. The cost is visiting the partitions |
+| Confirming local reads through the followers' table of terms, not Raft | Confirmations are about 1.5% of the mix |
+| Writing to a client's socket without Netty's pipeline | That pipeline is 1.2% |
+| RocksDB's C interface instead of JNI for scans | About 30% of a long scan, but it depends on a private struct's layout |
+
+JVM options were compared by giving each node of one cluster different ones. The figure is the loop's samples in Java code, divided by
+those in the kernel and RocksDB. Nodes with equal options had 1.52 to 1.68, so only the first row is a clear difference.
+
+| Options | Figures |
+|---|---|
+| `FreqInlineSize=70`, `MaxInlineLevel=7` against the defaults, in two runs | 1.70 and 1.54; 1.88 and 1.62 |
+| Limits of 200 and 12 in the second run, without compact headers | 1.63, with 40% of the defaults' compiler time. These limits were adopted |
+| Compact headers; none; the parallel collector | 1.64; 1.56; 1.49 |
+| Default allocation prefetch; `prefetchw` 512 bytes ahead | 1.70; 1.67 |
+| Default; `TypeProfileLevel=222`; Netty's pooled allocator | 1.51; 1.48; 1.43, but Netty's own share rose |
+
 ## Considered, not built
 
 | Option | Why not |
@@ -80,7 +138,6 @@ The gain of these changes on the mix was not measured by itself.
 | Reads at the local follower | It needs the leader's commit index, which is the same one round trip as now, and a wait for the apply. Every node would cache all rows instead of a third |
 | The gateway's loop reads another loop's replica directly | It would save the hand-offs and packets, which are 37% of a list. But locks and before-images would be shared between threads, which the simulator cannot test |
 | `multiGet` | A list has about two rows per loop, and most now hit the cache |
-| Updating cached lists in place | It saves only the misses after a write, by my estimate 1.5% of the mix |
 | Reused buffers for scanned keys and values | `NewByteArray` is 8% of a large scan; RocksDB's `Next` is 34%, and the copies across JNI would stay |
 | Plan caching for the simple protocol; LIMIT in the reverse index | Both existed |
 

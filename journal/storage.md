@@ -37,6 +37,13 @@ mode on a shared 32-core virtual machine; the read rows cover all six runs.
   so the first such key writes a marker that switches the store to unfiltered scans. The filter and the reuse
   together save about a quarter of a descending scan, less than I expected; the tree here had few levels.
 
+## Cached ranges
+
+The first cache of scans was keyed by their bounds, and any write under the same 14 bytes dropped it. The next list of children then
+submitted the pending batch and searched RocksDB, and with composite keys one insert dropped all of a tenant's lists. The cache now
+holds the pairs of a range under the scan's exact prefix, and a write updates them. In single profiles of the mix on 513,507 rows, RocksDB's
+scans fell from 4.7% of the CPU to 2.4 and 2.8%. With 5,000,000 rows, in the first minute, they are 6.5%, presumably first reads.
+
 ## One batch for each group, held back
 
 With one batch for each turn, memtable inserts took 8.3% of the mix, and half of that was one function: the skip list's search,

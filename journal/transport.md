@@ -45,6 +45,13 @@ went through the same three call sites, which saw dozens of targets, and each ha
 It now generates one class for each record and sealed interface, with the JDK's class-file API. Lists and nullable components are
 inline, and nested codecs are constants. The formats are unchanged. In local profiles of the mix the share fell to about 3.5%.
 
+## The order of a turn
+
+A response went to its client as soon as it was complete, so dozens of system calls preceded the turn's messages to peers. Clients are
+now written to last. That saved about 4% of the loops' time in the mix and 9% in a list of children; [the read path](read-path.md#a-second-pass)
+has the runs. I also read all clients' sockets before processing any message, to keep each stage's code in the caches. It gained
+nothing, and was removed.
+
 ## Pausing between turns: not adopted
 
 Below saturation a loop's turns are tiny, so a request pays for several polls, packets and wake-ups by itself. I let each loop sleep
