@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.PreparedContent;
 import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.raft.RaftMessageCodec;
 import io.kindb.replication.snapshot.SnapshotRequest;
@@ -63,6 +64,12 @@ class MessageCodecFuzzTest {
       assertThat(format.codec.read(reader))
           .as("seed=%d", seed)
           .usingRecursiveComparison()
+          // Its bytes are a part of a larger buffer, whose other bytes do not belong to it.
+          .withEqualsForType(
+              (actual, expected) ->
+                  Arrays.equals(
+                      PreparedContent.CODEC.encode(actual), PreparedContent.CODEC.encode(expected)),
+              PreparedContent.class)
           .isEqualTo(message);
       assertThat(reader.getRemaining()).as("seed=%d", seed).isZero();
     }
