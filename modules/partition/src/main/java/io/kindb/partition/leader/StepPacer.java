@@ -23,7 +23,7 @@ final class StepPacer {
   private static final double LONG_TURN_MULTIPLIER = 1.25;
   private static final double SHORT_TURN_MULTIPLIER = 0.97;
   private static final double MIN_PAUSE_FACTOR = 1;
-  private static final long MAX_TURN_NANOS = 2_000_000;
+  private static final long MAX_TURN_NANOS = 1_500_000;
   private static final long MAX_PAUSE_NANOS = 100_000_000;
   private static final long IDLE_MILLIS = 200;
 
