@@ -98,12 +98,12 @@ directions only, and the changes of one row were not timed separately. "Quiet" i
 - **Back-off after an outage** was my suspect for cascades that took over a minute in a fault run. There is none: steps are sent
   again after 20 ms. `LargeCascadeTest` takes a majority away for 70 s, and the cascade must end within 3 s of its return.
 
-### The tree's tail is unexplained
+### The tree's tail
 
 Locally, ZGC lowered the p99 from 196 to 134 ms and left the p50 near 20 ms, so collector pauses are only a part. The cores stayed
 nearly saturated with the widest pause. The pause covers evaluation alone: not the followers' writes, the driver, the cleanup, or the
 JIT compiler, which was 27% to 40% of a process's first tree. The measured trees under traffic were each the first in their process.
-The next step is a trace of turn lengths on a quiet machine.
+A trace of turn lengths found the cause: see [tail latency](tail-latency.md).
 
 ### Large and small nodes
 

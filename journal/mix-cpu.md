@@ -91,7 +91,8 @@ In the loaded machine's failing trials, `delete_workspace` was usually the slowe
 `cascade_wait` plus a little, so the delete's cascade had not finished. My guess, not tested: a workspace of more than about 1,000
 rows exceeds `StepPacer.MAX_UNPACED_COST`, is paced, and makes its client wait the whole 100 ms. Workspace sizes give that a chance of
 one in 200, which a p99 tolerates, but not the maximum of the 50 deletes in a trial of 10 s. Trials of 60 s would tell. In the tenant
-layout one cascade took 5.7 s at only 13,333 requests/s, which also points at the pacing.
+layout one cascade took 5.7 s at only 13,333 requests/s, which also points at the pacing. The first guess proved wrong: see
+[tail latency](tail-latency.md).
 
 ## What is left
 
