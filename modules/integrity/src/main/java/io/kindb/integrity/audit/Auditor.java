@@ -71,7 +71,7 @@ public final class Auditor {
       Schema schema, AuditWorker.Slice slice, Cancellation cancellation, AuditTally tally) {
     var snapshot = new Snapshot(gateway);
     WriteScope scope = WriteScope.createReadOnly(gateway, schema, snapshot, errors, cancellation);
-    scope.keys().restrictScans(slice.partitionIds());
+
     var orphanSearch =
         new OrphanSearch(
             scope, WriteScope.createReadOnly(gateway, schema, null, errors, cancellation));
@@ -88,7 +88,7 @@ public final class Auditor {
                     () ->
                         tables.hasNext()
                             ? new TableAudit(scope, orphanSearch, tables.next(), tally)
-                                .runPass(slice.mismatches())
+                                .runPass(slice)
                                 .map(_ -> true)
                             : Promise.of(false)))
         .andFinally(snapshot::close);

@@ -23,7 +23,8 @@ import java.util.List;
  */
 record IndexAudit(
     KeyReader reader, int tableId, IndexSchema index, List<Edge> edges, EntryDigest digest) {
-  private static final int ENTRIES_PER_FETCH = 16_384;
+  /** Each entry may need a parent from the disk, and the event loop waits for those reads. */
+  private static final int ENTRIES_PER_FETCH = 256;
 
   Promise<Unit> scanEntries() {
     byte[] prefix = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, index.getIndex().id());

@@ -59,8 +59,17 @@ final class TableAudit {
     }
   }
 
-  /** {@code mismatches} is as in {@link AuditPass}. */
-  Promise<Unit> runPass(@Nullable EntryDigest mismatches) {
+  /** Reads one partition at a time, since the pages of local partitions all occupy this loop. */
+  Promise<Unit> runPass(AuditWorker.Slice slice) {
+    Iterator<Integer> partitionIds = slice.partitionIds().iterator();
+    return Promise.repeatWhile(
+        () ->
+            auditPartition(partitionIds.next(), slice.mismatches())
+                .map(_ -> partitionIds.hasNext()));
+  }
+
+  private Promise<Unit> auditPartition(int partitionId, @Nullable EntryDigest mismatches) {
+    scope.keys().restrictScans(List.of(partitionId));
     if (mismatches != null) {
       return visitPages(ScanRange.forTable(table), rows -> checkMismatchedRows(rows, mismatches));
     }
