@@ -85,3 +85,9 @@ ON UPDATE RESTRICT was checked. RESTRICT now refuses first, as it does for delet
 
 The same seeds, and ten more, then passed on 43af98b. Each of the four defects had needed a multi-row key update or a deferred
 reference, and appeared about once in 300,000 statements, so another million may well find more.
+
+## A violation behind both a RESTRICT key and a cascading one
+
+In seed 6116 both systems refuse a primary-key update, PostgreSQL with 23503 and KinDB with 23505. The duplicate is real: two levels
+of ON UPDATE CASCADE move a row onto an existing key. The experiments either dropped every reported constraint, which lost the cascade, or
+deferred them all, which RESTRICT ignores. When both systems refuse, a constraint that is reported again after its deferral is now dropped.

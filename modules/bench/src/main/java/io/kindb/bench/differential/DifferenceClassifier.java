@@ -65,9 +65,10 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
     for (int count = 0;
         count < MAX_RELAXATION_COUNT && effect.outcome() instanceof Outcome.Failure failure;
         count++) {
-      if (!dropsConstraints) {
-        experiment.deferConstraint(failure.constraint());
-      } else if (!experiment.dropViolatedConstraint(failure)) {
+      boolean deferred = !dropsConstraints && experiment.deferConstraint(failure.constraint());
+      // RESTRICT ignores deferral. A constraint is dropped only if both systems refuse the
+      // statement.
+      if (!deferred && !(subject.hasFailed() && experiment.dropViolatedConstraint(failure))) {
         break;
       }
       effect = experiment.runStatement();

@@ -103,16 +103,20 @@ final class Experiment implements AutoCloseable {
             new TestStatement.Control("SET CONSTRAINTS " + names + " " + mode));
   }
 
-  /** Makes {@code constraintName} wait for all referential actions before it checks references. */
-  void deferConstraint(String constraintName) throws SQLException {
+  /**
+   * Makes a foreign key check its references after all referential actions. Returns false if {@code
+   * constraintName} is no foreign key, or has been deferred before.
+   */
+  boolean deferConstraint(String constraintName) throws SQLException {
     for (ForeignKeySpec key : schema.foreignKeys()) {
       if (key.name().equals(constraintName)) {
         connection.executeSql(
             "ALTER TABLE %s ALTER CONSTRAINT %s DEFERRABLE INITIALLY DEFERRED"
                 .formatted(key.table(), key.name()));
-        deferredConstraints.add(key.name());
+        return deferredConstraints.add(key.name());
       }
     }
+    return false;
   }
 
   /**
@@ -121,6 +125,7 @@ final class Experiment implements AutoCloseable {
    * keys.
    */
   boolean dropViolatedConstraint(Outcome.Failure failure) {
+    deferredConstraints.removeIf(name -> name.equals(failure.constraint()));
     String sql =
         switch (failure.sqlState()) {
           case FailureKind.NOT_NULL_VIOLATION ->
