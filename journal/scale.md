@@ -43,7 +43,20 @@ that lead the partitions, each with its own snapshot. Every check compares keys 
 partition, so slices need no common timestamp. The caller polls, so a slice on a lost node restarts and an abandoned one stops.
 
 That was not enough: 200 million rows were unfinished after 12 minutes, with each JVM at 0.3 to 0.4 cores and 70% of that in point reads. A slice
-sends windows of 256 calls and waits for the slowest of each. A sliding window, or a sorted merge of rows against entries, is the next step.
+sends windows of 256 calls and waits for the slowest of each. 
+
+A sliding window would still make a remote point read for every entry and parent, so I built digests instead. Rows and entries are
+scanned where they are, and only mismatched buckets get point reads. Stale entries and writes between the slices' snapshots cause
+mismatches too, which cost time but no false finding.
+
+| Version, after the 30-minute run | Result |
+|---|---|
+| Digests, 16,384 keys a fetch from all of a slice's partitions, beside 24 connections of key lookups | Failed after 73 s with "no reachable leader". Nodes were silent for up to 15 s |
+| One partition at a time, 256 entries a fetch, just after a restart of all nodes, alone | Clean in 367 s |
+
+Remote reads had made the loop yield. Local ones do not: several fetches and their parent reads run in one turn. I inferred that from
+the code and the logs, without a profile, and the two runs differ in more than the change. The second still logged 550 lost links, for an unknown reason.
+Four sampled nodes were mostly idle after two minutes, so a few slow slices probably set the total.
 
 ## Joining
 
@@ -67,20 +80,31 @@ The primary is now random. Fetches go to a sample of 16 members, at an interval 
 machines instead of 100, so the changes' own share is unknown. A primary led by the gateway would open no connections, but a gateway's crash would then
 also take the primary, whose successor waits 20 s before it recovers a transaction of that width.
 
-## A giant cascade on 1,000 nodes is not solved
+## A giant cascade on 1,000 nodes
 
 | Guess | Test | Result |
 |---|---|---|
 | The metadata leader is overloaded: its machine sent 17,000 packets a second, and it pushes each revision to every node | Hold revisions without a catalog change for 1 ms per member, and retry as slowly | The same stall. Every machine was saturated, not only the leader's. The change stays, as it bounds the leader's traffic |
 | It is the opening of half a million connections: a machine had 13,000 at the peak and 5,300 afterwards | Repeat the delete with the connections open | As slow: 131 s, and already stalled before a zone was destroyed 60 s in |
 
-What remains is the traffic itself. Every tombstone's leader sends steps to its children's leaders. With four partitions on a node, steps
-rarely share a packet or a log entry, and each node's window ignores the others'. The tunnel then delays heartbeats, links go down, and pings and
-elections add load. The same tree takes 2.5 s on 48 nodes and 6.5 s on 300. Candidates are a window that shrinks with the delay of calls, and
-steps that are routed through a few nodes which merge them.
+I then blamed the steps themselves, which was also wrong: see [the congestion journal](cascade-congestion.md).
+
+## The second long run
+
+Commit cea1ff0 held 50,000 requests/s, twice the first run's rate. It has less CPU per request, but the run also had twice the connections
+(12,288) and a `cascade_wait` of 25 s, so the shares are unknown. At a mean latency above 120 ms, 6,144 connections cannot carry that rate.
+
+- Packets per request were not reduced. One node sent 4,350 a second: 2,000 frames, 1,040 responses, and presumably TCP acknowledgements.
+  With 47 peers and 2,000 frames a second, each hop waits about 12 ms. Favouring the busiest connections would save a fifth of that on paper.
+- Trees took 17 to 34 s, nearly all about 20 s. Pacing ends at 15 s, so the pause may stay at its maximum on such loaded machines. Not tested.
+- The lookup of the 15 million deleted keys was stopped unfinished after four minutes, and I counted all rows instead. The tables had one row
+  more than the models. I had read the models' sizes with `bench mix --phases` on empty input, whose first request is due at once, so each of 16
+  generators could send one. I had destroyed their machines before I noticed, so the explanation is unverified.
 
 ## Unexplained
 
-- In minutes 6 and 7 of the long run, nearly every node was silent once, within 80 s, and latency reached 25 s. All had started together 16 minutes
-  earlier, which suggests a common threshold. That build zeroed its row cache on the event loop whenever the cache grew; 4c0ebc8 replaced that cache. No run has tested the guess.
+- In minutes 6 and 7 of the first long run, nearly every node was silent once, and latency reached 25 s. That build zeroed its row cache on the
+  event loop whenever the cache grew; 4c0ebc8 replaced that cache. The second run had no such period.
+- The second run had another overload, of 50 s, after one of its six restarts. Peers logged 75 losses of their links to the restarted node
+  within 30 s. It may take its leaderships back while its JVM is too cold to serve them.
 - On 300 nodes, 13 of 9,319 history reads exceeded 15 s. Those inspected were of families with hundreds of keys, during 6,000 moves a minute and continuous DDL.
