@@ -25,6 +25,9 @@ for declarations, and reported hundreds of live methods. The class files gave 15
 | `dump`, `restore` and `check` could not verify the server's certificate | `--sslmode` and `--sslrootcert` | `SecurityTest` |
 | `control` allowed 32,768 partitions, and `FollowedTerms` holds 16,384 | One constant | None |
 
+The reading missed a fault that simulator seed 11052445 then found. If a block moved a row into a subtree and deleted that subtree's
+root, another client could add a RESTRICT child to the row between the probe and the commit. The child became an orphan.
+
 ## Cleanups
 
 | Finding | Change |
