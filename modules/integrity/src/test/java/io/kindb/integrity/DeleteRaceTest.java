@@ -34,6 +34,80 @@ class DeleteRaceTest extends IntegrityTestBase {
   }
 
   @Test
+  void blockerCannotAppearBelowRowThatBlockMovesIntoDeletedSubtree() {
+    startTracker();
+    otherClient.awaitError(
+        FOREIGN_KEY_VIOLATION,
+        raceWithBlock(setColumn("tasks", 111, "project_id", 21), insertRow("holds", 1, 111)));
+  }
+
+  @Test
+  void blockerCannotAppearBelowDanglingRowThatBlockAdoptsIntoDeletedSubtree() {
+    var catalog =
+        CatalogBuilder.createTracker()
+            .addTable("boards", "project_id")
+            .addTable("cards", "board_id")
+            .addTable("pins", "card_id")
+            .addForeignKey("boards", "project_id", "projects", CASCADE)
+            .addForeignKey("pins", "card_id", "cards", RESTRICT)
+            .addForeignKey(
+                "cards",
+                "board_id",
+                "boards",
+                RESTRICT,
+                options -> options.state = ForeignKey.State.WRITE_ONLY);
+    startTracker(catalog);
+    client.execute(insertRow("boards", 5, 11));
+    client.execute(insertRow("cards", 1, 5));
+    client.execute(deleteRow("boards", 5));
+    cluster.waitUntilIdle();
+    cluster.installCatalog(
+        catalog.addForeignKey(
+            "cards", "board_id", "boards", CASCADE, options -> options.validated = false));
+    otherClient.awaitError(
+        FOREIGN_KEY_VIOLATION, raceWithBlock(insertRow("boards", 5, 21), insertRow("pins", 1, 1)));
+  }
+
+  @Test
+  void excusedBlockerCannotLeaveRowThatBlockMovesIntoDeletedSubtree() {
+    startTracker(
+        CatalogBuilder.createTracker()
+            .addTable("boards", "project_id")
+            .addTable("cards", "board_id", "workspace_id")
+            .addForeignKey("boards", "project_id", "projects", CASCADE)
+            .addForeignKey("cards", "board_id", "boards", CASCADE)
+            .addForeignKey("cards", "workspace_id", "workspaces", NO_ACTION));
+    client.execute(insertRow("boards", 5, 11));
+    client.execute(insertRow("boards", 6, 11));
+    client.execute(insertRow("cards", 1, 5, 2));
+    Promise<Integer> move =
+        raceWithBlock(
+            setColumn("boards", 5, "project_id", 21), setColumn("cards", 1, "board_id", 6));
+    assertThat(await(move)).isZero();
+    assertThat(selectAll("cards")).isEmpty();
+  }
+
+  /**
+   * Commits a block of {@code blockWrite} and the delete of workspace 2, and starts {@code
+   * otherWrite} between its probe and its prepare.
+   */
+  private Promise<Integer> raceWithBlock(
+      StatementBody<Integer> blockWrite, StatementBody<Integer> otherWrite) {
+    client.begin();
+    client.execute(blockWrite);
+    client.execute(deleteRow("workspaces", 2));
+    client.gate.holdRequests(PartitionRequest.Prepare.class::isInstance);
+    Promise<Unit> commit = client.startCommit();
+    cluster.simulation.runUntil(client.gate::hasHeldRequests);
+    Promise<Integer> result = otherClient.start(otherWrite);
+    cluster.simulation.runFor(500);
+    assertThat(result.isDone()).isFalse();
+    client.gate.releaseRequests();
+    await(commit);
+    return result;
+  }
+
+  @Test
   void deleteThatLostItsIntentProbesAgain() {
     startTracker();
     Promise<Integer> delete = client.startUntilPrepare(deleteRow("workspaces", 1));

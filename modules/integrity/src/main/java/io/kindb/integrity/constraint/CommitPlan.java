@@ -47,6 +47,17 @@ final class CommitPlan {
     }
   }
 
+  /**
+   * Requires that a row which is not written has kept its keys and the intent {@code intentToken}.
+   */
+  void requireIntent(Row row, long intentToken) {
+    requireLive(row.key(), row.keyStamp());
+    keyShareConditions.put(
+        row.key(),
+        new Condition.RowLive(
+            row.key(), LockMode.EXCLUSIVE, Condition.ANY, row.keyStamp(), intentToken));
+  }
+
   static Condition createParentCondition(byte[] key, long keyStamp) {
     return new Condition.RowLive(key, LockMode.KEY_SHARE, Condition.ANY, keyStamp, Condition.ANY);
   }

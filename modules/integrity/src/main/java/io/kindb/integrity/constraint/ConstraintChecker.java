@@ -9,7 +9,6 @@ import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowChange.Kind;
 import io.kindb.integrity.buffer.RowDelta;
 import io.kindb.partition.protocol.Condition;
-import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -85,7 +84,10 @@ public final class ConstraintChecker {
     for (RowDelta delta : deltas) {
       RowChange change = delta.change();
       boolean patched =
-          change.base() != null && change.previous() == null && patches.apply(change.key()) != null;
+          change.base() != null
+              && change.previous() == null
+              && patches.apply(change.key()) != null
+              && intents.getToken(change.key()) == Condition.ANY;
       (patched ? patchedDeltas : unpatchedDeltas).add(delta);
     }
     boolean needsKeys = !patchedDeltas.isEmpty() && mayDependOnKeys(unpatchedDeltas, patchedDeltas);
@@ -182,14 +184,16 @@ public final class ConstraintChecker {
 
   /** A root with no blocking edge needs an intent too, since its cascade may excuse a blocker. */
   private Promise<Unit> acquireIntents() {
-    var targets = new ArrayList<IntentSet.Target>();
+    var subtreeIntents = new SubtreeIntents(scope, intents, plan);
     for (RowDelta delta : deltas) {
       if (isProbeRoot(delta, request.isOptimistic())
           || (delta.change().kind().createsTombstone() && Edges.hasCascadeSteps(delta.table()))) {
-        targets.add(new IntentSet.Target(delta.change().key(), LockMode.EXCLUSIVE));
+        subtreeIntents.addRoot(delta);
+      } else {
+        subtreeIntents.addWrite(delta);
       }
     }
-    return intents.acquireAll(targets);
+    return subtreeIntents.acquireAll();
   }
 
   private Promise<Unit> runProbe(List<RowDelta> roots) {

@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Searches the subtrees of deleted rows for blocking references. It reads only the edges that are
- * blocking or lead to one. Before a commit, the caller holds an intent on each root: no blocker can
- * then appear below it (I10), so the walk takes no locks. A row can still leave the subtree, and
- * its key can be reused outside it, so a blocker counts only if the path to it is unchanged
- * afterwards.
+ * blocking or lead to one. Before a commit, the caller holds the {@link SubtreeIntents}: no blocker
+ * can then appear below a root (I10), so the walk takes no locks. A row can still leave the
+ * subtree, and its key can be reused outside it, so a blocker counts only if the path to it is
+ * unchanged afterwards.
  *
  * <p>Pages are read in parallel from a stack, so memory grows with the depth of the subtree and not
  * with its size. The exception is a cycle of tables, whose visited keys must be remembered.
