@@ -61,3 +61,22 @@ On later commits, 14,000 local seeds under faults and 9,700 of `RACES` passed, b
 
 A deferrable NO ACTION constraint is judged by the net effect even while it is immediate. The simulator draws no
 deferrable constraints, updates of referenced keys or inserts of several rows in its checked histories; the differential test draws them without concurrency.
+
+## A row that the block itself brings below a deleted row
+
+Seed 11052445 on eb06606 failed, after 61,000 others had passed on that commit and its predecessors. A block moved a row below a child of a root, and
+deleted the root. Another client inserted a RESTRICT reference to the moved row between the probe and the commit, and both succeeded. Its
+ancestor check locks the *stored* ancestors, which did not include the root.
+
+The first scripted test passed without any fix, which made the diagnosis look wrong. It moved the row directly below the root, and such a row is
+deleted inside the transaction, with conditions of its own. The fault needs an unwritten row in between.
+
+Two more cases have the same cause, and tests showed that neither excluded the other writer: a NO ACTION blocker that the cascade excuses can
+leave the moved subtree, and an inserted row can adopt dangling rows under NOT VALID. `SubtreeIntents` now locks the moved and the adopted
+rows before the probe. Expanding such cascades would also be safe, but would put them under the transaction size limit.
+
+## A dangling reference and a new primary key
+
+Such an update gave 23503, where PostgreSQL succeeds. Allowing it let a row escape VALIDATE CONSTRAINT: the validator read the old entry,
+found it stale, and never saw the new one. A test with a row that keeps moving showed that before the change was committed. The validator now
+removes stale entries and scans their key again.

@@ -91,3 +91,12 @@ reference, and appeared about once in 300,000 statements, so another million may
 In seed 6116 both systems refuse a primary-key update, PostgreSQL with 23503 and KinDB with 23505. The duplicate is real: two levels
 of ON UPDATE CASCADE move a row onto an existing key. The experiments either dropped every reported constraint, which lost the cascade, or
 deferred them all, which RESTRICT ignores. When both systems refuse, a constraint that is reported again after its deferral is now dropped.
+
+## Two cascading updates that share a column
+
+Seed 30705 was the only difference that no rule excused in seeds 30001 to 32430. A row references one parent through `(tenant, id)` and
+`(tenant, r2_id)`, and an update changes both columns of the parent's key. PostgreSQL's first action changes `tenant`, its second then finds no
+row, and the statement fails in either order of the keys. KinDB finds the children of all actions first, and every constraint holds in its result.
+
+I kept KinDB's behaviour, with a script test. I added no rule: I found no experiment that makes PostgreSQL produce those rows, and "the
+result satisfies the constraints" would also excuse wrong rows. So the tester still reports this seed.
