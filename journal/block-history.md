@@ -64,7 +64,7 @@ deferrable constraints, updates of referenced keys or inserts of several rows in
 
 ## A row that the block itself brings below a deleted row
 
-Seed 11052445 on eb06606 failed, after 61,000 others had passed on that commit and its predecessors. A block moved a row below a child of a root, and
+Seed 11052445 on eb06606 was the only failure in 57,000 seeds on that commit and its predecessors. A block moved a row below a child of a root, and
 deleted the root. Another client inserted a RESTRICT reference to the moved row between the probe and the commit, and both succeeded. Its
 ancestor check locks the *stored* ancestors, which did not include the root.
 
