@@ -75,6 +75,9 @@ Two more cases have the same cause, and tests showed that neither excluded the o
 leave the moved subtree, and an inserted row can adopt dangling rows under NOT VALID. `SubtreeIntents` now locks the moved and the adopted
 rows before the probe. Expanding such cascades would also be safe, but would put them under the transaction size limit.
 
+A review of that fix found one more schedule, which a test then reproduced: an adopted row takes a new primary key between the scan of its
+entry and its intent. The commit now also requires that the adopted key has no other entries.
+
 ## A dangling reference and a new primary key
 
 Such an update gave 23503, where PostgreSQL succeeds. Allowing it let a row escape VALIDATE CONSTRAINT: the validator read the old entry,

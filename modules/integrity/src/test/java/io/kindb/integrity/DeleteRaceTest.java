@@ -10,6 +10,7 @@ import static io.kindb.integrity.Statements.setColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -43,6 +44,55 @@ class DeleteRaceTest extends IntegrityTestBase {
 
   @Test
   void blockerCannotAppearBelowDanglingRowThatBlockAdoptsIntoDeletedSubtree() {
+    startWithDanglingCard();
+    otherClient.awaitError(
+        FOREIGN_KEY_VIOLATION, raceWithBlock(insertRow("boards", 5, 21), insertRow("pins", 1, 1)));
+  }
+
+  @Test
+  void blockerOfAdoptedRowThatChangedItsKeyRefusesTheCommit() {
+    startWithDanglingCard();
+    int cardsId = client.gateway.getLatestSchema().findTable("cards").getId();
+    client.begin();
+    client.execute(insertRow("boards", 5, 21));
+    client.execute(deleteRow("workspaces", 2));
+    client.gate.holdRequests(
+        request ->
+            request instanceof PartitionRequest.GetRows get
+                && Keys.getRelationId(get.keys().getFirst()) == cardsId);
+    Promise<Unit> commit = client.startCommit();
+    cluster.simulation.runUntil(client.gate::hasHeldRequests);
+    otherClient.execute(setColumn("cards", 1, "id", 2));
+    client.gate.releaseRequests();
+    client.gate.holdRequests(PartitionRequest.Prepare.class::isInstance);
+    cluster.simulation.runUntil(client.gate::hasHeldRequests);
+    otherClient.execute(insertRow("pins", 1, 2));
+    client.gate.releaseRequests();
+    client.awaitError(FOREIGN_KEY_VIOLATION, commit);
+    assertThat(selectAll("cards")).containsExactly("[2, 5]");
+  }
+
+  @Test
+  void excusedBlockerCannotLeaveRowThatBlockMovesIntoDeletedSubtree() {
+    startTracker(
+        CatalogBuilder.createTracker()
+            .addTable("boards", "project_id")
+            .addTable("cards", "board_id", "workspace_id")
+            .addForeignKey("boards", "project_id", "projects", CASCADE)
+            .addForeignKey("cards", "board_id", "boards", CASCADE)
+            .addForeignKey("cards", "workspace_id", "workspaces", NO_ACTION));
+    client.execute(insertRow("boards", 5, 11));
+    client.execute(insertRow("boards", 6, 11));
+    client.execute(insertRow("cards", 1, 5, 2));
+    Promise<Integer> move =
+        raceWithBlock(
+            setColumn("boards", 5, "project_id", 21), setColumn("cards", 1, "board_id", 6));
+    assertThat(await(move)).isZero();
+    assertThat(selectAll("cards")).isEmpty();
+  }
+
+  /** Card 1 references board 5, which is absent, under a NOT VALID constraint. */
+  private void startWithDanglingCard() {
     var catalog =
         CatalogBuilder.createTracker()
             .addTable("boards", "project_id")
@@ -64,27 +114,6 @@ class DeleteRaceTest extends IntegrityTestBase {
     cluster.installCatalog(
         catalog.addForeignKey(
             "cards", "board_id", "boards", CASCADE, options -> options.validated = false));
-    otherClient.awaitError(
-        FOREIGN_KEY_VIOLATION, raceWithBlock(insertRow("boards", 5, 21), insertRow("pins", 1, 1)));
-  }
-
-  @Test
-  void excusedBlockerCannotLeaveRowThatBlockMovesIntoDeletedSubtree() {
-    startTracker(
-        CatalogBuilder.createTracker()
-            .addTable("boards", "project_id")
-            .addTable("cards", "board_id", "workspace_id")
-            .addForeignKey("boards", "project_id", "projects", CASCADE)
-            .addForeignKey("cards", "board_id", "boards", CASCADE)
-            .addForeignKey("cards", "workspace_id", "workspaces", NO_ACTION));
-    client.execute(insertRow("boards", 5, 11));
-    client.execute(insertRow("boards", 6, 11));
-    client.execute(insertRow("cards", 1, 5, 2));
-    Promise<Integer> move =
-        raceWithBlock(
-            setColumn("boards", 5, "project_id", 21), setColumn("cards", 1, "board_id", 6));
-    assertThat(await(move)).isZero();
-    assertThat(selectAll("cards")).isEmpty();
   }
 
   /**

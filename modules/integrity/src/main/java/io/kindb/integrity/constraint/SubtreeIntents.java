@@ -87,6 +87,8 @@ final class SubtreeIntents {
         .matchPrefix(edge.getChild(), edge.getReverseIndex(), adoption.prefix)
         .map(
             matches -> {
+              // A dangling row may take a new primary key before it is locked.
+              plan.requireNoOtherEntries(adoption.prefix, matches);
               for (Row row : matches.getRows()) {
                 RowChange change = scope.buffer().findChange(row.key());
                 if (change == null) {
