@@ -128,3 +128,25 @@ So a wide family now starts every second instead of every five, and the addition
 Two local runs, of 200 s and 420 s with 21 kills and 21 pauses in all, had no violation in 23,302 families.
 Two faults that were planted in the server were both found: cached scans that ignore inserts (347 of 744 families), and local
 cascade steps that take no row locks (20 of 1,483).
+
+### 12 minutes on 464276d
+
+Five, then six, one-core servers ran `--duration 720 --rate 25 --width 600`, at about 80% CPU in one sample. Moves were limited
+to 40 a minute, so the join and the replacement, of 128 replicas each, overlapped several faults.
+
+| Kind | In the first 10 minutes |
+|---|---|
+| Power loss | 3 of one node, 2 of all |
+| Partitions | 2 two-way and 1 one-way, of 15 s |
+| Pauses | 20 s of one node, 6 s of all |
+| Network | Delay of 100 to 150 ms; 10% loss with reordering and duplicates |
+| Clock steps | +300 s and -3,600 s, each undone later |
+| Membership | A join, and a destroyed and replaced machine |
+
+With 152 acknowledged schema changes there was no violation, every cascade was confirmed within 60 s, and the logs that were kept had
+no error. Small cascades had a p50 of 0.9 s and a p99 of 10.4 s, against a p99 of 2.0 s on 910f039. The servers had half the cores, and the workload
+and the fault schedule differed; the causes were not separated.
+
+`kindb check` found no violation, but did not compare 85 replicas and exited with 1. A one-way partition that was meant for the end of the load
+started late, during the audit, and the machines were released before that result was read. So this run does not show that all replicas
+were equal. The audit was complete and clean after each local run with kills and pauses, the last of them on 4312898.
