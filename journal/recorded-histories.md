@@ -149,4 +149,4 @@ and the fault schedule differed; the causes were not separated.
 
 `kindb check` found no violation, but did not compare 85 replicas and exited with 1. A one-way partition that was meant for the end of the load
 started late, during the audit, and the machines were released before that result was read. So this run does not show that all replicas
-were equal. The audit was complete and clean after each local run with kills and pauses, the last of them on 4312898.
+were equal. The audit was complete and clean after each local run with kills and pauses, and after 50 s with two kills on bac2999.
