@@ -2,7 +2,7 @@
 
 The timings before "The roofline" are single runs on 12 vCPUs of a machine that other jobs loaded heavily (load average 35 to 75 on 32
 vCPUs), three nodes, 256 partitions. They show directions, not sizes: PostgreSQL took 12.7 s for the same tree under
-those conditions. The alternating runs on a quiet machine are in `docs/performance.md`.
+those conditions. The alternating runs on a quiet machine are in `journal/postgres-comparison.md`.
 
 ## First version: every deleted row was a tombstone
 

@@ -2,7 +2,7 @@
 
 Single runs on 12 vCPUs of a heavily loaded machine, three nodes with four loops, 1,000,000 rows, profiled with
 async-profiler. Absolute figures moved by 20% between identical runs, so shares of the profile are the better guide.
-PostgreSQL used 302 µs per request under the same conditions. Quiet figures are in `docs/performance.md`.
+PostgreSQL used 302 µs per request under the same conditions. Quiet figures are in `journal/postgres-comparison.md`.
 
 ## The first profile: 487 µs per request
 
