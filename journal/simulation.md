@@ -96,3 +96,17 @@ only that change.
 
 A doomed row may appear among the children of any parent. A 40001 needs no cause. Once a block has changed a row, its
 errors are not checked against the state, only that the block has no effect.
+
+## The large sweeps
+
+| Simulator | New seeds | Failed | Cause |
+|---|---|---|---|
+| 910f039 | 103,481 | **7** | In 5, a transaction committed a delete that a reference should have refused (fixed in 56fab5a). 2 were errors of the model |
+| 56fab5a | 20,065 | 0 | |
+| 60b4205 | 54,489 | **2** | A primary-key update of a doomed row got 23503 (fixed in 05804d7) |
+| 05804d7 | 24,658 | **1** | The replicas of a lost store were not re-created within 60 s (fixed in 033b6c0) |
+| 033b6c0 | 20,000 | 0 | |
+| Several, up to eb06606 | 57,000 | **1** | [A RESTRICT reference below a row that a block had moved](block-history.md) (fixed in 464276d) |
+| 464276d | 100,000 | 0 | |
+
+A sweep of 30c1232, which still had that last fault, found nothing in 12 hours of CPU before I stopped it. So a clean sweep does not exclude a fault this rare.
