@@ -21,6 +21,7 @@
     <module>modules/sql</module>
     <module>modules/pgwire</module>
     <module>modules/server</module>
+    <module>modules/test-postgres</module>
     <module>modules/bench</module>
     <module>modules/simulator</module>
     <module>modules/cli</module>

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class BenchCommandTest {
-  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
+  @RegisterExtension static final BenchPostgres POSTGRES = new BenchPostgres();
 
   private static final String SHORT_MIX = "mix --rate 2000 --duration 1 --warmup 0 --connections 8";
 

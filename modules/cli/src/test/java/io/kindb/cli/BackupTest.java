@@ -3,6 +3,7 @@ package io.kindb.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.NodeAddress;
+import io.kindb.testing.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Dumps and restores between real nodes and PostgreSQL. It needs psql and pg_dump. */
@@ -61,10 +63,11 @@ class BackupTest {
       INSERT INTO watchers SELECT id, rank * 1.00 FROM links;
       """;
 
+  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
   @TempDir private static Path directory;
 
   private static TestCluster cluster;
-  private static TestPostgres postgres;
+  private static NodeAddress postgres;
   private static NodeAddress kindb;
   private static Path dumpFile;
 
@@ -73,19 +76,18 @@ class BackupTest {
     cluster = new TestCluster(directory.resolve("kindb"));
     cluster.start();
     kindb = cluster.getAddress(0);
-    postgres = TestPostgres.start(directory);
+    postgres = new NodeAddress("127.0.0.1", POSTGRES.getPort());
     dumpFile = directory.resolve("dump.sql");
   }
 
   @AfterAll
   static void stopSystems() throws Exception {
     cluster.stop();
-    postgres.stop();
   }
 
   @AfterEach
   void dropTables() throws Exception {
-    for (NodeAddress address : List.of(kindb, postgres.address())) {
+    for (NodeAddress address : List.of(kindb, postgres)) {
       runSql(
           address,
           """
@@ -102,8 +104,8 @@ class BackupTest {
     String dump = Files.readString(dumpFile);
     String expectedContents = runSql(kindb, CONTENTS_QUERY);
 
-    loadDumpWithPsql(postgres.address());
-    assertThat(runSql(postgres.address(), CONTENTS_QUERY)).isEqualTo(expectedContents);
+    loadDumpWithPsql(postgres);
+    assertThat(runSql(postgres, CONTENTS_QUERY)).isEqualTo(expectedContents);
 
     runSql(kindb, "DROP TABLE replies, notes, \"Odd; \"\"name\"; DROP SEQUENCE tickets");
     runBackupCommand("restore");
@@ -121,10 +123,10 @@ class BackupTest {
 
     assertThat(runBackupCommand("dump")).contains("Dumped 3,020 rows").doesNotContain("without 0");
 
-    loadDumpWithPsql(postgres.address());
+    loadDumpWithPsql(postgres);
     runSql(kindb, "DROP TABLE watchers, leaves, links");
     runBackupCommand("restore");
-    for (NodeAddress address : List.of(postgres.address(), kindb)) {
+    for (NodeAddress address : List.of(postgres, kindb)) {
       assertThat(
               runSql(
                   address,
@@ -135,9 +137,8 @@ class BackupTest {
 
   @Test
   void restoresTableThatExceedsTheTransactionLimit() throws Exception {
-    runSql(
-        postgres.address(), "CREATE TABLE numbers AS SELECT i FROM generate_series(1, 120000) i");
-    Programs.runClient(postgres.address(), "pg_dump", "--file", dumpFile.toString());
+    runSql(postgres, "CREATE TABLE numbers AS SELECT i FROM generate_series(1, 120000) i");
+    Programs.runClient(postgres, "pg_dump", "--file", dumpFile.toString());
 
     assertThat(runBackupCommand("restore")).contains("Restored 120,000 rows");
 
@@ -147,15 +148,15 @@ class BackupTest {
   @Test
   void loadsPgDumpWithOwnersAndCommentsThroughPsql() throws Exception {
     runSql(
-        postgres.address(),
+        postgres,
         SCHEMA
             + "ALTER SCHEMA public OWNER TO kindb; COMMENT ON TABLE notes IS 'a';"
             + "COMMENT ON COLUMN notes.a IS 'b';");
-    Programs.runClient(postgres.address(), "pg_dump", "--file", dumpFile.toString());
+    Programs.runClient(postgres, "pg_dump", "--file", dumpFile.toString());
 
     loadDumpWithPsql(kindb);
 
-    assertThat(runSql(kindb, CONTENTS_QUERY)).isEqualTo(runSql(postgres.address(), CONTENTS_QUERY));
+    assertThat(runSql(kindb, CONTENTS_QUERY)).isEqualTo(runSql(postgres, CONTENTS_QUERY));
   }
 
   private void loadDumpWithPsql(NodeAddress address) throws Exception {

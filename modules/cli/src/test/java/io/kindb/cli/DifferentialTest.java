@@ -2,32 +2,32 @@ package io.kindb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.testing.PostgresServer;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A quick set of {@code kindb bench differential} seeds, on real nodes beside PostgreSQL. */
 @Timeout(600)
 class DifferentialTest {
+  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
   @TempDir Path directory;
 
   private TestCluster cluster;
-  private TestPostgres postgres;
 
   @BeforeEach
-  void startSystems() throws Exception {
+  void startCluster() throws Exception {
     cluster = new TestCluster(directory.resolve("kindb"));
     cluster.start();
-    postgres = TestPostgres.start(directory);
   }
 
   @AfterEach
-  void stopSystems() throws Exception {
+  void stopCluster() throws Exception {
     cluster.stop();
-    postgres.stop();
   }
 
   @Test
@@ -39,7 +39,7 @@ class DifferentialTest {
             "--hosts",
             cluster.getAddress(0) + "," + cluster.getAddress(1),
             "--reference",
-            postgres.address(),
+            POSTGRES.getHost(),
             "--cases",
             16,
             "--statements",

@@ -5,7 +5,7 @@ import static io.kindb.bench.differential.ForeignKeySpec.NO_ACTION;
 import static io.kindb.bench.differential.ForeignKeySpec.RESTRICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.bench.PostgresServer;
+import io.kindb.bench.BenchPostgres;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Each rule explains its own kind of difference, and not a defect that resembles it. */
 class DifferenceClassifierTest {
-  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
+  @RegisterExtension static final BenchPostgres POSTGRES = new BenchPostgres();
 
   private static final ColumnSpec ID = new ColumnSpec("id", ValueType.INTEGER, true, "");
   private static final ColumnSpec OWNER = new ColumnSpec("owner_id", ValueType.INTEGER, false, "");

@@ -2,14 +2,14 @@ package io.kindb.bench.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.bench.PostgresServer;
+import io.kindb.bench.BenchPostgres;
 import io.kindb.bench.jdbc.Database;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class DifferentialTesterTest {
-  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
+  @RegisterExtension static final BenchPostgres POSTGRES = new BenchPostgres();
 
   @Test
   void postgresAgreesWithItselfAndASeedRepeatsItsCase() throws Exception {

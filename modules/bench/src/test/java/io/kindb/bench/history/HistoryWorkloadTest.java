@@ -2,7 +2,7 @@ package io.kindb.bench.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.bench.PostgresServer;
+import io.kindb.bench.BenchPostgres;
 import io.kindb.bench.history.check.HistoryChecker;
 import io.kindb.bench.history.check.HistoryReport;
 import io.kindb.bench.history.client.HistoryWorkload;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the workload against PostgreSQL, as a reference for the checker. */
 class HistoryWorkloadTest {
-  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
+  @RegisterExtension static final BenchPostgres POSTGRES = new BenchPostgres();
 
   @TempDir Path directory;
 

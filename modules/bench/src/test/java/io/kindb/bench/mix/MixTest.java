@@ -2,7 +2,7 @@ package io.kindb.bench.mix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.bench.PostgresServer;
+import io.kindb.bench.BenchPostgres;
 import io.kindb.bench.jdbc.Database;
 import io.kindb.bench.jdbc.Session;
 import io.kindb.bench.schema.Layout;
@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class MixTest {
-  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
+  @RegisterExtension static final BenchPostgres POSTGRES = new BenchPostgres();
 
   private static final MixSettings SETTINGS = new MixSettings(Share.ALL, 8, 1, List.of());
 

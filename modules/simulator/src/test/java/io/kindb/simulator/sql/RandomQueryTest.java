@@ -3,19 +3,21 @@ package io.kindb.simulator.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.testing.PostgresServer;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Checks the planner on random statements. {@code -Dqueries.seeds=N} sets the number of scripts,
- * and {@code -Dpostgres.url} adds the comparison with PostgreSQL, as in {@link SqlScriptTest}.
+ * Checks the planner on random statements. {@code -Dqueries.seeds=N} sets the number of scripts.
  */
 class RandomQueryTest {
   private static final int STATEMENT_COUNT = 500;
+
+  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
 
   @ParameterizedTest
   @MethodSource("listSeeds")
@@ -29,9 +31,8 @@ class RandomQueryTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  @EnabledIfSystemProperty(named = "postgres.url", matches = ".+")
   void resultsEqualThoseOfPostgres(long seed) throws SQLException {
-    try (var postgres = new PostgresTarget(System.getProperty("postgres.url"))) {
+    try (var postgres = new PostgresTarget(POSTGRES.getJdbcUrl())) {
       assertMatchesCluster(seed, runStatements(seed, postgres, RandomScript.TABLES_WITH_KEYS));
     }
   }

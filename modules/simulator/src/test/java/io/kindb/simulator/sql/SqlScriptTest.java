@@ -3,6 +3,7 @@ package io.kindb.simulator.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.testing.PostgresServer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -10,7 +11,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -18,14 +19,16 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Runs each {@link SqlScript} on an empty database. The scripts under {@code compatible} hold
  * PostgreSQL's results, and those under {@code specific} KinDB's deliberate differences.
  *
- * <p>{@code -Dpostgres.url=jdbc:postgresql://host:port/postgres?user=name} also runs the compatible
- * scripts on that server. {@code -Dscripts.rewrite=true} stores the actual outcomes as the expected
- * ones: PostgreSQL's in the compatible scripts, and KinDB's in the specific ones.
+ * <p>The compatible scripts also run on PostgreSQL. {@code -Dscripts.rewrite=true} stores the
+ * actual outcomes as the expected ones: PostgreSQL's in the compatible scripts, and KinDB's in the
+ * specific ones.
  */
 class SqlScriptTest {
   private static final Path ROOT = Path.of("src/test/resources/sql");
   private static final Path COMPATIBLE = ROOT.resolve("compatible");
   private static final boolean REWRITE = Boolean.getBoolean("scripts.rewrite");
+
+  @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
 
   @ParameterizedTest
   @MethodSource("listAllScripts")
@@ -46,9 +49,8 @@ class SqlScriptTest {
 
   @ParameterizedTest
   @MethodSource("listCompatibleScripts")
-  @EnabledIfSystemProperty(named = "postgres.url", matches = ".+")
   void passesOnPostgres(Path script) throws IOException, SQLException {
-    try (var target = new PostgresTarget(System.getProperty("postgres.url"))) {
+    try (var target = new PostgresTarget(POSTGRES.getJdbcUrl())) {
       checkScript(script, target, REWRITE);
     }
   }
