@@ -7,6 +7,7 @@ import io.kindb.integrity.audit.Auditor;
 import io.kindb.integrity.cascade.CascadeDriver;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.replication.ReplicationNode;
@@ -78,7 +79,12 @@ final class TestCluster {
             _ -> {}, new ParticipantRecovery(gateway), new CascadeDriver(gateway), followedTerms);
     var host =
         new PartitionHost(
-            process, loop, schemas, services, new PartitionHost.MemoryLimits(64 << 20, 64 << 20));
+            process,
+            loop,
+            schemas,
+            services,
+            new PartitionHost.MemoryLimits(64 << 20, 64 << 20),
+            CascadeThresholds.DEFAULT);
     hostsByNodeId.put(nodeId, host);
     ReplicationNode replication =
         ReplicationNode.open(

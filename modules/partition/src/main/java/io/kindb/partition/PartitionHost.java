@@ -3,6 +3,7 @@ package io.kindb.partition;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.leader.BatchReader;
 import io.kindb.partition.leader.CascadeExecutor;
+import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.leader.LoopContext;
 import io.kindb.partition.leader.OutcomeHorizon;
 import io.kindb.partition.leader.PartitionLeader;
@@ -19,6 +20,7 @@ import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
+import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
@@ -73,6 +75,7 @@ public final class PartitionHost implements StateMachine.Factory {
   private final long startTimestamp;
   private final FollowerBacklog followerBacklog = new FollowerBacklog();
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
+  private Consumer<Effect> effectListener = _ -> {};
 
   /** Must be called on {@code loop}. */
   public PartitionHost(
@@ -80,7 +83,8 @@ public final class PartitionHost implements StateMachine.Factory {
       EventLoop loop,
       SchemaRegistry schemas,
       Services services,
-      MemoryLimits limits) {
+      MemoryLimits limits,
+      CascadeThresholds thresholds) {
     context =
         new LoopContext(
             loop,
@@ -89,6 +93,7 @@ public final class PartitionHost implements StateMachine.Factory {
             services.catalogRefresher,
             services.resolver,
             services.cascadeExecutor,
+            thresholds,
             new HistoryBudget(limits.historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
             new PreparedBudget(limits.preparedBytes),
             new PinRegistry(loop),
@@ -138,6 +143,15 @@ public final class PartitionHost implements StateMachine.Factory {
         .flatMap(replica -> replica.getState().getTombstones().stream())
         .filter(tombstone -> tombstone.depth() == 0)
         .toList();
+  }
+
+  /** Reports each effect that a replica applies, also in a replay. The simulator checks them. */
+  public void setEffectListener(Consumer<Effect> listener) {
+    effectListener = listener;
+  }
+
+  Consumer<Effect> getEffectListener() {
+    return effectListener;
   }
 
   LoopContext getContext() {

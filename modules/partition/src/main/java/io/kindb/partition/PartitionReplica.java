@@ -89,6 +89,7 @@ final class PartitionReplica implements StateMachine {
   private void applyEffect(Effect effect) {
     state.apply(effect);
     preparedBudget.recordEffect(state, effect);
+    host.getEffectListener().accept(effect);
     // While the log is replayed after a restart, storage may be ahead of the entry.
     if (effect instanceof Effect.ComputeChecksum(long checksumId)
         && checksumId > host.getStartTimestamp()) {

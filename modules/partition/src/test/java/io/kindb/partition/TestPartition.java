@@ -12,6 +12,7 @@ import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.leader.CascadeExecutor;
+import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.leader.TransactionResolver;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -61,7 +62,8 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
             getEventLoop(),
             schemas,
             new PartitionHost.Services(_ -> {}, this, this, new FollowedTerms()),
-            new PartitionHost.MemoryLimits(1 << 20, 1 << 20));
+            new PartitionHost.MemoryLimits(1 << 20, 1 << 20),
+            CascadeThresholds.DEFAULT);
     machine = host.createStateMachine(this, null);
     machine.onLeadershipGained();
   }

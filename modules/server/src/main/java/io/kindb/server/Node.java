@@ -82,7 +82,8 @@ public final class Node implements AutoCloseable {
               loop,
               schemas,
               services,
-              options.computePartitionLimits(runtime.getEventLoops().size())));
+              options.computePartitionLimits(runtime.getEventLoops().size()),
+              options.cascades()));
       sessionFactories.add(sql.createSessionFactory(gateway));
     }
   }

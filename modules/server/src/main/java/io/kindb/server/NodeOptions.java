@@ -2,6 +2,7 @@ package io.kindb.server;
 
 import io.kindb.control.ControlOptions;
 import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.replication.ReplicationOptions;
 
 /**
@@ -9,7 +10,11 @@ import io.kindb.replication.ReplicationOptions;
  *
  * @param heapBytes the heap that the node's caches and buffers take their shares of
  */
-public record NodeOptions(ControlOptions control, ReplicationOptions replication, long heapBytes) {
+public record NodeOptions(
+    ControlOptions control,
+    ReplicationOptions replication,
+    CascadeThresholds cascades,
+    long heapBytes) {
   /** Returns one loop's limits on before-images and on prepared transactions. */
   PartitionHost.MemoryLimits computePartitionLimits(int loopCount) {
     return new PartitionHost.MemoryLimits(heapBytes / 16 / loopCount, heapBytes / 10 / loopCount);

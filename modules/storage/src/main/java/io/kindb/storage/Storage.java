@@ -1,6 +1,7 @@
 package io.kindb.storage;
 
 import io.kindb.runtime.EventLoop;
+import java.util.Arrays;
 
 /**
  * An ordered key-value store. Thread-safe.
@@ -15,6 +16,19 @@ public interface Storage extends AutoCloseable {
   /** Returns the id of the group that owns {@code key}. A missing byte counts as zero. */
   static int getGroupId(byte[] key) {
     return (key.length > 0 ? (key[0] & 0xFF) << 8 : 0) | (key.length > 1 ? key[1] & 0xFF : 0);
+  }
+
+  /** Returns how many leading bytes of {@code startKey} all keys of the range share. */
+  static int computeSharedLength(byte[] startKey, byte[] endKey) {
+    int length = Arrays.mismatch(startKey, endKey);
+    if (length < startKey.length
+        && length == endKey.length - 1
+        && endKey[length] == (byte) (startKey[length] + 1)) {
+      do {
+        length++;
+      } while (length < startKey.length && startKey[length] == (byte) 0xFF);
+    }
+    return length;
   }
 
   /** Returns the session of {@code loop}, the same one on every call. */

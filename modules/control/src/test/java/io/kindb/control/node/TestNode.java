@@ -23,6 +23,7 @@ import io.kindb.integrity.transaction.ClusterDatabase;
 import io.kindb.integrity.transaction.NodeResources;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.replication.GroupStatus;
 import io.kindb.replication.Replica;
 import io.kindb.replication.ReplicationNode;
@@ -88,7 +89,12 @@ final class TestNode {
       gateways.add(loopGateway);
       partitionHosts.add(
           new PartitionHost(
-              process, loop, schemas, services, new PartitionHost.MemoryLimits(8 << 20, 8 << 20)));
+              process,
+              loop,
+              schemas,
+              services,
+              new PartitionHost.MemoryLimits(8 << 20, 8 << 20),
+              CascadeThresholds.DEFAULT));
     }
     gateway = gateways.getLast();
     database = new ClusterDatabase(gateway, new NodeResources(EVALUATOR, 64 << 20));

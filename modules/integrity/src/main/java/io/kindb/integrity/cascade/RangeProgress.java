@@ -48,9 +48,6 @@ final class RangeProgress {
 
   private static final int RETAINED_KEY_WEIGHT = 2;
 
-  /** A local range with more entries is removed with range deletions. */
-  private static final int MAX_POINT_REMOVAL_COUNT = 4_096;
-
   private static final int MIN_READ_AHEAD_COUNT = 2_048;
   private static final int READ_AHEAD_PAGE_SIZE = 4_096;
   private static final int REMOVAL_BATCH_SIZE = 32_768;
@@ -132,7 +129,7 @@ final class RangeProgress {
   }
 
   private boolean usesRangeRemoval() {
-    return local && scannedCount > MAX_POINT_REMOVAL_COUNT;
+    return local && scannedCount > task.handle.getThresholds().maxPointRemovalCount();
   }
 
   private void removeFinishedPages() {

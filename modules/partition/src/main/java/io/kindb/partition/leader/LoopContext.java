@@ -20,6 +20,7 @@ public record LoopContext(
     LongConsumer catalogRefresher,
     TransactionResolver resolver,
     CascadeExecutor cascadeExecutor,
+    CascadeThresholds thresholds,
     HistoryBudget historyBudget,
     PreparedBudget preparedBudget,
     PinRegistry pins,

@@ -29,9 +29,6 @@ final class RowDeleter {
   /** The creator of a root tombstone. */
   static final int NO_CREATOR = 0;
 
-  /** The budget for the local steps of one log entry, in the unit of {@link RowStep#getCost}. */
-  private static final int MAX_LOCAL_COST = 512;
-
   private static final int ROW_BYTES_PER_COST = 1_024;
 
   /** Most rows have no more children, so their ranges are read once. */
@@ -195,7 +192,7 @@ final class RowDeleter {
   }
 
   private boolean hasBudget() {
-    return localCost < MAX_LOCAL_COST;
+    return localCost < leadership.context.thresholds().maxLocalCost();
   }
 
   private static byte[] encodePrimaryKey(TableSchema table, Row row) {

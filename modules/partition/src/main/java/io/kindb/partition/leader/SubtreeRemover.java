@@ -20,9 +20,6 @@ import java.util.function.Supplier;
  * after it. The ranges are closed to new writes first, and earlier transactions are awaited.
  */
 final class SubtreeRemover {
-  /** A range deletion slows reads for a while, and makes earlier snapshots unreadable. */
-  private static final int MIN_ROW_COUNT = 1_024;
-
   private static final int SCANNED_ROWS_PER_COST = 4;
 
   /** A transaction may be waiting for a partition that the cascade does not need. */
@@ -32,6 +29,7 @@ final class SubtreeRemover {
   private final FenceKeeper fence;
   private final CleanupWriter cleanup;
   private final Supplier<Promise<Unit>> transactionBarrier;
+  private final int minRowCount;
 
   /**
    * {@code transactionBarrier} completes when every transaction that has voted so far has ended.
@@ -45,6 +43,7 @@ final class SubtreeRemover {
     this.fence = fence;
     this.cleanup = cleanup;
     this.transactionBarrier = transactionBarrier;
+    minRowCount = leadership.context.thresholds().minSubtreeRowCount();
   }
 
   /** {@code tombstone} must not be removed before the result completes. */
@@ -63,7 +62,7 @@ final class SubtreeRemover {
     return countRows(tombstone, List.copyOf(prefixes))
         .then(
             rowCount -> {
-              if (rowCount < MIN_ROW_COUNT) {
+              if (rowCount < minRowCount) {
                 return Promise.done();
               }
               prefixes.addAll(subtree.listEntryPrefixes(keyValues, leadership.getPartitionId()));
@@ -71,16 +70,16 @@ final class SubtreeRemover {
             });
   }
 
-  /** Counts up to {@link #MIN_ROW_COUNT} rows, in the cascade's turn. */
+  /** Counts up to {@code minRowCount} rows, in the cascade's turn. */
   private Promise<Integer> countRows(Tombstone tombstone, List<byte[]> rowPrefixes) {
     var result = new Promise<Integer>();
     Supplier<StepScheduler.Batch> scan =
         () -> {
           int rowCount = 0;
           for (byte[] prefix : rowPrefixes) {
-            if (leadership.isActive() && rowCount < MIN_ROW_COUNT) {
+            if (leadership.isActive() && rowCount < minRowCount) {
               byte[] endKey = Bytes.computePrefixEnd(prefix);
-              rowCount += leadership.scanKeys(prefix, endKey, MIN_ROW_COUNT - rowCount).size();
+              rowCount += leadership.scanKeys(prefix, endKey, minRowCount - rowCount).size();
             }
           }
           result.complete(rowCount);

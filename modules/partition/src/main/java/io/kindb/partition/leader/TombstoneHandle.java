@@ -8,6 +8,8 @@ import java.util.List;
 public interface TombstoneHandle {
   Tombstone getTombstone();
 
+  CascadeThresholds getThresholds();
+
   /** Returns false once leadership is lost. The next leader then starts the work again. */
   boolean isActive();
 

@@ -135,6 +135,11 @@ final class TombstoneTracker {
     }
 
     @Override
+    public CascadeThresholds getThresholds() {
+      return leadership.context.thresholds();
+    }
+
+    @Override
     public boolean isActive() {
       return leadership.isActive();
     }

@@ -2,6 +2,7 @@ package io.kindb.server.process;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.pgwire.PgServer;
 import io.kindb.pgwire.PgServerOptions;
 import io.kindb.replication.ReplicationOptions;
@@ -74,6 +75,7 @@ final class Server implements AutoCloseable {
               new NodeOptions(
                   options.control(),
                   ReplicationOptions.DEFAULT.withCheckpointWalBytes(budget.getCheckpointWalBytes()),
+                  CascadeThresholds.DEFAULT,
                   budget.getBufferHeapBytes()));
     } catch (RuntimeException exception) {
       runtime.close();

@@ -28,10 +28,14 @@ public final class SimulatedNode {
 
   private static final long START_EPOCH_MICROS = 1_800_000_000_000_000L;
 
+  /** Such a cache evicts after a few dozen rows. The largest has 256 kB. */
+  private static final long MIN_SESSION_CACHE_BYTES = 2 << 10;
+
   private final Simulation simulation;
   private final int index;
   private final NodeAddress address;
   private final SplittableRandom random;
+  private final long sessionCacheBytes;
   private int loopCount;
   private SimulatedDisk disk;
   private ImmutableTree storageContent = ImmutableTree.EMPTY;
@@ -46,6 +50,9 @@ public final class SimulatedNode {
     this.loopCount = loopCount;
     this.random = random;
     this.disk = new SimulatedDisk(random);
+    // A cache affects no event, so its size is drawn from a source that the trace does not share.
+    sessionCacheBytes =
+        MIN_SESSION_CACHE_BYTES << new SplittableRandom(simulation.getSeed() + index).nextInt(8);
   }
 
   /** Returns the index in {@link Simulation#getNodes}, which is not a node id. */
@@ -74,7 +81,7 @@ public final class SimulatedNode {
             this,
             loopCount,
             disk,
-            new SimulatedStorage(storageContent),
+            new SimulatedStorage(storageContent, sessionCacheBytes),
             random.split());
     return process;
   }

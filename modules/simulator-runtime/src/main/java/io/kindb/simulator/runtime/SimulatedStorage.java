@@ -5,10 +5,14 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
+import io.kindb.storage.cache.CachingSession;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -18,24 +22,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A store in memory. A crash keeps the content as of the last flush, plus a random prefix of each
- * session's later submitted writes.
+ * session's later submitted writes. Each session has the cache that it has on a real node.
  */
 public final class SimulatedStorage implements Storage {
   private record Write(long sequence, UnaryOperator<ImmutableTree> change) {}
 
   private final SortedMap<Integer, Session> sessionsByLoopIndex = new TreeMap<>();
+  private final Map<Integer, StorageSession> cachedSessionsByLoopIndex = new HashMap<>();
+  private final long sessionCacheBytes;
   private ImmutableTree content;
   private ImmutableTree durableContent;
   private long writeCount;
 
-  SimulatedStorage(ImmutableTree content) {
+  SimulatedStorage(ImmutableTree content, long sessionCacheBytes) {
+    this.sessionCacheBytes = sessionCacheBytes;
     this.content = content;
     this.durableContent = content;
   }
 
   @Override
   public StorageSession getSession(EventLoop loop) {
-    return sessionsByLoopIndex.computeIfAbsent(loop.getIndex(), _ -> new Session());
+    return cachedSessionsByLoopIndex.computeIfAbsent(loop.getIndex(), this::createSession);
   }
 
   @Override
@@ -58,6 +65,16 @@ public final class SimulatedStorage implements Storage {
   ImmutableTree computeContentAfterCrash(RandomGenerator random) {
     return applyPrefixes(
         session -> random.nextInt(4) == 0 ? 0 : random.nextInt(session.submittedWrites.size() + 1));
+  }
+
+  /** The cache's memory is on the heap, because a crashed process releases nothing. */
+  private StorageSession createSession(int loopIndex) {
+    var session = new Session();
+    sessionsByLoopIndex.put(loopIndex, session);
+    return new CachingSession(
+        session,
+        sessionCacheBytes,
+        (sizeBytes, _) -> MemorySegment.ofArray(new long[(int) (sizeBytes / Long.BYTES)]));
   }
 
   private ImmutableTree applyPrefixes(Function<Session, Integer> prefixLength) {

@@ -7,6 +7,7 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.ControlOptions;
 import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
@@ -139,7 +140,11 @@ public final class SimulatedCluster {
         machines.stream().limit(MAX_JOIN_ADDRESS_COUNT).map(SimulatedNode::getAddress).toList();
     SimulatedProcess process = machine.start();
     var options =
-        new NodeOptions(new ControlOptions(joinAddresses, ""), REPLICATION_OPTIONS, HEAP_BYTES);
+        new NodeOptions(
+            new ControlOptions(joinAddresses, ""),
+            REPLICATION_OPTIONS,
+            CascadeThresholds.DEFAULT,
+            HEAP_BYTES);
     var running = new RunningNode(process, new Node(process, process.getStorage(), options));
     runningNodes.put(nodeIndex, running);
     running

@@ -3,11 +3,10 @@ package io.kindb.storage.rocksdb;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -24,15 +23,10 @@ final class RocksSession implements StorageSession {
   private final PrefixLimit prefixLimit;
   private final PrefixScanner prefixScanner;
   private final MultiGet multiGet;
-  private final ValueCache cache;
   private final GroupBatches batches;
-  private final CachingScanner cachingScanner;
 
-  RocksSession(
-      EventLoop loop, RocksDB database, PrefixLimit prefixLimit, long cacheBytes, long batchBytes) {
-    this.cache = new ValueCache(cacheBytes);
+  RocksSession(EventLoop loop, RocksDB database, PrefixLimit prefixLimit, long batchBytes) {
     this.batches = new GroupBatches(database, batchBytes);
-    this.cachingScanner = new CachingScanner(cache, this::scanStore);
     this.loop = loop;
     this.database = database;
     this.prefixLimit = prefixLimit;
@@ -41,44 +35,16 @@ final class RocksSession implements StorageSession {
   }
 
   @Override
-  public byte @Nullable [] get(byte[] key) {
-    byte[] value = cache.findValue(key);
-    if (value == null) {
-      value = readStoredValue(key);
-      if (value != null) {
-        cache.addValue(key, value);
-      }
-    }
-    return value;
-  }
-
-  @Override
   public List<byte @Nullable []> getAll(List<byte[]> keys) {
-    var values = new ArrayList<byte @Nullable []>(keys.size());
-    var missedKeys = new ArrayList<byte[]>();
-    for (byte[] key : keys) {
-      byte[] value = cache.findValue(key);
-      values.add(value);
-      if (value == null) {
-        missedKeys.add(key);
-      }
-    }
-    Iterator<byte @Nullable []> storedValues = readStoredValues(missedKeys).iterator();
-    values.replaceAll(value -> value != null ? value : storedValues.next());
-    return values;
-  }
-
-  private List<byte @Nullable []> readStoredValues(List<byte[]> keys) {
     if (keys.size() < MIN_MULTI_GET_KEY_COUNT) {
-      var values = new ArrayList<byte @Nullable []>(keys.size());
-      keys.forEach(key -> values.add(readStoredValue(key)));
-      return values;
+      return StorageSession.super.getAll(keys);
     }
     keys.forEach(key -> batches.submitPrefix(key, key.length));
     return multiGet.getAll(keys);
   }
 
-  private byte @Nullable [] readStoredValue(byte[] key) {
+  @Override
+  public byte @Nullable [] get(byte[] key) {
     batches.submitPrefix(key, key.length);
     try {
       return database.get(key);
@@ -89,11 +55,9 @@ final class RocksSession implements StorageSession {
 
   @Override
   public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
-    cachingScanner.scan(startKey, endKey, descending, visitor);
-  }
-
-  private void scanStore(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
-
+    if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
+      return;
+    }
     byte[] limit = prefixLimit.findEndWithinPrefix(startKey, endKey);
     if (limit == null || Math.max(startKey.length, limit.length) > PrefixScanner.MAX_BOUND_LENGTH) {
       batches.submitRange(startKey, endKey);
@@ -106,20 +70,18 @@ final class RocksSession implements StorageSession {
           visitor);
       return;
     }
-    batches.submitPrefix(startKey, ScopeLengths.computeSharedLength(startKey, endKey));
+    batches.submitPrefix(startKey, Storage.computeSharedLength(startKey, endKey));
     prefixScanner.scan(startKey, limit, descending, visitor);
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
     prefixLimit.observeKey(key);
-    cache.replaceValue(key, value);
     batches.addPut(key, value);
   }
 
   @Override
   public void delete(byte[] key) {
-    cache.replaceValue(key, null);
     batches.addDelete(key);
   }
 
@@ -131,7 +93,6 @@ final class RocksSession implements StorageSession {
   @Override
   public void deleteRange(byte[] startKey, byte[] endKey) {
     if (Arrays.compareUnsigned(startKey, endKey) < 0) {
-      cache.removeRange(startKey, endKey);
       batches.deleteRange(PrefixLimit.excludeMarker(startKey), endKey);
     }
   }
@@ -162,7 +123,6 @@ final class RocksSession implements StorageSession {
   }
 
   void close() {
-    cache.close();
     prefixScanner.close();
     batches.close();
     multiGet.close();

@@ -4,9 +4,11 @@ import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.EventLoop;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
+import io.kindb.storage.cache.CachingSession;
 import java.io.IOError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -22,6 +24,8 @@ import org.rocksdb.Status;
  * promise absorbs, so the node stops instead of continuing with an incomplete state.
  */
 public final class RocksStorage implements Storage {
+  private record LoopSession(RocksSession store, CachingSession cached) {}
+
   /** Bounds the time for which an event loop submits all of its batches. */
   private static final long MAX_SESSION_BATCH_BYTES = 4 << 20;
 
@@ -29,7 +33,8 @@ public final class RocksStorage implements Storage {
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
   private final long sessionCacheBytes;
-  private final Map<Integer, RocksSession> sessionsByLoopIndex = new ConcurrentHashMap<>();
+  private final Arena cacheArena = Arena.ofShared();
+  private final Map<Integer, LoopSession> sessionsByLoopIndex = new ConcurrentHashMap<>();
 
   private RocksStorage(RocksConfiguration configuration, RocksDB database, long sessionCacheBytes)
       throws RocksDBException {
@@ -67,14 +72,14 @@ public final class RocksStorage implements Storage {
   @Override
   public StorageSession getSession(EventLoop loop) {
     return sessionsByLoopIndex.computeIfAbsent(
-        loop.getIndex(),
-        _ ->
-            new RocksSession(
-                loop,
-                database,
-                prefixLimit,
-                sessionCacheBytes,
-                Math.min(MAX_SESSION_BATCH_BYTES, sessionCacheBytes / 32)));
+            loop.getIndex(),
+            _ -> {
+              long batchBytes = Math.min(MAX_SESSION_BATCH_BYTES, sessionCacheBytes / 32);
+              var store = new RocksSession(loop, database, prefixLimit, batchBytes);
+              return new LoopSession(
+                  store, new CachingSession(store, sessionCacheBytes, cacheArena));
+            })
+        .cached;
   }
 
   @Override
@@ -89,7 +94,8 @@ public final class RocksStorage implements Storage {
   /** Closes the store. No other thread may be using it. */
   @Override
   public void close() {
-    sessionsByLoopIndex.values().forEach(RocksSession::close);
+    sessionsByLoopIndex.values().forEach(session -> session.store.close());
+    cacheArena.close();
     database.close();
     configuration.close();
   }

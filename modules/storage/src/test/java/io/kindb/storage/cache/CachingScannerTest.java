@@ -1,10 +1,11 @@
-package io.kindb.storage.rocksdb;
+package io.kindb.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageReader;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,14 +33,15 @@ class CachingScannerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {128 << 10, 8 << 20})
+  @ValueSource(ints = {2 << 10, 128 << 10, 8 << 20})
   void scansWithAnyBoundsMatchTheStore(int capacityBytes) {
     compareScans(capacityBytes, 0.3, 6, 7, 9, 13, 14, 14, 14, 15);
   }
 
   /** Each bound of a scan is a key inside its prefix with {@code innerBoundProbability}. */
   private void compareScans(int capacityBytes, double innerBoundProbability, int... prefixLengths) {
-    try (var cache = new ValueCache(capacityBytes)) {
+    try (Arena arena = Arena.ofConfined()) {
+      var cache = new ValueCache(capacityBytes, arena);
       var scanner =
           new CachingScanner(
               cache,

@@ -1,4 +1,4 @@
-package io.kindb.storage.rocksdb;
+package io.kindb.storage.cache;
 
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.StorageReader;
@@ -17,7 +17,7 @@ final class CachingScanner {
   }
 
   /** Passes pairs on to a visitor, and keeps them while they fit in the cache. */
-  private static final class Recorder implements StorageReader.Visitor {
+  private final class Recorder implements StorageReader.Visitor {
     final StorageReader.Visitor visitor;
     final List<CachedRange.Pair> pairs = new ArrayList<>();
     long sizeBytes;
@@ -30,7 +30,7 @@ final class CachingScanner {
     @Override
     public boolean visit(byte[] key, byte[] value) {
       sizeBytes += key.length + value.length;
-      if (sizeBytes <= MAX_RECORDED_BYTES) {
+      if (sizeBytes <= maxRecordedBytes) {
         pairs.add(new CachedRange.Pair(key, value));
       }
       stopped = !visitor.visit(key, value);
@@ -38,14 +38,14 @@ final class CachingScanner {
     }
   }
 
-  private static final int MAX_RECORDED_BYTES = RingCache.MAX_ITEM_BYTES / 2;
-
   private final ValueCache cache;
   private final Source source;
+  private final int maxRecordedBytes;
 
   CachingScanner(ValueCache cache, Source source) {
     this.cache = cache;
     this.source = source;
+    maxRecordedBytes = cache.getMaxItemBytes() / 2;
   }
 
   void scan(byte[] startKey, byte[] endKey, boolean descending, StorageReader.Visitor visitor) {
@@ -79,7 +79,7 @@ final class CachingScanner {
       StorageReader.Visitor visitor) {
     var recorder = new Recorder(visitor);
     source.scan(startKey, endKey, descending, recorder);
-    if (recorder.sizeBytes > MAX_RECORDED_BYTES) {
+    if (recorder.sizeBytes > maxRecordedBytes) {
       return;
     }
     List<CachedRange.Pair> pairs = descending ? recorder.pairs.reversed() : recorder.pairs;

@@ -1,8 +1,9 @@
-package io.kindb.storage.rocksdb;
+package io.kindb.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Bytes;
+import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.TreeMap;
@@ -15,7 +16,8 @@ class ValueCacheTest {
     var stored = new TreeMap<byte[], byte[]>(Bytes.ORDER);
     int hitCount = 0;
     int storedReadCount = 0;
-    try (var cache = new ValueCache(1 << 20)) {
+    try (Arena arena = Arena.ofConfined()) {
+      var cache = new ValueCache(1 << 20, arena);
       for (int step = 0; step < 400_000; step++) {
         byte[] key = drawKey(random);
         int choice = random.nextInt(100_000);

@@ -1,4 +1,4 @@
-package io.kindb.storage.rocksdb;
+package io.kindb.storage.cache;
 
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.Storage;
@@ -30,7 +30,7 @@ final class ScopeLengths {
 
   /** Returns the length of the scope of a range that is not empty, or 0 if it spans relations. */
   int chooseLength(byte[] startKey, byte[] endKey) {
-    int maxLength = computeSharedLength(startKey, endKey);
+    int maxLength = Storage.computeSharedLength(startKey, endKey);
     if (maxLength < RELATION_PREFIX_LENGTH) {
       return 0;
     }
@@ -53,19 +53,6 @@ final class ScopeLengths {
     extendedLengths[lengths.length] = minLength;
     lengthsByRelationId.put(getRelationId(startKey), extendedLengths);
     return minLength;
-  }
-
-  /** Returns how many leading bytes of {@code startKey} all keys of the range share. */
-  static int computeSharedLength(byte[] startKey, byte[] endKey) {
-    int length = Arrays.mismatch(startKey, endKey);
-    if (length < startKey.length
-        && length == endKey.length - 1
-        && endKey[length] == (byte) (startKey[length] + 1)) {
-      do {
-        length++;
-      } while (length < startKey.length && startKey[length] == (byte) 0xFF);
-    }
-    return length;
   }
 
   private static int getRelationId(byte[] key) {

@@ -1,9 +1,10 @@
-package io.kindb.storage.rocksdb;
+package io.kindb.storage.cache;
 
 import static io.kindb.storage.Storage.getGroupId;
 
 import io.kindb.runtime.Bytes;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a write updates or removes its value, and every {@link CachedRange} with its key.
  */
-final class ValueCache implements AutoCloseable {
+final class ValueCache {
   private static final int MAX_UNREAD_VALUE_BYTES = 1 << 10;
   private static final long NO_ITEMS = Long.MAX_VALUE;
 
@@ -30,8 +31,12 @@ final class ValueCache implements AutoCloseable {
    */
   private long[] startPositionsByGroupId = {};
 
-  ValueCache(long capacityBytes) {
-    ring = new RingCache(capacityBytes);
+  ValueCache(long capacityBytes, SegmentAllocator allocator) {
+    ring = new RingCache(capacityBytes, allocator);
+  }
+
+  int getMaxItemBytes() {
+    return ring.getMaxItemBytes();
   }
 
   byte @Nullable [] findValue(byte[] key) {
@@ -96,11 +101,6 @@ final class ValueCache implements AutoCloseable {
     for (int groupId = getGroupId(startKey); groupId < endGroupId; groupId++) {
       startPositionsByGroupId[groupId] = NO_ITEMS;
     }
-  }
-
-  @Override
-  public void close() {
-    ring.close();
   }
 
   private void updateRange(byte[] key, int scopeLength, byte @Nullable [] value) {

@@ -1,4 +1,4 @@
-package io.kindb.storage.rocksdb;
+package io.kindb.storage.cache;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;

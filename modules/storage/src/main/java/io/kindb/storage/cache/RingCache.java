@@ -1,10 +1,10 @@
-package io.kindb.storage.rocksdb;
+package io.kindb.storage.cache;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the index has at most one position for a hash, so removing a hash makes every item
  * with that hash unreachable.
  */
-final class RingCache implements AutoCloseable {
-  static final int MAX_ITEM_BYTES = 8 << 10;
+final class RingCache {
   static final long ABSENT = -1;
 
   // An item holds: key length (2 bytes), value length (2), key, value.
@@ -26,6 +25,8 @@ final class RingCache implements AutoCloseable {
   /** An index entry keeps 32 bits of an aligned position, which must span several capacities. */
   private static final long MAX_CAPACITY_BYTES = 8L << 30;
 
+  private static final int MAX_ITEM_BYTES = 8 << 10;
+  private static final int MIN_CHUNK_BYTES = 256;
   private static final int MAX_CHUNK_BYTES = 4 << 20;
   private static final int MIN_CHUNK_COUNT = 8;
   private static final int WAY_COUNT = 8;
@@ -33,9 +34,10 @@ final class RingCache implements AutoCloseable {
   private static final int INITIAL_ENTRY_COUNT = 1 << 12;
   private static final long EMPTY_ENTRY = 0;
 
-  private final Arena arena = Arena.ofShared();
+  private final SegmentAllocator allocator;
   private final MemorySegment[] chunks;
   private final int chunkBits;
+  private final int maxItemBytes;
 
   /** Set-associative. An entry is a hash, never 0, followed by the low bits of a position. */
   private long[] entries = new long[INITIAL_ENTRY_COUNT];
@@ -44,11 +46,17 @@ final class RingCache implements AutoCloseable {
   private long endPosition;
   private int sweepIndex;
 
-  RingCache(long capacityBytes) {
+  RingCache(long capacityBytes, SegmentAllocator allocator) {
+    this.allocator = allocator;
     long logBytes = Math.min(capacityBytes, MAX_CAPACITY_BYTES);
-    int chunkBytes = Math.clamp(logBytes / MIN_CHUNK_COUNT, 2 * MAX_ITEM_BYTES, MAX_CHUNK_BYTES);
+    int chunkBytes = Math.clamp(logBytes / MIN_CHUNK_COUNT, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     chunkBits = Integer.numberOfTrailingZeros(Integer.highestOneBit(chunkBytes));
     chunks = new MemorySegment[(int) Math.max(MIN_CHUNK_COUNT, logBytes >> chunkBits)];
+    maxItemBytes = Math.min(MAX_ITEM_BYTES, (1 << chunkBits) / 2);
+  }
+
+  int getMaxItemBytes() {
+    return maxItemBytes;
   }
 
   /** Returns a position that follows every existing item, and no later one. */
@@ -91,7 +99,7 @@ final class RingCache implements AutoCloseable {
   /** Replaces the item of {@code hash}, or removes it if the new one is too large. */
   void putItem(int hash, byte[] key, byte[] value) {
     long sizeBytes = (long) HEADER_BYTES + key.length + value.length;
-    if (sizeBytes > MAX_ITEM_BYTES) {
+    if (sizeBytes > maxItemBytes) {
       removeHash(hash);
       return;
     }
@@ -115,11 +123,6 @@ final class RingCache implements AutoCloseable {
     return index >= 0;
   }
 
-  @Override
-  public void close() {
-    arena.close();
-  }
-
   private long allocateItem(int sizeBytes) {
     int alignedBytes = (((sizeBytes - 1) >> ALIGNMENT_BITS) + 1) << ALIGNMENT_BITS;
     long offset = getOffset(endPosition);
@@ -133,7 +136,7 @@ final class RingCache implements AutoCloseable {
   private void startChunk(long chunkNumber) {
     endPosition = chunkNumber << chunkBits;
     if (chunkNumber < chunks.length) {
-      chunks[(int) chunkNumber] = arena.allocate(1L << chunkBits, 1 << ALIGNMENT_BITS);
+      chunks[(int) chunkNumber] = allocator.allocate(1L << chunkBits, 1 << ALIGNMENT_BITS);
       growIndex(((chunkNumber + 1) << chunkBits) / LOG_BYTES_PER_ENTRY);
       return;
     }
