@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,11 @@ public record Column(
 
   /** The column's {@code GENERATED ... AS IDENTITY} clause. */
   public enum Identity {
+    @Tag(0)
     NONE,
+    @Tag(1)
     BY_DEFAULT,
+    @Tag(2)
     ALWAYS
   }
 

@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,21 +35,29 @@ public record ForeignKey(
 
   /** When the constraint is checked in a transaction block. */
   public enum Timing {
+    @Tag(0)
     NOT_DEFERRABLE,
+    @Tag(1)
     INITIALLY_IMMEDIATE,
+    @Tag(2)
     INITIALLY_DEFERRED
   }
 
   /** The rollout states, in the order of adding the constraint. */
   public enum State {
     /** Writers only remove entries. */
+    @Tag(0)
     DELETE_ONLY,
     /** Writers check parents, add entries and treat the edge as blocking; deletes ignore it. */
+    @Tag(1)
     WRITE_ONLY,
     /** As before, and a delete that would need the edge waits. */
+    @Tag(2)
     GUARDED,
     /** Deletes apply the action; writers still treat the edge as blocking. */
+    @Tag(3)
     PUBLIC_STRICT,
+    @Tag(4)
     PUBLIC
   }
 

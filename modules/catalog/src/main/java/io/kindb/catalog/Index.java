@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Tag;
 import java.util.List;
 
 /**
@@ -21,11 +22,15 @@ public record Index(
 
   /** How entries are placed and constrained. */
   public enum Kind {
+    @Tag(0)
     SECONDARY,
+    @Tag(1)
     UNIQUE,
     /** Entries stay in their row's partition. */
+    @Tag(2)
     LOCAL,
     /** A row with NULL in any indexed column has no entry. */
+    @Tag(3)
     REVERSE
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.cli;
 
 import io.kindb.bench.BenchCommand;
 import io.kindb.cli.client.CommandException;
+import io.kindb.runtime.UnknownFormatException;
 import io.kindb.simulator.SimulatorCommand;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
@@ -68,6 +69,7 @@ public final class Main {
   private static int reportFailure(Exception exception, CommandLine command) throws Exception {
     if (!(exception instanceof CommandException
         || exception instanceof UncheckedIOException
+        || exception instanceof UnknownFormatException
         || exception instanceof IllegalArgumentException)) {
       throw exception;
     }

@@ -8,6 +8,7 @@ import io.kindb.partition.state.PartitionFormat;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ final class PartitionReplica implements StateMachine {
   private final List<byte[]> deferredCommands = new ArrayList<>(0);
   private final PartitionHost host;
   private final Replica replica;
+  private final ClusterVersion clusterVersion;
   private final PartitionState state;
   private final PreparedBudget preparedBudget;
   private @Nullable PartitionLeader leader;
@@ -29,7 +31,10 @@ final class PartitionReplica implements StateMachine {
   PartitionReplica(PartitionHost host, Replica replica, byte @Nullable [] serializedState) {
     this.host = host;
     this.replica = replica;
-    state = new PartitionState(replica.getGroupId(), replica.getStorage(), serializedState);
+    clusterVersion = host.getContext().runtime().getClusterVersion();
+    state =
+        new PartitionState(
+            replica.getGroupId(), replica.getStorage(), clusterVersion, serializedState);
     preparedBudget = host.getContext().preparedBudget();
     preparedBudget.resetReplica(state);
   }
@@ -81,7 +86,7 @@ final class PartitionReplica implements StateMachine {
   /** Must precede every use of the state or the storage of a follower. */
   void applyDeferredCommands() {
     for (byte[] command : deferredCommands) {
-      PartitionFormat.decodeEffects(command, this::applyEffect);
+      PartitionFormat.decodeEffects(clusterVersion, command, this::applyEffect);
     }
     deferredCommands.clear();
   }
@@ -91,15 +96,17 @@ final class PartitionReplica implements StateMachine {
     preparedBudget.recordEffect(state, effect);
     host.getEffectListener().accept(effect);
     // While the log is replayed after a restart, storage may be ahead of the entry.
-    if (effect instanceof Effect.ComputeChecksum(long checksumId)
+    if (effect instanceof Effect.ComputeChecksum(long checksumId, int formatVersion)
         && checksumId > host.getStartTimestamp()) {
-      checksum = ReplicaChecksum.start(checksumId, replica, state);
+      checksum =
+          ReplicaChecksum.start(
+              checksumId, replica, state.serialize(ClusterVersion.createFixed(formatVersion)));
     }
   }
 
   @Override
   public byte[] serializeState() {
-    return getState().serialize();
+    return getState().serialize(clusterVersion);
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.kindb.partition;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kindb.catalog.Keys;
-import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.Promise;
 import io.kindb.storage.StorageSnapshot;
@@ -11,8 +10,7 @@ import io.kindb.storage.StorageSnapshot;
 /** The hash of a replica's whole state at one log index, for the comparison of replicas. */
 record ReplicaChecksum(long id, Promise<Long> value) {
   /** Captures the state now, and hashes it on a worker thread. */
-  static ReplicaChecksum start(long id, Replica replica, PartitionState state) {
-    byte[] serializedState = state.serialize();
+  static ReplicaChecksum start(long id, Replica replica, byte[] serializedState) {
     StorageSnapshot snapshot = replica.getStorage().createSnapshot(replica.getGroupId());
     int partitionId = replica.getGroupId();
     Promise<Long> value =

@@ -1,5 +1,7 @@
 package io.kindb.replication;
 
+import io.kindb.runtime.Tag;
+
 /**
  * One replica's view of its group. It may be out of date.
  *
@@ -16,9 +18,13 @@ public record GroupStatus(
     long lastLogIndex) {
   /** A replica that is collecting pre-votes or votes is a candidate. */
   public enum Role {
+    @Tag(0)
     LEARNER,
+    @Tag(1)
     FOLLOWER,
+    @Tag(2)
     CANDIDATE,
+    @Tag(3)
     LEADER
   }
 }

@@ -6,9 +6,13 @@ import java.util.Objects;
 
 /** Reads what {@link ByteWriter} wrote. Throws {@link IndexOutOfBoundsException} past the end. */
 public final class ByteReader {
+  /** The encoding of every value that {@link Since} gives to an absent component. */
+  private static final byte[] ZEROS = new byte[Long.BYTES];
+
   private final byte[] buffer;
   private final int limit;
   private int position;
+  private int formatVersion = ClusterVersion.LATEST;
 
   public ByteReader(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -18,6 +22,26 @@ public final class ByteReader {
     buffer = bytes;
     position = offset;
     limit = offset + length;
+  }
+
+  /** Reads what {@link ByteWriter#writeFormatVersion} wrote, and continues in that version. */
+  public int readFormatVersion() {
+    formatVersion = readByte();
+    return formatVersion;
+  }
+
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /** Sets the version of data that does not start with one. */
+  public void setFormatVersion(int version) {
+    formatVersion = version;
+  }
+
+  /** Returns the reader of a component that exists from {@code firstVersion} on. */
+  public ByteReader selectComponentReader(int firstVersion) {
+    return formatVersion >= firstVersion ? this : new ByteReader(ZEROS);
   }
 
   /** Returns the next byte as an unsigned number. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
 public final class ByteWriter {
   private byte[] buffer;
   private int size;
+  private int formatVersion = ClusterVersion.LATEST;
 
   public ByteWriter() {
     this(64);
@@ -14,6 +15,40 @@ public final class ByteWriter {
 
   public ByteWriter(int initialCapacity) {
     buffer = new byte[initialCapacity];
+  }
+
+  /** Writes {@code version}, and continues in that version. */
+  public void writeFormatVersion(int version) {
+    formatVersion = version;
+    writeByte(version);
+  }
+
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /** Asserts that {@code element}, which exists from {@code firstVersion} on, may be written. */
+  public void requireFormatVersion(int firstVersion, Object element) {
+    if (formatVersion < firstVersion) {
+      throw new IllegalStateException(
+          "%s needs formatVersion=%d, but the active one is %d"
+              .formatted(element, firstVersion, formatVersion));
+    }
+  }
+
+  /**
+   * Ends a component that was written from {@code startOffset} and exists from {@code firstVersion}
+   * on. An older version omits it, so it must have the value that a reader assumes.
+   */
+  public void finishComponent(int startOffset, int firstVersion, String name) {
+    if (formatVersion < firstVersion) {
+      for (int offset = startOffset; offset < size; offset++) {
+        if (buffer[offset] != 0) {
+          requireFormatVersion(firstVersion, name);
+        }
+      }
+      size = startOffset;
+    }
   }
 
   public void writeByte(int value) {

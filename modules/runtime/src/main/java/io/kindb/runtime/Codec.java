@@ -13,6 +13,16 @@ public interface Codec<T> {
   }
 
   default T decode(byte[] bytes) {
-    return read(new ByteReader(bytes));
+    return readToEnd(new ByteReader(bytes));
+  }
+
+  /** Reads a value that must occupy all remaining bytes. */
+  default T readToEnd(ByteReader reader) {
+    T value = read(reader);
+    if (reader.getRemaining() != 0) {
+      throw new IllegalArgumentException(
+          "%d bytes follow a value of %s".formatted(reader.getRemaining(), value.getClass()));
+    }
+    return value;
   }
 }

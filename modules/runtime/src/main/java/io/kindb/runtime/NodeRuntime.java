@@ -17,6 +17,8 @@ public interface NodeRuntime {
 
   HybridClock getClock();
 
+  ClusterVersion getClusterVersion();
+
   Network getNetwork();
 
   Disk getDisk();

@@ -6,7 +6,8 @@ import io.kindb.runtime.codec.CodecDerivation;
  * Derives a {@link Codec} from the declaration of a record, an enum or a sealed interface.
  *
  * <p>Components are written in declaration order, without names, so their order is part of the
- * format, as is the order of enum constants. The supported component types are:
+ * format. A released type changes only by additions that are marked with {@link Since}. The
+ * supported component types are:
  *
  * <ul>
  *   <li>{@code boolean}, {@code byte}, {@code double}, and {@code int} and {@code long} as unsigned
@@ -14,8 +15,8 @@ import io.kindb.runtime.codec.CodecDerivation;
  *   <li>{@code String}, {@code byte[]}, {@code int[]} and {@code long[]};
  *   <li>{@code List}, {@code SortedSet} and {@code SortedMap}, which are decoded as modifiable
  *       collections in natural order, or in {@link Bytes#ORDER} for {@code byte[]} keys;
- *   <li>enums, records (recursive ones too), and sealed interfaces whose alternatives have a {@link
- *       Tag};
+ *   <li>records (recursive ones too), and enums and sealed interfaces whose constants and
+ *       alternatives have a {@link Tag};
  *   <li>any other class that has a static {@code CODEC} field;
  *   <li>any of these marked {@code @Nullable}, which adds a presence byte.
  * </ul>

@@ -6,11 +6,11 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Identifies an alternative of a sealed interface in the output of {@link RecordCodec}. A tag is
- * part of the stored format: it is unique within the hierarchy and is never reassigned.
+ * Identifies an enum constant or an alternative of a sealed interface in the output of {@link
+ * RecordCodec}. A tag is part of the format: it is unique within its type and is never reassigned.
  */
 @Retention(RetentionPolicy.RUNTIME)
-@Target(ElementType.TYPE)
+@Target({ElementType.TYPE, ElementType.FIELD})
 public @interface Tag {
   /** A number from 0 to 255. */
   int value();

@@ -14,8 +14,13 @@ import org.junit.jupiter.api.Test;
 
 class RecordCodecTest {
   enum Color {
+    @Tag(4)
     RED,
-    GREEN
+    @Tag(0)
+    GREEN,
+    @Tag(1)
+    @Since(3)
+    BLUE
   }
 
   record Scalars(
@@ -61,6 +66,89 @@ class RecordCodecTest {
   record Second() implements Ambiguous {}
 
   record Numbers(long[] values) {}
+
+  enum Untagged {
+    ONLY
+  }
+
+  record Released(long id) {}
+
+  record Extended(
+      long id,
+      @Since(3) double weight,
+      @Since(3) @Nullable Released parent,
+      @Since(3) Color color,
+      @Since(3) SortedSet<Integer> ids) {}
+
+  record ReleasedList(List<Released> items) {}
+
+  record ExtendedList(List<Extended> items) {}
+
+  record WithoutDefault(@Since(3) Released parent) {}
+
+  @Tag(8)
+  @Since(3)
+  record Variable() implements Leaf {}
+
+  @Test
+  void writesTagsOfEnumConstants() {
+    assertThat(RecordCodec.create(Color.class).encode(Color.RED)).containsExactly(4);
+    assertThatThrownBy(() -> RecordCodec.create(Color.class).decode(new byte[] {2}))
+        .hasMessageContaining("unknown tag=2");
+    assertThatThrownBy(() -> RecordCodec.create(Untagged.class)).hasMessageContaining("no @Tag");
+  }
+
+  @Test
+  void rejectsTrailingBytes() {
+    assertThatThrownBy(() -> RecordCodec.create(Released.class).decode(new byte[] {5, 6}))
+        .hasMessageContaining("1 bytes follow");
+  }
+
+  @Test
+  void omitsAddedComponentsInOlderVersions() {
+    var released = new ReleasedList(List.of(new Released(5), new Released(6)));
+    var extended =
+        new ExtendedList(
+            List.of(
+                new Extended(5, 0, null, Color.GREEN, new TreeSet<>()),
+                new Extended(6, 0, null, Color.GREEN, new TreeSet<>())));
+    var version = new ClusterVersion(3);
+    byte[] bytes = version.encode(RecordCodec.create(ReleasedList.class), released);
+    Codec<ExtendedList> codec = RecordCodec.create(ExtendedList.class);
+    assertThat(version.decode(codec, bytes, "a list")).isEqualTo(extended);
+    assertThat(version.encode(codec, extended)).isEqualTo(bytes);
+  }
+
+  @Test
+  void readerAdoptsNewerVersionOrReportsIt() {
+    var value = new Extended(5, 0.5, new Released(4), Color.BLUE, new TreeSet<>(List.of(1)));
+    Codec<Extended> codec = RecordCodec.create(Extended.class);
+    byte[] bytes = ClusterVersion.createFixed(3).encode(codec, value);
+    var upgraded = new ClusterVersion(3);
+    assertThat(upgraded.decode(codec, bytes, "a row")).isEqualTo(value);
+    assertThat(upgraded.getActive()).isEqualTo(3);
+    assertThatThrownBy(() -> new ClusterVersion(2).decode(codec, bytes, "a row"))
+        .isInstanceOf(UnknownFormatException.class)
+        .hasMessageContaining("a row has format version 3");
+  }
+
+  @Test
+  void refusesToWriteAdditionsInOlderVersions() {
+    var version = new ClusterVersion(3);
+    var value = new Extended(5, 0.5, null, Color.GREEN, new TreeSet<>());
+    assertThatThrownBy(() -> version.encode(RecordCodec.create(Extended.class), value))
+        .hasMessageContaining("Extended.weight needs formatVersion=3");
+    assertThatThrownBy(() -> version.encode(RecordCodec.create(Color.class), Color.BLUE))
+        .hasMessageContaining("BLUE needs formatVersion=3");
+    assertThatThrownBy(() -> version.encode(RecordCodec.create(Expression.class), new Variable()))
+        .hasMessageContaining("Variable needs formatVersion=3");
+  }
+
+  @Test
+  void rejectsAddedComponentWithoutDefault() {
+    assertThatThrownBy(() -> RecordCodec.create(WithoutDefault.class))
+        .hasMessageContaining("must be @Nullable");
+  }
 
   @Test
   void preservesScalars() {

@@ -1,7 +1,5 @@
 package io.kindb.txn;
 
-import static io.kindb.runtime.Invariants.checkInvariant;
-
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.partition.protocol.Condition;
@@ -12,6 +10,7 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.UnknownFormatException;
 import io.kindb.txn.read.KeyReader;
 import java.util.List;
 import java.util.Optional;
@@ -65,16 +64,15 @@ public final class InternalRows {
   public static ByteWriter startPayload(int format) {
     var writer = new ByteWriter();
     writer.writeLong(KEY_STAMP);
-    writer.writeByte(format);
+    writer.writeFormatVersion(format);
     return writer;
   }
 
   /** Returns a reader that is positioned at the content of a stored value. */
-  public static ByteReader openContent(byte[] storedValue, int expectedFormat) {
+  public static ByteReader openContent(byte[] storedValue, int maxFormat) {
     var reader = new ByteReader(storedValue);
     reader.skip(2 * Long.BYTES);
-    int format = reader.readByte();
-    checkInvariant(format == expectedFormat, "unknown internal row format=%d", format);
+    UnknownFormatException.checkVersion("an internal row", reader.readFormatVersion(), maxFormat);
     return reader;
   }
 

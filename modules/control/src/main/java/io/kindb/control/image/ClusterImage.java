@@ -4,6 +4,7 @@ import io.kindb.catalog.Catalog;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.placement.PlacementPlanner;
 import io.kindb.control.plan.CatalogDelta;
+import io.kindb.runtime.ClusterVersion;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
@@ -38,7 +39,11 @@ public record ClusterImage(
             Collections.nCopies(1 + partitionCount, List.of()));
     var topology =
         new Topology(
-            settings, members.size() + 1, members, voters.stream().map(Assignment::of).toList());
+            settings,
+            members.size() + 1,
+            members,
+            voters.stream().map(Assignment::of).toList(),
+            ClusterVersion.OLDEST);
     return new ClusterImage(clusterId, 1, topology, Catalog.INITIAL, null, voters);
   }
 

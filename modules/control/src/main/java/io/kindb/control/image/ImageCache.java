@@ -30,8 +30,8 @@ final class ImageCache {
 
   ImageCache(NodeRuntime runtime) {
     loop = runtime.getEventLoop(0);
-    imageFile = new RecordFile<>(runtime.getDisk(), "control/image", ClusterImage.class);
-    peerFile = new RecordFile<>(runtime.getDisk(), "control/peers", PeerList.class);
+    imageFile = new RecordFile<>(runtime, "control/image", ClusterImage.class);
+    peerFile = new RecordFile<>(runtime, "control/peers", PeerList.class);
   }
 
   @Nullable ClusterImage readImage() {

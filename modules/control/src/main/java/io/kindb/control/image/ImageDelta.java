@@ -2,6 +2,7 @@ package io.kindb.control.image;
 
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.plan.CatalogDelta;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,24 +21,31 @@ public sealed interface ImageDelta {
    *
    * @param members the new and the changed members
    * @param assignments the changed assignments, by group id
+   * @param clusterVersion the new cluster version, or 0
    */
   @Tag(2)
   record TopologyChange(
       @Nullable ClusterSettings settings,
       List<Member> members,
       List<Integer> removedNodeIds,
-      SortedMap<Integer, Assignment> assignments)
+      SortedMap<Integer, Assignment> assignments,
+      @Since(2) int clusterVersion)
       implements ImageDelta {
     /** Returns an empty change, or one that only replaces the settings. */
     public static TopologyChange create(@Nullable ClusterSettings settings) {
-      return new TopologyChange(settings, new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
+      return new TopologyChange(settings, new ArrayList<>(), new ArrayList<>(), new TreeMap<>(), 0);
+    }
+
+    public static TopologyChange createUpgrade(int clusterVersion) {
+      return new TopologyChange(null, List.of(), List.of(), new TreeMap<>(), clusterVersion);
     }
 
     public boolean isEmpty() {
       return settings == null
           && members.isEmpty()
           && removedNodeIds.isEmpty()
-          && assignments.isEmpty();
+          && assignments.isEmpty()
+          && clusterVersion == 0;
     }
   }
 }

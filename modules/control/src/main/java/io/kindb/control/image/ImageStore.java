@@ -3,6 +3,7 @@ package io.kindb.control.image;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.NodeRuntime;
@@ -27,6 +28,7 @@ public final class ImageStore {
   private record Current(ClusterImage image, int[][] nodeIdsByGroup) {}
 
   private final Network network;
+  private final ClusterVersion clusterVersion;
   private final SchemaRegistry schemas;
   private final ImageCache cache;
   private final ArrayDeque<ImageDelta> history = new ArrayDeque<>();
@@ -38,6 +40,7 @@ public final class ImageStore {
   public ImageStore(NodeRuntime runtime, SchemaRegistry schemas) {
     this.schemas = schemas;
     network = runtime.getNetwork();
+    clusterVersion = runtime.getClusterVersion();
     cache = new ImageCache(runtime);
     ClusterImage image = cache.readImage();
     if (image != null) {
@@ -141,6 +144,7 @@ public final class ImageStore {
   private void publishImage(ClusterImage image) {
     Current previous = current;
     Topology topology = image.topology();
+    clusterVersion.observeVersion(topology.clusterVersion(), "the cluster");
     if (previous == null || previous.image().catalog().version() != image.catalog().version()) {
       catalogRevision = image.revision();
     }

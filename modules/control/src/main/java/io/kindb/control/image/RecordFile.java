@@ -3,15 +3,14 @@ package io.kindb.control.image;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.store.SealedCodec;
 import io.kindb.runtime.Disk;
+import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Unit;
 import org.jspecify.annotations.Nullable;
 
 /** A small file that holds one value, with a version and a checksum. Its methods block. */
 public record RecordFile<T>(Disk disk, String name, SealedCodec<T> codec) {
-  private static final int FORMAT_VERSION = 1;
-
-  public RecordFile(Disk disk, String name, Class<T> type) {
-    this(disk, name, new SealedCodec<>(type, FORMAT_VERSION));
+  public RecordFile(NodeRuntime runtime, String name, Class<T> type) {
+    this(runtime.getDisk(), name, new SealedCodec<>(type, runtime.getClusterVersion()));
   }
 
   /**

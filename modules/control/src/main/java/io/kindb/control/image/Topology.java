@@ -2,6 +2,7 @@ package io.kindb.control.image;
 
 import io.kindb.control.ClusterSettings;
 import io.kindb.replication.Replica;
+import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -13,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nextNodeId the id of the next node that joins; ids are not reused
  * @param assignments by group id: the metadata group, then the partitions
+ * @param clusterVersion the format version that every member supports and may write
  */
 public record Topology(
     ClusterSettings settings,
     int nextNodeId,
     SortedMap<Integer, Member> members,
-    List<Assignment> assignments) {
+    List<Assignment> assignments,
+    @Since(2) int clusterVersion) {
 
   public int getPartitionCount() {
     return assignments.size() - 1;
@@ -61,6 +64,15 @@ public record Topology(
         newSettings == null ? settings : newSettings,
         Math.max(nextNodeId, newMembers.lastKey() + 1),
         newMembers,
-        newAssignments);
+        newAssignments,
+        Math.max(clusterVersion, change.clusterVersion()));
+  }
+
+  /** Returns the newest cluster version that every member supports, dead ones included. */
+  public int computeSupportedVersion() {
+    return members.values().stream()
+        .mapToInt(member -> member.descriptor().maxClusterVersion())
+        .min()
+        .orElseThrow();
   }
 }

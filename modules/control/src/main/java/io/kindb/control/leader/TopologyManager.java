@@ -62,7 +62,8 @@ final class TopologyManager {
     return changeTopology(
         topology -> {
           var change = TopologyChange.create(null);
-          if (topology.findMemberByStoreId(node.storeId()) == null) {
+          if (topology.findMemberByStoreId(node.storeId()) == null
+              && node.maxClusterVersion() >= topology.clusterVersion()) {
             change.members().add(new Member(topology.nextNodeId(), node, Member.State.ACTIVE));
             monitor.recordHeartbeat(topology.nextNodeId(), node);
             for (Member member : topology.members().values()) {
@@ -126,6 +127,11 @@ final class TopologyManager {
 
   /** Moves wait while members change, so that none is started towards a member being removed. */
   private TopologyChange computePeriodicChange(Topology topology) {
+    int supportedVersion = topology.computeSupportedVersion();
+    if (supportedVersion > topology.clusterVersion()) {
+      LOGGER.info("Every node supports cluster version {}; activating it", supportedVersion);
+      return TopologyChange.createUpgrade(supportedVersion);
+    }
     var change = TopologyChange.create(null);
     monitor.collectChanges(topology, change);
     if (change.isEmpty()) {

@@ -66,7 +66,7 @@ public final class Membership {
     this.imageStore = imageStore;
     this.metadataClient = metadataClient;
     loop = runtime.getEventLoop(0);
-    identityFile = new RecordFile<>(runtime.getDisk(), "control/identity", StoreIdentity.class);
+    identityFile = new RecordFile<>(runtime, "control/identity", StoreIdentity.class);
     identity = identityFile.readValue();
     if (identity == null && imageStore.findImage() != null) {
       throw new InvalidStoreException("file %s is missing".formatted(identityFile.name()));
@@ -97,7 +97,8 @@ public final class Membership {
         requireNonNull(identity).storeId(),
         runtime.getNetwork().getLocalAddress(),
         options.zone(),
-        runtime.getEventLoops().size());
+        runtime.getEventLoops().size(),
+        runtime.getClusterVersion().getMaxSupported());
   }
 
   boolean isMember() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -17,13 +18,18 @@ import java.util.function.Supplier;
  */
 public final class Leadership {
   private final Replica replica;
+  private final Function<MetadataCommand, byte[]> commandEncoder;
   private final Supplier<MetadataState> stateSupplier;
   private final ConditionQueue waiters;
   private final SortedMap<Long, Promise<Unit>> proposals = new TreeMap<>();
   private boolean ended;
 
-  Leadership(Replica replica, Supplier<MetadataState> stateSupplier) {
+  Leadership(
+      Replica replica,
+      Function<MetadataCommand, byte[]> commandEncoder,
+      Supplier<MetadataState> stateSupplier) {
     this.replica = replica;
+    this.commandEncoder = commandEncoder;
     this.stateSupplier = stateSupplier;
     waiters = new ConditionQueue(replica.getEventLoop());
   }
@@ -43,7 +49,7 @@ public final class Leadership {
       return Promise.failed(createEndedException());
     }
     var applied = new Promise<Unit>();
-    proposals.put(replica.propose(MetadataStateMachine.encodeCommand(command)), applied);
+    proposals.put(replica.propose(commandEncoder.apply(command)), applied);
     return applied;
   }
 

@@ -1,6 +1,5 @@
 package io.kindb.control.metadata;
 
-import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.control.image.ClusterImage;
@@ -9,7 +8,7 @@ import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
-import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
@@ -23,15 +22,14 @@ import org.jspecify.annotations.Nullable;
  * node's image store, and hands a {@link Leadership} to a listener whenever it starts to lead.
  */
 public final class MetadataStateMachine implements StateMachine {
-  private static final int FORMAT_VERSION = 1;
-  private static final Codec<Entry> ENTRY_CODEC = RecordCodec.create(Entry.class);
+  private static final Codec<MetadataCommand> COMMAND_CODEC =
+      RecordCodec.create(MetadataCommand.class);
   private static final Codec<Checkpoint> CHECKPOINT_CODEC = RecordCodec.create(Checkpoint.class);
 
-  record Entry(int formatVersion, MetadataCommand command) {}
-
-  record Checkpoint(int formatVersion, @Nullable MetadataState state) {}
+  record Checkpoint(@Nullable MetadataState state) {}
 
   private final Replica replica;
+  private final ClusterVersion clusterVersion;
   private final ImageStore imageStore;
   private final Consumer<Leadership> leadershipListener;
   private @Nullable MetadataState state;
@@ -39,29 +37,30 @@ public final class MetadataStateMachine implements StateMachine {
 
   public MetadataStateMachine(
       Replica replica,
+      ClusterVersion clusterVersion,
       byte @Nullable [] serializedState,
       ImageStore imageStore,
       Consumer<Leadership> leadershipListener) {
     this.replica = replica;
+    this.clusterVersion = clusterVersion;
     this.imageStore = imageStore;
     this.leadershipListener = leadershipListener;
     if (serializedState != null) {
-      checkFormatVersion(serializedState);
-      state = CHECKPOINT_CODEC.decode(serializedState).state();
+      state =
+          clusterVersion.decode(CHECKPOINT_CODEC, serializedState, "a metadata checkpoint").state();
     }
     if (state != null) {
       imageStore.applyUpdate(new ImageUpdate.Snapshot(state.image()));
     }
   }
 
-  static byte[] encodeCommand(MetadataCommand command) {
-    return ENTRY_CODEC.encode(new Entry(FORMAT_VERSION, command));
+  private byte[] encodeCommand(MetadataCommand command) {
+    return clusterVersion.encode(COMMAND_CODEC, command);
   }
 
   @Override
   public void apply(long index, byte[] entry) {
-    checkFormatVersion(entry);
-    MetadataCommand command = ENTRY_CODEC.decode(entry).command();
+    MetadataCommand command = clusterVersion.decode(COMMAND_CODEC, entry, "a metadata log entry");
     if (state == null && command instanceof MetadataCommand.Found(ClusterImage image)) {
       state = new MetadataState(image, null, List.of());
     }
@@ -80,12 +79,12 @@ public final class MetadataStateMachine implements StateMachine {
 
   @Override
   public byte[] serializeState() {
-    return CHECKPOINT_CODEC.encode(new Checkpoint(FORMAT_VERSION, state));
+    return clusterVersion.encode(CHECKPOINT_CODEC, new Checkpoint(state));
   }
 
   @Override
   public void onLeadershipGained() {
-    var newLeadership = new Leadership(replica, this::getState);
+    var newLeadership = new Leadership(replica, this::encodeCommand, this::getState);
     leadership = newLeadership;
     replica.getEventLoop().execute(() -> startLeading(newLeadership));
   }
@@ -119,11 +118,5 @@ public final class MetadataStateMachine implements StateMachine {
 
   private MetadataState getState() {
     return requireNonNull(state, "the metadata log does not start with Found");
-  }
-
-  private static void checkFormatVersion(byte[] value) {
-    int formatVersion = new ByteReader(value).readVarInt();
-    checkInvariant(
-        formatVersion == FORMAT_VERSION, "unknown metadata formatVersion=%d", formatVersion);
   }
 }

@@ -155,6 +155,7 @@ public final class ControlNode {
     metadataReplica = replica;
     return new MetadataStateMachine(
         replica,
+        runtime.getClusterVersion(),
         state,
         store,
         leadership -> controlGateway.onValue(gateway -> startLeader(gateway, leadership)));

@@ -7,6 +7,7 @@ import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.CatalogEditor;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.plan.CatalogDelta;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ class ImageStoreTest {
   private final ClusterImage foundingImage =
       ClusterImage.createFoundingImage(
           7,
-          List.of(new NodeDescriptor(1, machine.getAddress(), "", 1)),
+          List.of(new NodeDescriptor(1, machine.getAddress(), "", 1, ClusterVersion.LATEST)),
           4,
           ClusterSettings.DEFAULT);
   private final ImageStore source = createStore(simulation.addNode(1));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.image.Assignment;
 import io.kindb.control.image.Topology;
+import io.kindb.runtime.ClusterVersion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -68,6 +69,7 @@ class MoveSchedulerTest {
       int movesPerMinute, List<Assignment> assignments, List<List<Integer>> plan) {
     var settings = new ClusterSettings(3, movesPerMinute, 300);
     scheduler.addTokens(settings, 60_000);
-    return scheduler.selectChanges(new Topology(settings, 6, new TreeMap<>(), assignments), plan);
+    return scheduler.selectChanges(
+        new Topology(settings, 6, new TreeMap<>(), assignments, ClusterVersion.LATEST), plan);
   }
 }

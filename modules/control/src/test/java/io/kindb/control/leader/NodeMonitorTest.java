@@ -7,6 +7,7 @@ import io.kindb.control.image.ImageDelta;
 import io.kindb.control.image.Member;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.image.Topology;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.NodeAddress;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +17,11 @@ import org.junit.jupiter.api.Test;
 class NodeMonitorTest {
   private static final NodeAddress ADDRESS = new NodeAddress("host", 5433);
   private static final Member REPLACED =
-      new Member(1, new NodeDescriptor(1, ADDRESS, "", 1), Member.State.ACTIVE);
+      new Member(
+          1, new NodeDescriptor(1, ADDRESS, "", 1, ClusterVersion.LATEST), Member.State.ACTIVE);
   private static final Member SUCCESSOR =
-      new Member(2, new NodeDescriptor(2, ADDRESS, "", 1), Member.State.ACTIVE);
+      new Member(
+          2, new NodeDescriptor(2, ADDRESS, "", 1, ClusterVersion.LATEST), Member.State.ACTIVE);
 
   private long nowMillis;
   private final NodeMonitor monitor = new NodeMonitor(() -> nowMillis);
@@ -53,7 +56,9 @@ class NodeMonitorTest {
   private List<Member> collectChangedMembers() {
     var members = new TreeMap<>(Map.of(REPLACED.nodeId(), REPLACED, SUCCESSOR.nodeId(), SUCCESSOR));
     var change = ImageDelta.TopologyChange.create(null);
-    monitor.collectChanges(new Topology(ClusterSettings.DEFAULT, 3, members, List.of()), change);
+    monitor.collectChanges(
+        new Topology(ClusterSettings.DEFAULT, 3, members, List.of(), ClusterVersion.LATEST),
+        change);
     return change.members();
   }
 }

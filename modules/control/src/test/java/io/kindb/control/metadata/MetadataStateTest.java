@@ -13,6 +13,7 @@ import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.plan.SchemaChangePlanner;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.RecordCodec;
@@ -29,7 +30,8 @@ class MetadataStateTest {
       new MetadataState(
           ClusterImage.createFoundingImage(
               7,
-              List.of(new NodeDescriptor(1, new NodeAddress("host", 1), "", 1)),
+              List.of(
+                  new NodeDescriptor(1, new NodeAddress("host", 1), "", 1, ClusterVersion.LATEST)),
               4,
               ClusterSettings.DEFAULT),
           null,

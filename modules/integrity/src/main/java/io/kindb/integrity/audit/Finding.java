@@ -1,5 +1,7 @@
 package io.kindb.integrity.audit;
 
+import io.kindb.runtime.Tag;
+
 /**
  * One defect. Fields that do not apply are empty.
  *
@@ -10,11 +12,16 @@ public record Finding(
   /** The kinds of defect. */
   public enum Kind {
     /** A reference to an absent row that no running cascade covers. */
+    @Tag(0)
     ORPHAN,
+    @Tag(1)
     MISSING_INDEX_ENTRY,
+    @Tag(2)
     DUPLICATE_KEY,
+    @Tag(3)
     REPLICA_DIVERGENCE,
     /** Not a defect: some replicas did not answer, so they may have diverged unnoticed. */
+    @Tag(4)
     UNCHECKED_REPLICAS
   }
 }

@@ -103,7 +103,10 @@ final class Leadership {
     Proposal proposal = nextProposal;
     nextProposal = null;
     if (active && proposal != null) {
-      proposal.index = replica.propose(PartitionFormat.encodeEffects(proposal.effects));
+      proposal.index =
+          replica.propose(
+              PartitionFormat.encodeEffects(
+                  context.runtime().getClusterVersion(), proposal.effects));
       proposals.add(proposal);
     }
   }

@@ -128,7 +128,9 @@ public final class PartitionLeader {
       case PartitionRequest.DropRelations(int[] relationIds) ->
           dropRelationsWhenWritable(relationIds);
       case PartitionRequest.ComputeChecksum(long checksumId) ->
-          replicate(new Effect.ComputeChecksum(checksumId));
+          replicate(
+              new Effect.ComputeChecksum(
+                  checksumId, leadership.context.runtime().getClusterVersion().getActive()));
       case PartitionRequest.Unpin _, PartitionRequest.GetChecksum _ ->
           throw new AssertionError("request=%s needs no leader".formatted(request));
     };

@@ -1,23 +1,37 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.Tag;
+
 /** Why a partition voted no. Constants are sent by ordinal, so new ones are appended. */
 public enum AbortReason {
+  @Tag(0)
   ROW_EXISTS,
+  @Tag(1)
   ROW_ABSENT,
   /** The row has another version or key stamp. */
+  @Tag(2)
   ROW_CHANGED,
   /** The key has a tombstone. */
+  @Tag(3)
   TOMBSTONE,
+  @Tag(4)
   ENTRIES_EXIST,
   /** An older transaction holds or awaits a conflicting lock, or the wait timed out. */
+  @Tag(5)
   LOCK_CONFLICT,
   /** Another statement holds a conflicting intent on the row. */
+  @Tag(6)
   INTENT_CONFLICT,
+  @Tag(7)
   INTENT_LOST,
+  @Tag(8)
   PARTITION_BEHIND,
+  @Tag(9)
   SENDER_BEHIND,
   /** The cascade backlog (I11), or the size of the prepared transactions, is at its limit. */
+  @Tag(10)
   OVERLOADED,
   /** The attempt was aborted before this request arrived. */
+  @Tag(11)
   ALREADY_ABORTED
 }

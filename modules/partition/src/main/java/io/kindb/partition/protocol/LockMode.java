@@ -1,17 +1,23 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.Tag;
+
 /** The strength of a row lock. */
 public enum LockMode {
   /** A reference to the row, or an ancestor check. */
+  @Tag(0)
   KEY_SHARE,
   /** An update that keeps the row's key stamp, or FOR UPDATE. */
+  @Tag(1)
   UPDATE,
   /** An insert, a delete, or an update that changes the key stamp. */
+  @Tag(2)
   EXCLUSIVE,
   /**
    * Like {@link #UPDATE}, but shared among patches, each of which builds on the one proposed
    * before.
    */
+  @Tag(3)
   PATCH;
 
   public boolean conflictsWith(LockMode other) {

@@ -114,10 +114,13 @@ public sealed interface PartitionResponse {
 
   /** The result of one cascade step. */
   enum StepStatus {
+    @Tag(0)
     DONE,
     /** The row's own cascade is still running; the step is to be sent again. */
+    @Tag(1)
     PENDING,
     /** SET NULL adds index entries in other partitions; the sender must run a transaction. */
+    @Tag(2)
     NEEDS_TRANSACTION
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.partition.state;
 
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,5 +64,5 @@ public sealed interface Effect {
       implements Effect {}
 
   @Tag(9)
-  record ComputeChecksum(long checksumId) implements Effect {}
+  record ComputeChecksum(long checksumId, @Since(2) int formatVersion) implements Effect {}
 }

@@ -9,6 +9,9 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.ClusterVersion;
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.RecordCodec;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,6 +36,7 @@ public final class PartitionState {
       List<Tombstone> tombstones,
       List<byte[]> staleEntryKeys) {}
 
+  private static final Codec<Image> IMAGE_CODEC = RecordCodec.create(Image.class);
   private static final Image INITIAL_IMAGE =
       new Image(Fence.INITIAL, List.of(), OutcomeTable.Image.EMPTY, List.of(), List.of());
   private static final byte[] ENTRY_VALUE = {};
@@ -51,13 +55,16 @@ public final class PartitionState {
 
   /** {@code serializedState} is a value of {@link #serialize}, or null for a new partition. */
   public PartitionState(
-      int partitionId, StorageSession storage, byte @Nullable [] serializedState) {
+      int partitionId,
+      StorageSession storage,
+      ClusterVersion version,
+      byte @Nullable [] serializedState) {
     this.partitionId = partitionId;
     this.storage = storage;
     Image image =
         serializedState == null
             ? INITIAL_IMAGE
-            : PartitionFormat.IMAGE_CODEC.decode(serializedState);
+            : version.decode(IMAGE_CODEC, serializedState, "a checkpoint of a partition");
     fence = image.fence;
     staleEntryKeys = new ArrayList<>(image.staleEntryKeys);
     outcomes = new OutcomeTable(image.outcomes);
@@ -65,8 +72,9 @@ public final class PartitionState {
     image.tombstones.forEach(this::putTombstone);
   }
 
-  public byte[] serialize() {
-    return PartitionFormat.IMAGE_CODEC.encode(
+  public byte[] serialize(ClusterVersion version) {
+    return version.encode(
+        IMAGE_CODEC,
         new Image(
             fence,
             List.copyOf(getPrepared()),

@@ -21,9 +21,11 @@ public final class PreparedContent {
   private record Decoded(Mutation mutation, List<RowLock> locks) {}
 
   /** A part of an array, such as a log entry, that is shared instead of copied. */
-  private record Encoded(byte[] buffer, int offset, int length) {
+  private record Encoded(byte[] buffer, int offset, int length, int formatVersion) {
     ByteReader createReader() {
-      return new ByteReader(buffer, offset, length);
+      var reader = new ByteReader(buffer, offset, length);
+      reader.setFormatVersion(formatVersion);
+      return reader;
     }
   }
 
@@ -41,11 +43,11 @@ public final class PreparedContent {
           writer.writeVarInt(content.dataBytes);
           int lengthOffset = writer.getSize();
           writer.writeInt(0);
-          if (content.decoded != null) {
-            DECODED_CODEC.write(writer, content.decoded);
-          } else {
-            Encoded encoded = requireNonNull(content.encoded);
+          Encoded encoded = content.encoded;
+          if (encoded != null && encoded.formatVersion == writer.getFormatVersion()) {
             writer.writeRaw(encoded.buffer, encoded.offset, encoded.length);
+          } else {
+            DECODED_CODEC.write(writer, content.decode());
           }
           Bytes.setInt(
               writer.getBuffer(), lengthOffset, writer.getSize() - lengthOffset - Integer.BYTES);
@@ -60,7 +62,8 @@ public final class PreparedContent {
               keyCount,
               dataBytes,
               null,
-              new Encoded(reader.getBuffer(), reader.skip(length), length));
+              new Encoded(
+                  reader.getBuffer(), reader.skip(length), length, reader.getFormatVersion()));
         }
       };
 
@@ -95,7 +98,10 @@ public final class PreparedContent {
     var writer = new ByteWriter(estimateEncodedBytes());
     DECODED_CODEC.write(writer, requireNonNull(decoded));
     return new PreparedContent(
-        keyCount, dataBytes, null, new Encoded(writer.getBuffer(), 0, writer.getSize()));
+        keyCount,
+        dataBytes,
+        null,
+        new Encoded(writer.getBuffer(), 0, writer.getSize(), writer.getFormatVersion()));
   }
 
   /** Returns the number of locks and writes. */
@@ -116,8 +122,13 @@ public final class PreparedContent {
   }
 
   public List<RowLock> readLocks() {
-    return (decoded != null ? decoded : DECODED_CODEC.read(requireNonNull(encoded).createReader()))
-        .locks;
+    return decode().locks;
+  }
+
+  private Decoded decode() {
+    return decoded != null
+        ? decoded
+        : DECODED_CODEC.readToEnd(requireNonNull(encoded).createReader());
   }
 
   int estimateEncodedBytes() {

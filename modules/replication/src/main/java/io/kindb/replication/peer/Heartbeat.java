@@ -15,7 +15,6 @@ import io.kindb.runtime.Topic;
  * @param isNeeded whether the sender has a group with the recipient
  */
 record Heartbeat(
-    int protocolVersion,
     long sequence,
     int loopCount,
     StoreMark senderMark,
@@ -23,10 +22,5 @@ record Heartbeat(
     StoreMark verifiedMark,
     boolean isHearing,
     boolean isNeeded) {
-  /**
-   * The version of all replication messages. No others flow before heartbeats have agreed on it.
-   */
-  static final int PROTOCOL_VERSION = 1;
-
   static final Topic<Heartbeat> TOPIC = new Topic<>(1, RecordCodec.create(Heartbeat.class));
 }

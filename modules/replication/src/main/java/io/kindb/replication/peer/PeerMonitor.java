@@ -120,10 +120,6 @@ public final class PeerMonitor {
   }
 
   private boolean verifyHeartbeat(int nodeId, Heartbeat heartbeat) {
-    if (heartbeat.protocolVersion() != Heartbeat.PROTOCOL_VERSION) {
-      LOGGER.warn("nodeId={} has protocolVersion={}", nodeId, heartbeat.protocolVersion());
-      return false;
-    }
     StoreMark mark = heartbeat.recordedMark();
     if (identity.hasHistory(mark.bootId(), mark.walPosition())) {
       return true;
@@ -202,7 +198,6 @@ public final class PeerMonitor {
   private void sendHeartbeat(int nodeId, PeerState peer) {
     var heartbeat =
         new Heartbeat(
-            Heartbeat.PROTOCOL_VERSION,
             ++heartbeatSequence,
             loopCount,
             getLocalMark(),

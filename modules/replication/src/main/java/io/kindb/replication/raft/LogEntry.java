@@ -2,30 +2,35 @@ package io.kindb.replication.raft;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Tag;
 import java.util.ArrayList;
 import java.util.List;
 
 /** One entry of a group's log. */
 public record LogEntry(long term, Kind kind, byte[] payload) {
-  /** The ordinals are stored. */
   public enum Kind {
+    @Tag(0)
     COMMAND,
     /** The first entry of a leader's term, which commits the entries before it. */
+    @Tag(1)
     NO_OP,
+    @Tag(2)
     CONFIGURATION
   }
 
-  private static final Kind[] KINDS = Kind.values();
+  private static final Codec<Kind> KIND_CODEC = RecordCodec.create(Kind.class);
 
   /** Writes everything but the payload's bytes, which must follow. */
   public void writeHeader(ByteWriter writer) {
     writer.writeVarLong(term);
-    writer.writeByte(kind.ordinal());
+    KIND_CODEC.write(writer, kind);
     writer.writeVarInt(payload.length);
   }
 
   public static LogEntry read(ByteReader reader) {
-    return new LogEntry(reader.readVarLong(), KINDS[reader.readByte()], reader.readBytes());
+    return new LogEntry(reader.readVarLong(), KIND_CODEC.read(reader), reader.readBytes());
   }
 
   public static void writeList(ByteWriter writer, List<LogEntry> entries) {

@@ -4,6 +4,7 @@ import io.kindb.replication.wal.Checksums;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.UnknownFormatException;
 import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayList;
@@ -51,12 +52,12 @@ final class SnapshotChunks {
   static boolean isIntact(byte[] chunk) {
     return chunk.length > CONTENT_OFFSET
         && Bytes.getInt(chunk, 0) == chunk.length
-        && Bytes.getInt(chunk, Integer.BYTES) == computeChecksum(chunk)
-        && chunk[CONTENT_OFFSET] == VERSION;
+        && Bytes.getInt(chunk, Integer.BYTES) == computeChecksum(chunk);
   }
 
   static void putPairs(byte[] chunk, StorageSession session) {
-    var reader = new ByteReader(chunk, CONTENT_OFFSET + 1, chunk.length - CONTENT_OFFSET - 1);
+    var reader = new ByteReader(chunk, CONTENT_OFFSET, chunk.length - CONTENT_OFFSET);
+    UnknownFormatException.checkVersion("a snapshot chunk", reader.readByte(), VERSION);
     while (reader.getRemaining() > 0) {
       session.put(reader.readBytes(), reader.readBytes());
     }

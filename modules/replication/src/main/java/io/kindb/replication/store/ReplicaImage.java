@@ -4,6 +4,7 @@ import io.kindb.replication.Configuration;
 import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.raft.LogEntry;
 import io.kindb.runtime.Network;
+import io.kindb.runtime.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,13 @@ public record ReplicaImage(
    * ERASING and INSTALLING are durable before storage is touched, and recovery repeats their work.
    */
   public enum Phase {
+    @Tag(0)
     ACTIVE,
+    @Tag(1)
     INSTALLING,
+    @Tag(2)
     ERASING,
+    @Tag(3)
     REMOVED
   }
 

@@ -1,6 +1,7 @@
 package io.kindb.replication.wal;
 
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.UnknownFormatException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -54,11 +55,8 @@ final class FrameFormat {
             != computeHeaderChecksum(bytes, offset)) {
       return -1;
     }
-    int version = bytes[offset + VERSION_OFFSET];
-    if (version != VERSION) {
-      throw new IllegalStateException(
-          "WAL frame has version=%d, expected %d".formatted(version, VERSION));
-    }
+    UnknownFormatException.checkVersion(
+        "a WAL frame", bytes[offset + VERSION_OFFSET] & 0xFF, VERSION);
     return Bytes.getLong(bytes, offset);
   }
 

@@ -3,7 +3,9 @@ package io.kindb.runtime.codec;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Field;
@@ -63,9 +65,25 @@ public final class CodecDerivation {
   private Codec<?> deriveRecord(Class<?> type) throws ReflectiveOperationException {
     var layouts = new ArrayList<Layout>();
     for (RecordComponent component : type.getRecordComponents()) {
-      layouts.add(deriveLayout(component.getAnnotatedType()));
+      layouts.add(deriveComponent(component));
     }
     return CodecGenerator.generateRecordCodec(type, layouts);
+  }
+
+  private Layout deriveComponent(RecordComponent component) throws ReflectiveOperationException {
+    Layout layout = deriveLayout(component.getAnnotatedType());
+    if (!component.isAnnotationPresent(Since.class)) {
+      return layout;
+    }
+    String name = component.getDeclaringRecord().getName() + "." + component.getName();
+    if (layout instanceof Layout.Delegate(Codec<?> codec)
+        && !(codec instanceof EnumCodec enumCodec
+            ? enumCodec.hasTag(0)
+            : ContainerCodecs.class.equals(codec.getClass().getEnclosingClass()))) {
+      throw new IllegalArgumentException(
+          name + " has no value in older data, so it must be @Nullable");
+    }
+    return new Layout.AddedComponent(layout, getFirstVersion(component), name);
   }
 
   private Codec<?> deriveNonRecord(Class<?> type) throws ReflectiveOperationException {
@@ -77,7 +95,7 @@ public final class CodecDerivation {
     } else if (type == long[].class) {
       return new ContainerCodecs.LongArrayCodec();
     } else if (type.isEnum()) {
-      return new EnumCodec(type.getEnumConstants());
+      return deriveEnum(type);
     } else if (type.isSealed()) {
       return deriveSealed(type);
     }
@@ -89,21 +107,46 @@ public final class CodecDerivation {
   private Codec<Object> deriveSealed(Class<?> type) throws ReflectiveOperationException {
     var alternativeTypes = new ArrayList<Class<?>>();
     collectAlternatives(type, alternativeTypes);
-    var alternatives = new TreeMap<Integer, CodecGenerator.Alternative>();
-    for (Class<?> alternative : alternativeTypes) {
-      Tag annotation = alternative.getAnnotation(Tag.class);
+    var alternatives = new ArrayList<CodecGenerator.Alternative>();
+    for (var entry : indexByTag(type, alternativeTypes).entrySet()) {
+      Class<?> alternative = entry.getValue();
+      Layout layout = new Layout.Delegate(deriveDeclared(alternative));
+      if (alternative.isAnnotationPresent(Since.class)) {
+        layout =
+            new Layout.AddedAlternative(
+                layout, getFirstVersion(alternative), alternative.getName());
+      }
+      alternatives.add(new CodecGenerator.Alternative(entry.getKey(), alternative, layout));
+    }
+    return CodecGenerator.generateSealedCodec(type, alternatives);
+  }
+
+  private static EnumCodec deriveEnum(Class<?> type) throws IllegalAccessException {
+    List<Field> constants =
+        Arrays.stream(type.getDeclaredFields()).filter(Field::isEnumConstant).toList();
+    return new EnumCodec(type, indexByTag(type, constants));
+  }
+
+  private static <T extends AnnotatedElement> SortedMap<Integer, T> indexByTag(
+      Class<?> type, List<T> elements) {
+    var elementsByTag = new TreeMap<Integer, T>();
+    for (T element : elements) {
+      Tag annotation = element.getAnnotation(Tag.class);
       if (annotation == null) {
-        throw new IllegalArgumentException(alternative + " has no @Tag");
+        throw new IllegalArgumentException(element + " has no @Tag");
       }
       int tag = annotation.value();
-      if (tag < 0 || tag >= TAG_COUNT || alternatives.containsKey(tag)) {
+      if (tag < 0 || tag >= TAG_COUNT || elementsByTag.put(tag, element) != null) {
         throw new IllegalArgumentException(
-            "tag=%d of %s is out of range or not unique in %s".formatted(tag, alternative, type));
+            "tag=%d of %s is out of range or not unique in %s".formatted(tag, element, type));
       }
-      Layout layout = new Layout.Delegate(deriveDeclared(alternative));
-      alternatives.put(tag, new CodecGenerator.Alternative(tag, alternative, layout));
     }
-    return CodecGenerator.generateSealedCodec(type, List.copyOf(alternatives.values()));
+    return elementsByTag;
+  }
+
+  static int getFirstVersion(AnnotatedElement element) {
+    Since annotation = element.getAnnotation(Since.class);
+    return annotation == null ? 1 : annotation.value();
   }
 
   private static void collectAlternatives(Class<?> type, List<Class<?>> alternatives) {

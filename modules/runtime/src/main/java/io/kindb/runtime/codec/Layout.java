@@ -155,6 +155,50 @@ sealed interface Layout {
     }
   }
 
+  /** A component that is absent from versions before {@code firstVersion}. */
+  record AddedComponent(Layout value, int firstVersion, String name) implements Layout {
+    @Override
+    public void emitWrite(CodecMethod method) {
+      method.emitBuffer();
+      method.emitCall(ByteWriter.class, "getSize", int.class);
+      int startOffset = method.emitStore(TypeKind.INT);
+      value.emitWrite(method);
+      method.emitBuffer();
+      method.code().iload(startOffset).loadConstant(firstVersion).loadConstant(name);
+      method.emitCall(
+          ByteWriter.class, "finishComponent", void.class, int.class, int.class, String.class);
+    }
+
+    @Override
+    public void emitRead(CodecMethod method) {
+      CodeBuilder code = method.code();
+      method.emitBuffer();
+      int reader = method.emitStore(TypeKind.REFERENCE);
+      code.aload(reader).loadConstant(firstVersion);
+      method.emitCall(ByteReader.class, "selectComponentReader", ByteReader.class, int.class);
+      code.astore(code.parameterSlot(0));
+      value.emitRead(method);
+      code.aload(reader).astore(code.parameterSlot(0));
+    }
+  }
+
+  /** An alternative that cannot be written in versions before {@code firstVersion}. */
+  record AddedAlternative(Layout value, int firstVersion, String name) implements Layout {
+    @Override
+    public void emitWrite(CodecMethod method) {
+      method.emitBuffer();
+      method.code().loadConstant(firstVersion).loadConstant(name);
+      method.emitCall(
+          ByteWriter.class, "requireFormatVersion", void.class, int.class, Object.class);
+      value.emitWrite(method);
+    }
+
+    @Override
+    public void emitRead(CodecMethod method) {
+      value.emitRead(method);
+    }
+  }
+
   /** A call of another codec, which is a constant and so can be inlined. */
   record Delegate(Codec<?> codec) implements Layout {
     @Override

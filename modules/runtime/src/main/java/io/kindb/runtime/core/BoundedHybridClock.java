@@ -5,6 +5,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.HybridClock;
+import io.kindb.runtime.UnknownFormatException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -96,12 +97,11 @@ public final class BoundedHybridClock implements HybridClock {
     if (content == null) {
       return 0;
     }
-    if (content.length != 1 + 2 * Long.BYTES
-        || content[0] != FORMAT_VERSION
+    if (content.length < 1 + 2 * Long.BYTES
         || Bytes.getLong(content, 1) != ~Bytes.getLong(content, 1 + Long.BYTES)) {
-      throw new CorruptDataException(
-          "file \"" + FILE_NAME + "\" is corrupt or has an unknown format version");
+      throw new CorruptDataException("file \"" + FILE_NAME + "\" is corrupt");
     }
+    UnknownFormatException.checkVersion("file " + FILE_NAME, content[0] & 0xFF, FORMAT_VERSION);
     return Bytes.getLong(content, 1);
   }
 }

@@ -3,14 +3,18 @@ package io.kindb.runtime.core;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.UnknownFormatException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One loop's end of a connection, in both directions. The messages of a turn form one frame, unless
- * it fills up: the sender's clock, followed by {@link Envelope envelopes}.
+ * it fills up: the sender's clock, followed by {@link Envelope envelopes}, each after its format
+ * version.
  *
  * <p>A message is dropped when the peer does not keep up, so memory per connection is bounded.
  */
@@ -43,11 +47,18 @@ public final class Connection {
   public void handleFrame(byte[] receivedFrame) {
     var reader = new ByteReader(receivedFrame);
     messenger.getContext().getClock().observeTimestamp(reader.readLong());
+    ClusterVersion clusterVersion = messenger.getContext().getClusterVersion();
     while (reader.getRemaining() > 0) {
+      int formatVersion = reader.readFormatVersion();
+      if (isToOwnCluster()) {
+        clusterVersion.observeVersion(formatVersion, "a message of the cluster");
+      }
       Envelope envelope;
       try {
+        UnknownFormatException.checkVersion(
+            "a message", formatVersion, clusterVersion.getMaxSupported());
         envelope = Envelope.read(reader, receivedFrame);
-      } catch (IndexOutOfBoundsException exception) {
+      } catch (RuntimeException exception) {
         messenger.getContext().getTransport().reportMalformedMessage(peerNodeId, exception);
         return;
       }
@@ -97,6 +108,7 @@ public final class Connection {
     }
     int validSize = previousSize;
     try {
+      frame.writeFormatVersion(messenger.getContext().getClusterVersion().getActive());
       Envelope.write(frame, kind, id, shard, replyTag, codec, payload);
       int sizeBytes = frame.getSize() - previousSize;
       if (sizeBytes > MAX_MESSAGE_SIZE_BYTES) {
@@ -112,6 +124,14 @@ public final class Connection {
     } finally {
       frame.truncate(validSize);
     }
+  }
+
+  /**
+   * An anonymous peer may belong to any cluster, unless this node has called it in order to join.
+   */
+  private boolean isToOwnCluster() {
+    return peerNodeId != Network.NO_NODE
+        || (!accepted && messenger.getContext().getNetwork().getLocalNodeId() == Network.NO_NODE);
   }
 
   private void flush() {

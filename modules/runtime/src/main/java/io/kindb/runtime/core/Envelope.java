@@ -4,6 +4,8 @@ import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Tag;
 import java.util.Objects;
 
 /**
@@ -13,19 +15,22 @@ import java.util.Objects;
  * @param replyTag the source shard of a one-way message, or the call id of the other kinds
  */
 record Envelope(Kind kind, int id, int shard, long replyTag, ByteReader payload) {
-  /** The ordinals are part of the wire format. */
   enum Kind {
+    @Tag(0)
     MESSAGE,
+    @Tag(1)
     REQUEST,
+    @Tag(2)
     RESPONSE,
+    @Tag(3)
     FAILURE
   }
 
-  private static final Kind[] KINDS = Kind.values();
+  private static final Codec<Kind> KIND_CODEC = RecordCodec.create(Kind.class);
 
   static <T> void write(
       ByteWriter writer, Kind kind, int id, int shard, long replyTag, Codec<T> codec, T payload) {
-    writer.writeByte(kind.ordinal());
+    KIND_CODEC.write(writer, kind);
     writer.writeVarInt(id);
     writer.writeVarInt(shard);
     writer.writeVarLong(replyTag);
@@ -38,12 +43,13 @@ record Envelope(Kind kind, int id, int shard, long replyTag, ByteReader payload)
 
   /** Reads the next envelope from {@code reader}, which reads {@code frame}. */
   static Envelope read(ByteReader reader, byte[] frame) {
-    Kind kind = KINDS[reader.readByte()];
+    Kind kind = KIND_CODEC.read(reader);
     int id = reader.readVarInt();
     int shard = Objects.checkIndex(reader.readVarInt(), Integer.MAX_VALUE);
     long replyTag = reader.readVarLong();
     int length = reader.readInt();
-    return new Envelope(
-        kind, id, shard, replyTag, new ByteReader(frame, reader.skip(length), length));
+    var payload = new ByteReader(frame, reader.skip(length), length);
+    payload.setFormatVersion(reader.getFormatVersion());
+    return new Envelope(kind, id, shard, replyTag, payload);
   }
 }

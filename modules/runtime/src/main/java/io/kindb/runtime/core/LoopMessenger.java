@@ -270,7 +270,7 @@ public final class LoopMessenger implements Messenger {
 
   private <T> @Nullable T decodePayload(Codec<T> codec, Connection connection, Envelope envelope) {
     try {
-      return codec.read(envelope.payload());
+      return codec.readToEnd(envelope.payload());
     } catch (RuntimeException exception) {
       context.getTransport().reportMalformedMessage(connection.getPeerNodeId(), exception);
       return null;

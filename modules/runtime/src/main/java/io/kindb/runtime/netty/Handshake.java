@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Tag;
 import io.kindb.runtime.core.Hello;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -33,7 +34,9 @@ final class Handshake {
   private record Verdict(@Nullable String refusal, byte[] proof) {}
 
   private enum Role {
+    @Tag(0)
     CONNECTOR,
+    @Tag(1)
     ACCEPTOR
   }
 
@@ -46,11 +49,14 @@ final class Handshake {
     }
   }
 
-  private static final int PROTOCOL_VERSION = 1;
+  /** The version of the handshake and of frames. Messages follow the cluster version instead. */
+  private static final int PROTOCOL_VERSION = 2;
+
   private static final String ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Codec<Challenge> CHALLENGE = RecordCodec.create(Challenge.class);
   private static final Codec<Transcript> TRANSCRIPT = RecordCodec.create(Transcript.class);
+  private static final Codec<Role> ROLE = RecordCodec.create(Role.class);
   private static final Codec<Request> REQUEST = RecordCodec.create(Request.class);
   private static final Codec<Verdict> VERDICT = RecordCodec.create(Verdict.class);
 
@@ -79,7 +85,8 @@ final class Handshake {
     int peerVersion = new ByteReader(frame).readVarInt();
     if (peerVersion != PROTOCOL_VERSION) {
       throw new RefusedException(
-          "the peer has protocolVersion=%d, expected %d".formatted(peerVersion, PROTOCOL_VERSION));
+          "the peer has protocolVersion=%d, expected %d; these releases cannot run in one cluster"
+              .formatted(peerVersion, PROTOCOL_VERSION));
     }
     Challenge challenge = CHALLENGE.decode(frame);
     acceptorNonce = challenge.nonce();
@@ -123,7 +130,7 @@ final class Handshake {
       mac.init(
           new SecretKeySpec(
               ("kindb:" + clusterSecret).getBytes(StandardCharsets.UTF_8), ALGORITHM));
-      mac.update((byte) role.ordinal());
+      mac.update(ROLE.encode(role));
       return mac.doFinal(TRANSCRIPT.encode(requireNonNull(transcript)));
     } catch (GeneralSecurityException exception) {
       throw new IllegalStateException(ALGORITHM + " is unavailable", exception);

@@ -2,6 +2,7 @@ package io.kindb.runtime.netty;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
@@ -34,6 +35,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   private final int maxFramesPerSecond;
   private final AddressBook addressBook;
   private final HybridClock clock;
+  private final ClusterVersion clusterVersion = new ClusterVersion(ClusterVersion.LATEST);
   private final LoopGroup group;
   private final TcpTransport transport;
   private final List<EventLoop> loops;
@@ -103,6 +105,11 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   @Override
   public long getWallClockMicros() {
     return readWallClockMicros();
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return clusterVersion;
   }
 
   @Override

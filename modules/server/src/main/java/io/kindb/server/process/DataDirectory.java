@@ -27,8 +27,11 @@ final class DataDirectory implements AutoCloseable {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String FORMAT_FILE_NAME = "format";
-  private static final byte[] FORMAT =
-      "KinDB data directory, version 1\n".getBytes(StandardCharsets.UTF_8);
+  private static final String FORMAT_PREFIX = "KinDB data directory, version ";
+
+  /** Version 1 has the same layout, but its release cannot tell a later format from corruption. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final String STORAGE_DIRECTORY_NAME = "storage";
   private static final String DISCARDED_PREFIX = "discarded";
   private static final String MARKER_FILE_NAME = DISCARDED_PREFIX + "/reason";
@@ -58,14 +61,18 @@ final class DataDirectory implements AutoCloseable {
     }
     FileSystemDisk disk = FileSystemDisk.open(root);
     byte[] format = disk.readFile(FORMAT_FILE_NAME);
-    if (format == null) {
-      disk.replaceFile(FORMAT_FILE_NAME, FORMAT);
-    } else if (!Arrays.equals(format, FORMAT)) {
+    if (format == null || Arrays.equals(format, encodeFormat(1))) {
+      disk.replaceFile(FORMAT_FILE_NAME, encodeFormat(FORMAT_VERSION));
+    } else if (!Arrays.equals(format, encodeFormat(FORMAT_VERSION))) {
       disk.close();
       throw new IllegalArgumentException(
           formatFile + " names a format that this version cannot read");
     }
     return new DataDirectory(root, disk);
+  }
+
+  private static byte[] encodeFormat(int version) {
+    return (FORMAT_PREFIX + version + "\n").getBytes(StandardCharsets.UTF_8);
   }
 
   Disk getDisk() {

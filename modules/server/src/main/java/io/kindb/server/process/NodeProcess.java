@@ -3,6 +3,7 @@ package io.kindb.server.process;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.UnknownFormatException;
 import io.kindb.server.Node;
 import io.kindb.sql.parser.SqlParser;
 import java.nio.file.Files;
@@ -118,7 +119,11 @@ public final class NodeProcess {
   /** Halts without cleanup, because the state in memory can no longer be trusted. */
   private void haltOnFatalError(Throwable error) {
     try {
-      LOGGER.error("halting after a fatal error", error);
+      if (error instanceof UnknownFormatException) {
+        LOGGER.error("halting: {}", error.getMessage());
+      } else {
+        LOGGER.error("halting after a fatal error", error);
+      }
       if (error.getCause() instanceof CorruptDataException corruption) {
         markStoreInvalid(String.valueOf(corruption.getMessage()));
       }

@@ -3,6 +3,7 @@ package io.kindb.simulator.runtime;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.NodeAddress;
 import java.util.SplittableRandom;
@@ -39,6 +40,7 @@ public final class SimulatedNode {
   private int loopCount;
   private SimulatedDisk disk;
   private ImmutableTree storageContent = ImmutableTree.EMPTY;
+  private int maxClusterVersion = ClusterVersion.LATEST;
   private long clockOffsetMicros;
   private long maxBlockingLatencyMicros = 1_000;
   private @Nullable SimulatedProcess process;
@@ -147,6 +149,17 @@ public final class SimulatedNode {
   /** Sets the number of event loops of the next process. */
   public void setLoopCount(int newLoopCount) {
     loopCount = newLoopCount;
+  }
+
+  /**
+   * Installs a release that supports cluster versions up to {@code version}, for the next process.
+   */
+  public void setMaxClusterVersion(int version) {
+    maxClusterVersion = version;
+  }
+
+  public int getMaxClusterVersion() {
+    return maxClusterVersion;
   }
 
   long getWallClockMicros() {

@@ -1,5 +1,6 @@
 package io.kindb.simulator.runtime;
 
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
@@ -20,6 +21,7 @@ public final class SimulatedProcess implements NodeContext {
   private final AddressBook addressBook;
   private final SimulatedTransport transport;
   private final HybridClock clock;
+  private final ClusterVersion clusterVersion;
   private final List<EventLoop> loops = new ArrayList<>();
   private final List<Runnable> unfinishedBlockingWork = new ArrayList<>();
   private final List<Runnable> tasksOnResume = new ArrayList<>();
@@ -38,6 +40,7 @@ public final class SimulatedProcess implements NodeContext {
     this.disk = disk;
     this.storage = storage;
     this.random = random;
+    this.clusterVersion = new ClusterVersion(node.getMaxClusterVersion());
     this.addressBook = new AddressBook(node.getAddress());
     this.transport = new SimulatedTransport(simulation.getNetwork(), this);
     this.clock = new BoundedHybridClock(disk, node::getWallClockMicros, this::executeBlocking);
@@ -54,6 +57,11 @@ public final class SimulatedProcess implements NodeContext {
   @Override
   public long getWallClockMicros() {
     return node.getWallClockMicros();
+  }
+
+  @Override
+  public ClusterVersion getClusterVersion() {
+    return clusterVersion;
   }
 
   @Override

@@ -34,7 +34,7 @@ record LockBucket(List<Holder> holders) {
   static LockBucket decode(byte @Nullable [] storedValue) {
     return storedValue == null
         ? new LockBucket(List.of())
-        : CODEC.read(InternalRows.openContent(storedValue, FORMAT));
+        : CODEC.readToEnd(InternalRows.openContent(storedValue, FORMAT));
   }
 
   byte[] encodePayload() {

@@ -1,0 +1,20 @@
+package io.kindb.runtime;
+
+/** Data is intact, but a later release wrote it. The node must stop, and keep its store. */
+public final class UnknownFormatException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public UnknownFormatException(String sourceName, int version, int maxSupportedVersion) {
+    super(
+        ("%s has format version %d, but this release of KinDB reads only up to version %d."
+                + " Start this node with a later release; its data is unchanged")
+            .formatted(sourceName, version, maxSupportedVersion));
+  }
+
+  /** Throws if {@code version} is above {@code maxSupportedVersion}. */
+  public static void checkVersion(String sourceName, int version, int maxSupportedVersion) {
+    if (version > maxSupportedVersion) {
+      throw new UnknownFormatException(sourceName, version, maxSupportedVersion);
+    }
+  }
+}
