@@ -75,7 +75,11 @@ public final class Schema {
   }
 
   public Edge getEdge(int foreignKeyId) {
-    return requireNonNull(edgesById.get(foreignKeyId), "unknown foreignKeyId");
+    return requireNonNull(findEdge(foreignKeyId), "unknown foreignKeyId");
+  }
+
+  public @Nullable Edge findEdge(int foreignKeyId) {
+    return edgesById.get(foreignKeyId);
   }
 
   /** Returns the tables from which a delete can reach an edge that satisfies {@code predicate}. */

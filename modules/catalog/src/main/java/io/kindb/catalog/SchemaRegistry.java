@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * the cluster (I14), so the node keeps its newest version and the one before it.
  */
 public final class SchemaRegistry {
-  private record Versions(Schema latest, @Nullable Schema previous) {}
+  /** {@code reach} compares the two, and is null exactly if {@code previous} is. */
+  private record Versions(Schema latest, @Nullable Schema previous, @Nullable CascadeReach reach) {}
 
   private volatile @Nullable Versions versions;
 
@@ -20,7 +21,11 @@ public final class SchemaRegistry {
       if (previousSchema == null && previous != null) {
         previousSchema = new Schema(previous, partitionCount);
       }
-      versions = new Versions(new Schema(latest, partitionCount), previousSchema);
+      versions =
+          new Versions(
+              new Schema(latest, partitionCount),
+              previousSchema,
+              previousSchema == null ? null : new CascadeReach(previousSchema, latest));
     }
   }
 
@@ -34,6 +39,23 @@ public final class SchemaRegistry {
   public long getLatestVersion() {
     Schema latest = findLatestSchema();
     return latest == null ? 0 : latest.getVersion();
+  }
+
+  /**
+   * Returns a schema that has the rules of a running cascade that started under {@code version}.
+   * Every version before the newest has waited for the cascades that it affects (I14).
+   */
+  public @Nullable Schema findCascadeSchema(long version) {
+    Versions current = versions;
+    return current != null && current.previous != null && version < current.previous.getVersion()
+        ? current.previous
+        : findSchema(version);
+  }
+
+  /** Returns which cascades {@code version} affects, or null unless it is the node's newest. */
+  public @Nullable CascadeReach findCascadeReach(long version) {
+    Versions current = versions;
+    return current != null && current.latest.getVersion() == version ? current.reach : null;
   }
 
   public @Nullable Schema findSchema(long version) {

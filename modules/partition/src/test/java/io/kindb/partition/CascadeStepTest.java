@@ -49,7 +49,7 @@ class CascadeStepTest extends PartitionTestBase {
   @Test
   void closedVersionAcceptsStepsUntilItHasDrained() {
     commit(deleteRow(getParentKey(1)));
-    partition.installCatalog(2);
+    partition.installCatalog(2, "renamed");
     var closed = new Fence(1, 2, 2);
     assertThat(partition.call(new PartitionRequest.AdvanceFence(closed, 0)))
         .isEqualTo(new PartitionResponse.FenceStatus(closed, false));
@@ -64,9 +64,31 @@ class CascadeStepTest extends PartitionTestBase {
     assertThat(applyStep(3)).isEqualTo(new PartitionResponse.PartitionBehind());
   }
 
+  @Test
+  void versionDrainsBesideACascadeThatItDoesNotAffect() {
+    commit(deleteRow(getParentKey(1)));
+    var closed = new Fence(1, 2, 2);
+    var request = new PartitionRequest.AdvanceFence(closed, 0);
+    assertThat(partition.call(request)).isEqualTo(new PartitionResponse.FenceStatus(closed, false));
+    partition.installCatalog(2);
+    assertThat(partition.call(request)).isEqualTo(new PartitionResponse.FenceStatus(closed, true));
+  }
+
+  @Test
+  void stepOfADroppedForeignKeyChangesNothing() {
+    assertThat(applyStep(1, TestPartition.FOREIGN_KEY + 1))
+        .isEqualTo(
+            new PartitionResponse.StepResults(List.of(PartitionResponse.StepStatus.DONE), 0));
+    assertThat(readValue(child.key(), ReadTime.LATEST)).isEqualTo(1L);
+  }
+
   private PartitionResponse applyStep(long catalogVersion) {
+    return applyStep(catalogVersion, TestPartition.FOREIGN_KEY);
+  }
+
+  private PartitionResponse applyStep(long catalogVersion, int foreignKeyId) {
     var steps = new StepList.Builder();
-    steps.addStep(Step.forEntry(TestPartition.FOREIGN_KEY, getEntryKey(child)));
+    steps.addStep(Step.forEntry(foreignKeyId, getEntryKey(child)));
     return partition.call(
         new PartitionRequest.ApplySteps(catalogVersion, partition.createId(), 1, steps.build()));
   }

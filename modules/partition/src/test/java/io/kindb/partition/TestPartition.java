@@ -69,12 +69,16 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   void installCatalog(long version) {
+    installCatalog(version, "fk");
+  }
+
+  void installCatalog(long version, String foreignKeyName) {
     var reverseIndex =
         new Index(REVERSE_INDEX, "", Index.Kind.REVERSE, List.of(1), false, ElementState.PUBLIC);
     var foreignKey =
         new ForeignKey(
             FOREIGN_KEY,
-            "fk",
+            foreignKeyName,
             CHILDREN,
             List.of(1),
             PARENTS,

@@ -26,8 +26,8 @@ public final class RetryException extends RuntimeException {
     /** The first refusal by a fence under each version, which shows that the catalog advances. */
     CATALOG_SUPERSEDED(60_000, "the schema keeps changing before the statement can finish"),
     PARTITION_BEHIND(10_000, "a partition has not received the current catalog"),
-    /** A schema change must advance first (I15, I16). */
-    SCHEMA_CHANGING(10_000, "a schema change in progress blocks this statement"),
+    /** A schema change must advance first (I15, I16), and may itself wait for a cascade. */
+    SCHEMA_CHANGING(70_000, "a schema change in progress blocks this statement"),
     OVERLOADED(10_000, "the cluster is overloaded");
 
     private final long timeoutMillis;

@@ -73,6 +73,7 @@ final class CascadeLevel {
   private final Id id;
   private final Runnable onIdle;
   private final int windowWeight;
+  private long catalogVersion;
   private final ArrayDeque<TombstoneTask> unscannedTasks = new ArrayDeque<>(2);
   private final Int2ObjectMap<Outbox> outboxesByPartitionId = new Int2ObjectOpenHashMap<>(4);
   private List<Outbox> unsentOutboxes = new ArrayList<>();
@@ -87,6 +88,7 @@ final class CascadeLevel {
   CascadeLevel(Gateway gateway, Id id, Runnable onIdle) {
     this.gateway = gateway;
     this.id = id;
+    catalogVersion = id.catalogVersion;
     this.onIdle = onIdle;
     windowWeight =
         Math.clamp(
@@ -213,13 +215,26 @@ final class CascadeLevel {
     }
   }
 
+  /** Returns the catalog version that tags the level's requests. */
+  long getCatalogVersion() {
+    return catalogVersion;
+  }
+
+  /**
+   * A version is retired under a running cascade only if its successor changes no table that the
+   * cascade can reach (I14), so the cascade continues under the successor.
+   */
+  void advanceCatalogVersion(PartitionResponse.SenderBehind refusal) {
+    catalogVersion = Math.max(catalogVersion, refusal.minimumVersion());
+  }
+
   private void sendRequest(Outbox outbox, boolean background) {
     int partitionId = outbox.partitionId;
     StepList steps = outbox.steps.build();
     List<RangeProgress.Page> pages = outbox.pages;
     unsentCount -= pages.size();
     inFlightCount += pages.size();
-    var request = new PartitionRequest.ApplySteps(id.catalogVersion, id.cascadeId, id.depth, steps);
+    var request = new PartitionRequest.ApplySteps(catalogVersion, id.cascadeId, id.depth, steps);
     PartitionRouter router = gateway.router();
     (background ? router.sendInBackground(partitionId, request) : router.send(partitionId, request))
         .onComplete((response, _) -> handleResponse(partitionId, steps, pages, response));
@@ -236,13 +251,10 @@ final class CascadeLevel {
       pages.getFirst().range.task.handle.addRowCount(results.rowCount());
       statuses = results.statuses();
     } else {
-      // If the version is retired, its cascades are complete and these steps are repetitions.
-      statuses =
-          Collections.nCopies(
-              pages.size(),
-              response instanceof PartitionResponse.SenderBehind
-                  ? PartitionResponse.StepStatus.DONE
-                  : PartitionResponse.StepStatus.PENDING);
+      if (response instanceof PartitionResponse.SenderBehind refusal) {
+        advanceCatalogVersion(refusal);
+      }
+      statuses = Collections.nCopies(pages.size(), PartitionResponse.StepStatus.PENDING);
     }
     int index = 0;
     for (Step step : steps.decodeSteps()) {
@@ -260,7 +272,7 @@ final class CascadeLevel {
   }
 
   private void runTransaction(int partitionId, Step step, RangeProgress.Page page) {
-    SetNullTransaction.clearReference(gateway, id, partitionId, step)
+    SetNullTransaction.clearReference(gateway, id.cascadeId, catalogVersion, partitionId, step)
         .onComplete(
             (done, _) -> {
               if (Boolean.TRUE.equals(done)) {

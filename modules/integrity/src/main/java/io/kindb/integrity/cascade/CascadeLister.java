@@ -7,12 +7,14 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Lists the cluster's running cascades. It asks every partition, so that none can be missed. */
@@ -31,24 +33,30 @@ public final class CascadeLister {
             pages ->
                 pages.stream()
                     .flatMap(page -> ((PartitionResponse.Tombstones) page).tombstones().stream())
-                    .map(status -> describeCascade(gateway, status))
+                    .flatMap(status -> describeCascade(gateway, status).stream())
                     .toList());
   }
 
-  private static RunningCascade describeCascade(
+  /** Returns nothing if the root's table is gone, which shows that the cascade has completed. */
+  private static Optional<RunningCascade> describeCascade(
       Gateway gateway, PartitionResponse.TombstoneStatus status) {
     Tombstone tombstone = status.tombstone();
-    Schema schema = gateway.cluster().getSchemas().findSchema(tombstone.catalogVersion());
+    Schema schema = gateway.cluster().getSchemas().findCascadeSchema(tombstone.catalogVersion());
     if (schema == null) {
       gateway.cluster().requestRefresh();
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "this node does not hold catalog version " + tombstone.catalogVersion());
     }
-    Table table = schema.getTable(Keys.getRelationId(tombstone.rowKey())).getTable();
+    TableSchema root = schema.findTable(Keys.getRelationId(tombstone.rowKey()));
+    if (root == null) {
+      return Optional.empty();
+    }
+    Table table = root.getTable();
     List<Object> keyValues = tombstone.decodePrimaryKey(table);
     long ageMillis = tombstone.computeAgeMillis(gateway.clock().nextTimestamp());
-    return new RunningCascade(
-        table, keyValues, tombstone.catalogVersion(), ageMillis, status.rowCount());
+    return Optional.of(
+        new RunningCascade(
+            table, keyValues, tombstone.catalogVersion(), ageMillis, status.rowCount()));
   }
 }

@@ -12,6 +12,7 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.SetNullWrites;
 import io.kindb.partition.protocol.Step;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.CommitOutcome;
 import io.kindb.txn.CommitRequest;
@@ -24,15 +25,18 @@ final class SetNullTransaction {
 
   /** Makes one attempt. Yields true if the row no longer holds the step's reference. */
   static Promise<Boolean> clearReference(
-      Gateway gateway, CascadeLevel.Id level, int partitionId, Step step) {
-    Schema schema = gateway.cluster().getSchemas().findSchema(level.catalogVersion());
+      Gateway gateway, TransactionId cascadeId, long catalogVersion, int partitionId, Step step) {
+    Schema schema = gateway.cluster().getSchemas().findSchema(catalogVersion);
     if (schema == null) {
       gateway.cluster().requestRefresh();
       return Promise.of(false);
     }
-    Edge edge = schema.getEdge(step.foreignKeyId());
+    Edge edge = schema.findEdge(step.foreignKeyId());
+    if (edge == null) {
+      return Promise.of(false);
+    }
     byte[] rowKey = Keys.createRowKey(partitionId, edge.getChild().getId(), step.primaryKey());
-    var tag = new FenceTag(level.catalogVersion(), true);
+    var tag = new FenceTag(catalogVersion, true);
     return gateway
         .router()
         .send(partitionId, new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of(rowKey)))
@@ -49,13 +53,13 @@ final class SetNullTransaction {
               return row == null
                       || !edge.getReverseIndex().confirmReference(step.referenceId(), row)
                   ? Promise.of(true)
-                  : commitUpdate(gateway, level, edge, row);
+                  : commitUpdate(gateway, cascadeId, tag, edge, row);
             });
   }
 
   private static Promise<Boolean> commitUpdate(
-      Gateway gateway, CascadeLevel.Id level, Edge edge, Row row) {
-    var request = new CommitRequest(new FenceTag(level.catalogVersion(), true));
+      Gateway gateway, TransactionId cascadeId, FenceTag tag, Edge edge, Row row) {
+    var request = new CommitRequest(tag);
     request.addCondition(
         new Condition.RowLive(
             row.key(), LockMode.EXCLUSIVE, row.version(), Condition.ANY, Condition.ANY));
@@ -63,7 +67,7 @@ final class SetNullTransaction {
         .forEach(request::addWrite);
     return gateway
         .committer()
-        .commit(request, level.cascadeId())
+        .commit(request, cascadeId)
         .map(CommitOutcome.Committed.class::isInstance);
   }
 }

@@ -35,7 +35,7 @@ final class TombstoneTask {
     this.level = level;
     this.handle = handle;
     Tombstone tombstone = handle.getTombstone();
-    Schema schema = gateway.cluster().getSchemas().findSchema(tombstone.catalogVersion());
+    Schema schema = gateway.cluster().getSchemas().findCascadeSchema(tombstone.catalogVersion());
     List<EntryPage> firstPages = handle.takeFirstPages();
     for (Tombstone.ChildRange range : tombstone.childRanges()) {
       EntryPage firstPage =
@@ -84,7 +84,7 @@ final class TombstoneTask {
    * row only while the tombstone exists, which a deposed leader cannot know.
    */
   private Promise<Integer> scanRemotePage(RangeProgress range, byte[] endKey, int limit) {
-    var tag = new FenceTag(handle.getTombstone().catalogVersion(), true);
+    var tag = new FenceTag(level.getCatalogVersion(), true);
     byte[] startKey = range.getResumeKey();
     return gateway
         .router()
@@ -103,9 +103,10 @@ final class TombstoneTask {
                                   confirmed
                                       ? addPage(range, new EntryPage(page.keys(), page.hasMore()))
                                       : 0);
-                  // The version is retired, so the cascade is complete.
-                  case PartitionResponse.SenderBehind _ ->
-                      Promise.of(addPage(range, new EntryPage(List.of(), false)));
+                  case PartitionResponse.SenderBehind refusal -> {
+                    level.advanceCatalogVersion(refusal);
+                    yield delayRetry();
+                  }
                   default -> delayRetry();
                 },
             _ -> delayRetry());
@@ -127,10 +128,10 @@ final class TombstoneTask {
   }
 
   private static boolean mayCreateTombstones(@Nullable Schema schema, Tombstone.ChildRange range) {
-    if (schema == null) {
+    Edge edge = schema == null ? null : schema.findEdge(range.foreignKeyId());
+    if (edge == null) {
       return true;
     }
-    Edge edge = schema.getEdge(range.foreignKeyId());
     return edge.getDeleteBehavior() == DeleteBehavior.CASCADE
         && Edges.hasCascadeSteps(edge.getChild());
   }

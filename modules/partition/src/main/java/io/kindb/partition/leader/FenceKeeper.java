@@ -1,13 +1,16 @@
 package io.kindb.partition.leader;
 
+import io.kindb.catalog.CascadeReach;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Tests catalog versions against the fence (I13), and advances it for a rollout (I14). */
@@ -57,7 +60,7 @@ final class FenceKeeper {
     proposeFence(request.fence());
     long deadlineMillis = leadership.getMonotonicMillis() + request.drainTimeoutMillis();
     return fenceApplied.then(
-        _ -> awaitDrain(request.fence().minTransactionVersion(), deadlineMillis));
+        _ -> new Drain(request.fence().minTransactionVersion()).awaitCompletion(deadlineMillis));
   }
 
   private void proposeFence(Fence requested) {
@@ -70,19 +73,52 @@ final class FenceKeeper {
     }
   }
 
-  /** Work below a closed version never reappears, so even a deposed leader's answer is true. */
-  private Promise<PartitionResponse> awaitDrain(long catalogVersion, long deadlineMillis) {
-    PartitionState state = leadership.state;
-    return Promise.repeatWhile(
-            () ->
-                leadership.isActive()
-                        && leadership.getMonotonicMillis() < deadlineMillis
-                        && state.hasWorkBelow(catalogVersion)
-                    ? leadership.context.loop().sleep(DRAIN_POLL_MILLIS).map(_ -> true)
-                    : Promise.of(false))
-        .map(
-            _ ->
-                new PartitionResponse.FenceStatus(
-                    state.getFence(), !state.hasWorkBelow(catalogVersion)));
+  /**
+   * The work that a rollout of {@code catalogVersion} waits for: the prepared transactions of
+   * earlier versions, and those of their cascades that can reach a table that it changes. Such work
+   * never reappears once its version is closed, so even a deposed leader's answer is true.
+   */
+  private final class Drain {
+    private final PartitionState state = leadership.state;
+    private final long catalogVersion;
+
+    /** Later ones are steps, of a cascade that is either awaited at its root or unaffected. */
+    private final List<TransactionId> preparedIds;
+
+    Drain(long catalogVersion) {
+      this.catalogVersion = catalogVersion;
+      preparedIds =
+          state.getPrepared().stream()
+              .filter(prepare -> prepare.catalogVersion() < catalogVersion)
+              .map(Effect.Prepare::id)
+              .toList();
+    }
+
+    Promise<PartitionResponse> awaitCompletion(long deadlineMillis) {
+      return Promise.repeatWhile(
+              () ->
+                  leadership.isActive()
+                          && leadership.getMonotonicMillis() < deadlineMillis
+                          && !isComplete()
+                      ? leadership.context.loop().sleep(DRAIN_POLL_MILLIS).map(_ -> true)
+                      : Promise.of(false))
+          .map(_ -> new PartitionResponse.FenceStatus(state.getFence(), isComplete()));
+    }
+
+    private boolean isComplete() {
+      return preparedIds.stream().noneMatch(state::isPrepared) && !hasAffectedCascade();
+    }
+
+    /** Until the node has {@code catalogVersion}, every earlier cascade counts as affected. */
+    private boolean hasAffectedCascade() {
+      CascadeReach reach = leadership.context.schemas().findCascadeReach(catalogVersion);
+      if (leadership.context.schemas().getLatestVersion() < catalogVersion
+          && !state.getTombstones().isEmpty()) {
+        leadership.context.catalogRefresher().accept(catalogVersion);
+      }
+      return state.getTombstones().stream()
+          .filter(tombstone -> tombstone.catalogVersion() < catalogVersion)
+          .anyMatch(tombstone -> reach == null || tombstone.isAffected(reach));
+    }
   }
 }

@@ -121,8 +121,11 @@ final class StepHandler {
       if (!queue.getFirst().hasUntakenStep()) {
         queue.remove();
       } else if (remainingCost > 0) {
-        steps.add(queue.getFirst().takeStep(leadership.getPartitionId()));
-        remainingCost -= steps.getLast().getCost();
+        RowStep step = queue.getFirst().takeStep(leadership.getPartitionId());
+        if (step != null) {
+          steps.add(step);
+          remainingCost -= step.getCost();
+        }
       } else {
         break;
       }

@@ -10,6 +10,7 @@ import io.kindb.runtime.Promise;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One {@code ApplySteps} request, whose steps are taken in order into batches. */
 final class StepRun {
@@ -37,9 +38,17 @@ final class StepRun {
     return takenCount < statuses.length && !response.isDone();
   }
 
-  RowStep takeStep(int partitionId) {
+  /**
+   * Returns null, and finishes the step, if its foreign key no longer exists. The key was dropped
+   * after the cascade had completed, so the step is a repetition.
+   */
+  @Nullable RowStep takeStep(int partitionId) {
     Step step = steps.next();
-    Edge edge = schema.getEdge(step.foreignKeyId());
+    Edge edge = schema.findEdge(step.foreignKeyId());
+    if (edge == null) {
+      finishStep(takenCount++, PartitionResponse.StepStatus.DONE, 0);
+      return null;
+    }
     byte[] rowKey = Keys.createRowKey(partitionId, edge.getChild().getId(), step.primaryKey());
     return new RowStep(this, takenCount++, edge, step.referenceId(), rowKey);
   }

@@ -210,7 +210,8 @@ public sealed interface PartitionRequest {
 
   /**
    * Advances the fence, then waits up to {@code drainTimeoutMillis} for the prepared transactions
-   * and cascades below {@code minTransactionVersion}. Yields {@code FenceStatus}.
+   * below {@code minTransactionVersion}, and the earlier cascades that it affects. Yields {@code
+   * FenceStatus}.
    */
   @Tag(14)
   record AdvanceFence(Fence fence, long drainTimeoutMillis) implements PartitionRequest {}

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.catalog.CascadeReach;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteReader;
@@ -28,6 +29,11 @@ public record Tombstone(
 
   /** The entries that reference the deleted row through one foreign key. */
   public record ChildRange(int foreignKeyId, byte[] prefix) {}
+
+  /** Returns whether the cascade below this tombstone can reach a table that is being changed. */
+  public boolean isAffected(CascadeReach reach) {
+    return childRanges.stream().anyMatch(range -> reach.isAffected(range.foreignKeyId()));
+  }
 
   /** Returns the key columns of a root, whose table is {@code table}. */
   public List<Object> decodePrimaryKey(Table table) {

@@ -107,11 +107,8 @@ public final class PartitionState {
     return tombstonesByRowKey.isEmpty() ? null : tombstonesByRowKey.get(rowKey);
   }
 
-  /** Returns whether a prepared transaction or a cascade is tagged below {@code catalogVersion}. */
-  public boolean hasWorkBelow(long catalogVersion) {
-    return getPrepared().stream().anyMatch(prepare -> prepare.catalogVersion() < catalogVersion)
-        || getTombstones().stream()
-            .anyMatch(tombstone -> tombstone.catalogVersion() < catalogVersion);
+  public boolean isPrepared(TransactionId id) {
+    return preparedById.containsKey(id);
   }
 
   public void apply(Effect effect) {

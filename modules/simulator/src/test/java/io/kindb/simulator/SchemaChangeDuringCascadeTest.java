@@ -1,0 +1,111 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Schema changes beside a long cascade (I14). The delete of workspace 1 removes a chain of
+ * revisions, one at a time. The chain follows a UNIQUE key, so its steps read other partitions, and
+ * the last revision has a card, whose SET NULL step needs a transaction.
+ */
+class SchemaChangeDuringCascadeTest {
+  private static final int CHAIN_LENGTH = 600;
+
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 8);
+  private final Simulation simulation = cluster.getSimulation();
+  private final SimulatedConnection client = cluster.connect(0);
+
+  @BeforeEach
+  void startCascade() {
+    List.of(
+            "CREATE TABLE workspaces (id int PRIMARY KEY)",
+            """
+            CREATE TABLE revisions (id int PRIMARY KEY, code int UNIQUE,
+              workspace_id int REFERENCES workspaces ON DELETE CASCADE,
+              previous_code int CONSTRAINT previous REFERENCES revisions (code) ON DELETE CASCADE)""",
+            "CREATE TABLE boards (id int PRIMARY KEY)",
+            """
+            CREATE TABLE cards (id int PRIMARY KEY, title text,
+              board_id int CONSTRAINT board REFERENCES boards ON DELETE CASCADE,
+              revision_id int REFERENCES revisions ON DELETE SET NULL)""",
+            "CREATE INDEX ON cards (title, revision_id)",
+            """
+            CREATE TABLE members (id int PRIMARY KEY,
+              workspace_id int CONSTRAINT workspace REFERENCES workspaces ON DELETE CASCADE)""",
+            "INSERT INTO workspaces VALUES (1), (2)",
+            "INSERT INTO members VALUES (1, 2)",
+            "INSERT INTO revisions SELECT n, -n, CASE n WHEN 1 THEN 1 END, nullif(1 - n, 0) FROM generate_series(1, %d) n"
+                .formatted(CHAIN_LENGTH),
+            "INSERT INTO boards VALUES (1), (2)",
+            "INSERT INTO cards SELECT n, 'card ' || n, 1, %d FROM generate_series(1, 8) n"
+                .formatted(CHAIN_LENGTH),
+            "SET cascade_wait = 0",
+            "DELETE FROM workspaces WHERE id = 1")
+        .forEach(client::query);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE labels (id int PRIMARY KEY)",
+        "CREATE TABLE labels (workspace_id int REFERENCES workspaces ON DELETE CASCADE)",
+        "ALTER TABLE workspaces ADD COLUMN name text",
+        "CREATE INDEX ON boards (id)",
+        "ALTER TABLE members DROP CONSTRAINT workspace",
+        "TRUNCATE members"
+      })
+  void changeOfATableOutOfReachDoesNotWait(String statement) {
+    client.query(statement);
+    assertThat(client.query("SELECT table_name FROM kindb.cascades"))
+        .containsExactly(List.of("workspaces"));
+    assertCompletion();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX ON revisions (workspace_id, id)",
+        "ALTER TABLE revisions DROP CONSTRAINT previous",
+        "ALTER TABLE cards ADD COLUMN position int",
+        "CREATE TABLE labels (revision_id int REFERENCES revisions)"
+      })
+  void changeOfATableInReachWaits(String statement) {
+    client.query(statement);
+    assertThat(client.query("SELECT id FROM revisions")).isEmpty();
+    assertCompletion();
+  }
+
+  @Test
+  void newLeadersResumeACascadeWhoseVersionIsRetired() {
+    for (int nodeIndex = 2; nodeIndex >= 0; nodeIndex--) {
+      cluster.connect(nodeIndex).query("CREATE TABLE labels_%d (id int)".formatted(nodeIndex));
+    }
+    assertThat(client.query("SELECT table_name FROM kindb.cascades")).hasSize(1);
+    for (int nodeIndex = 0; nodeIndex < cluster.getNodeCount(); nodeIndex++) {
+      cluster.crashNode(nodeIndex);
+    }
+    for (int nodeIndex = 0; nodeIndex < cluster.getNodeCount(); nodeIndex++) {
+      cluster.startNode(nodeIndex);
+    }
+    cluster.waitUntilReady();
+    assertCompletion();
+  }
+
+  private void assertCompletion() {
+    simulation.runUntil(
+        () -> cluster.listBacklogs().stream().allMatch(backlog -> backlog.tombstoneCount() == 0));
+    SimulatedConnection connection = cluster.connect(0);
+    assertThat(connection.query("SELECT id FROM revisions")).isEmpty();
+    assertThat(connection.query("SELECT count(*), count(revision_id) FROM cards"))
+        .containsExactly(List.of(8L, 0L));
+    assertThat(connection.query("SELECT * FROM kindb.check")).isEmpty();
+  }
+}
