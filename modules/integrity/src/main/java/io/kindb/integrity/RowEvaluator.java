@@ -14,6 +14,12 @@ public interface RowEvaluator {
    */
   Predicate<@Nullable Object[]> compileCheck(Table table, CheckConstraint check);
 
+  /**
+   * Returns {@code value} rounded or padded to the modifier of {@code type}, as an assignment does.
+   * Throws a {@link SqlException} if it does not fit.
+   */
+  Object applyModifier(ColumnType type, Object value);
+
   /** Returns the text form of {@code value}, for an error message. */
   String formatValue(ColumnType type, Object value);
 }

@@ -31,6 +31,11 @@ final class TestClient {
         }
 
         @Override
+        public Object applyModifier(ColumnType type, Object value) {
+          return value;
+        }
+
+        @Override
         public String formatValue(ColumnType type, Object value) {
           return value.toString();
         }

@@ -57,6 +57,11 @@ final class TestNode {
         }
 
         @Override
+        public Object applyModifier(ColumnType type, Object value) {
+          return value;
+        }
+
+        @Override
         public String formatValue(ColumnType type, Object value) {
           return value.toString();
         }

@@ -88,11 +88,19 @@ final class AncestorGraph {
 
   /** Returns {@code startNodes} and their loaded ancestors, each once, in breadth-first order. */
   static List<Node> listReachableNodes(List<Node> startNodes) {
+    return listReachableNodes(startNodes, _ -> true);
+  }
+
+  /** The same, but continues only to the parents of nodes that satisfy {@code isTraversed}. */
+  static List<Node> listReachableNodes(List<Node> startNodes, Predicate<Node> isTraversed) {
     var visited = new HashSet<Node>();
     var reachable = new ArrayList<Node>();
     startNodes.stream().filter(visited::add).forEach(reachable::add);
     for (int index = 0; index < reachable.size(); index++) {
-      reachable.get(index).parents.stream().filter(visited::add).forEach(reachable::add);
+      Node node = reachable.get(index);
+      if (isTraversed.test(node)) {
+        node.parents.stream().filter(visited::add).forEach(reachable::add);
+      }
     }
     return reachable;
   }

@@ -12,6 +12,7 @@ import io.kindb.integrity.constraint.AncestorGraph.Node;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.txn.Parallel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,9 +29,13 @@ import java.util.TreeSet;
 final class CascadedBlockerCheck {
   private record Reference(Edge edge, Row child, byte[] parentKey) {}
 
+  /** An update that changes only the representation of a key, so that no other check sees it. */
+  private record EqualKeyUpdate(Edge edge, Row oldRow) {}
+
   private final WriteScope scope;
   private final List<Reference> references = new ArrayList<>(0);
   private final List<RowWrite.Delete> uncommittedDeletes = new ArrayList<>(0);
+  private final List<EqualKeyUpdate> equalKeyUpdates = new ArrayList<>(0);
   private final Map<Integer, Set<byte[]>> updatedKeysByForeignKeyId = new HashMap<>();
 
   CascadedBlockerCheck(WriteScope scope) {
@@ -55,7 +60,10 @@ final class CascadedBlockerCheck {
   }
 
   /** Remembers the old key of an updated parent, whose change {@code edge} restricts. */
-  void addKeyUpdate(Edge edge, Row oldRow) {
+  void addKeyUpdate(Edge edge, Row oldRow, Row newRow) {
+    if (Edges.computeChangedPrefix(edge, oldRow, newRow) == null) {
+      equalKeyUpdates.add(new EqualKeyUpdate(edge, oldRow));
+    }
     updatedKeysByForeignKeyId
         .computeIfAbsent(edge.getForeignKey().id(), _ -> new TreeSet<>(Bytes.ORDER))
         .add(requireNonNull(Edges.computeReferencedKey(edge, oldRow)));
@@ -74,6 +82,30 @@ final class CascadedBlockerCheck {
 
   /** Runs after all of the statement's writes are in the buffer. */
   Promise<Unit> checkReferences() {
+    return equalKeyUpdates.isEmpty()
+        ? checkCascadedRows()
+        : Parallel.forEach(equalKeyUpdates, this::checkEqualKey).then(_ -> checkCascadedRows());
+  }
+
+  private Promise<Unit> checkEqualKey(EqualKeyUpdate update) {
+    Edge edge = update.edge;
+    byte[] prefix = requireNonNull(edge.computeChildrenPrefix(update.oldRow.values()));
+    return scope
+        .createRowReader()
+        .matchPrefix(edge.getChild(), edge.getReverseIndex(), prefix)
+        .then(
+            children ->
+                new DoomCheck(scope)
+                    .checkBlockers(
+                        edge,
+                        DeleteBehavior.RESTRICT,
+                        new RowPath(update.oldRow, null),
+                        children.getRows(),
+                        requireNonNull(scope.buffer().findChange(update.oldRow.key()))
+                            .statementNumber()));
+  }
+
+  private Promise<Unit> checkCascadedRows() {
     if (references.isEmpty()) {
       return Promise.done();
     }

@@ -97,10 +97,7 @@ public final class ConstraintErrors {
   /** Throws if a referential action has given a row values that its table does not allow. */
   void checkActionResult(Table table, @Nullable Object[] values) {
     for (Column column : table.columns()) {
-      Object value = values[column.id()];
-      if (value != null) {
-        checkRange(column.type(), value);
-      } else if (column.notNull() && column.state().isWritable()) {
+      if (values[column.id()] == null && column.notNull() && column.state().isWritable()) {
         throw createRowErrors(table, values).createNotNullViolation(column);
       }
     }
@@ -111,8 +108,8 @@ public final class ConstraintErrors {
     }
   }
 
-  /** A referencing column may be narrower than the column that it references. */
-  private static void checkRange(ColumnType type, Object value) {
+  /** Converts a referenced value for a referencing column, which may be narrower, or throws. */
+  Object convertValue(ColumnType type, Object value) {
     DataType dataType = type.dataType();
     if (value instanceof Long number
         && ((dataType == DataType.SMALLINT && number != number.shortValue())
@@ -120,15 +117,7 @@ public final class ConstraintErrors {
       throw new SqlException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE, dataType.getSqlName() + " out of range");
     }
-    int maxLength = type.modifier() - Integer.BYTES;
-    if (value instanceof String text
-        && dataType == DataType.VARCHAR
-        && maxLength > 0
-        && text.codePointCount(0, text.length()) > maxLength) {
-      throw new SqlException(
-          SqlState.STRING_DATA_RIGHT_TRUNCATION,
-          "value too long for type %s(%d)".formatted(dataType.getSqlName(), maxLength));
-    }
+    return evaluator.applyModifier(type, value);
   }
 
   private static SqlException createInvalidReference(Edge edge, String detail) {

@@ -2,6 +2,7 @@ package io.kindb.integrity.constraint;
 
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
@@ -13,6 +14,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.RetryException.Reason;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Decides whether rows that are about to refuse a write really do. A doomed row does not: the
  * statement waits for its cascade and is evaluated again (I10).
  */
-final class DoomCheck {
+public final class DoomCheck {
   private static final int NOT_DELETED = Integer.MAX_VALUE;
 
   /**
@@ -38,8 +40,40 @@ final class DoomCheck {
 
   private final WriteScope scope;
 
-  DoomCheck(WriteScope scope) {
+  public DoomCheck(WriteScope scope) {
     this.scope = scope;
+  }
+
+  /** Returns whether every cascade that reaches {@code row} would reach a row of {@code values}. */
+  public static boolean hasAllParentsOf(TableSchema table, Row row, @Nullable Object[] values) {
+    for (Edge edge : table.getParentEdges()) {
+      KeyCodec codec = edge.getReverseIndex().getKeyCodec();
+      byte[] reference = mayCarryCascade(edge) ? Edges.computeUniqueKey(codec, row.values()) : null;
+      if (reference != null && !Arrays.equals(reference, Edges.computeUniqueKey(codec, values))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Fails with a {@link RetryException} if one of {@code rows} is doomed, or if a cascade that has
+   * ended may have removed it since it was read.
+   */
+  public Promise<Unit> requireNotDoomed(TableSchema table, List<Row> rows) {
+    AncestorGraph graph = createGraph();
+    List<Node> parents =
+        rows.stream().flatMap(row -> graph.addAncestors(table, row).stream()).toList();
+    List<Row> storedRows =
+        rows.stream().filter(row -> scope.buffer().findChange(row.key()) == null).toList();
+    return graph
+        .load()
+        .then(_ -> requireSameKeys(storedRows, Reason.WRITE_CONFLICT))
+        .then(
+            _ -> {
+              RetryException retry = findDoom(parents).retry;
+              return retry == null ? Promise.done() : Promise.failed(retry);
+            });
   }
 
   /**
@@ -136,6 +170,10 @@ final class DoomCheck {
    * one instant, between the last first read and the first second read.
    */
   private Promise<Unit> failUnlessChanged(List<Row> rows, RuntimeException refusal) {
+    return requireSameKeys(rows, Reason.CHECK_CONFLICT).then(_ -> Promise.failed(refusal));
+  }
+
+  private Promise<Unit> requireSameKeys(List<Row> rows, Reason retryReason) {
     return scope
         .keys()
         .getRows(rows.stream().map(Row::key).toList())
@@ -144,10 +182,10 @@ final class DoomCheck {
               for (int index = 0; index < rows.size(); index++) {
                 byte[] value = storedRows.get(index).value();
                 if (value == null || RowCodec.getKeyStamp(value) != rows.get(index).keyStamp()) {
-                  return Promise.failed(new RetryException(Reason.CHECK_CONFLICT));
+                  return Promise.failed(new RetryException(retryReason));
                 }
               }
-              return Promise.failed(refusal);
+              return Promise.done();
             });
   }
 
@@ -197,20 +235,34 @@ final class DoomCheck {
 
   /** If the parent of a stored row is absent, that row has changed since it was read. */
   private static Doom findDoom(List<Node> parents) {
-    int deletingStatement = NOT_DELETED;
     RetryException retry = null;
     for (Node node : AncestorGraph.listReachableNodes(parents)) {
-      RowChange removal = node.getOwnRemoval();
-      if (removal != null) {
-        if (removal.kind().createsTombstone()) {
-          deletingStatement = Math.min(deletingStatement, removal.statementNumber());
-        }
-      } else if (node.getRow() == null && node.matches.getTombstoneKey() != null) {
+      if (node.getOwnRemoval() != null) {
+        continue;
+      }
+      if (node.getRow() == null && node.matches.getTombstoneKey() != null) {
         retry = new RetryException(Reason.CASCADE_RUNNING, node.matches.getTombstoneKey());
       } else if (retry == null && node.hasStoredChild && node.matches.isAbsent()) {
         retry = new RetryException(Reason.CHECK_CONFLICT);
       }
     }
-    return new Doom(deletingStatement, retry);
+    return new Doom(findDeletingStatement(parents), retry);
+  }
+
+  private static int findDeletingStatement(List<Node> parents) {
+    int deletingStatement = NOT_DELETED;
+    for (Node node : AncestorGraph.listReachableNodes(parents, DoomCheck::passesCascade)) {
+      RowChange removal = node.getOwnRemoval();
+      if (removal != null && removal.kind().createsTombstone()) {
+        deletingStatement = Math.min(deletingStatement, removal.statementNumber());
+      }
+    }
+    return deletingStatement;
+  }
+
+  /** No cascade passes a key that the transaction removes without a tombstone. */
+  private static boolean passesCascade(Node node) {
+    RowChange removal = node.getOwnRemoval();
+    return removal == null || removal.kind().createsTombstone();
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.integrity.constraint;
 
+import io.kindb.catalog.Column;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
@@ -7,6 +8,9 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.ValueCodec;
+import io.kindb.runtime.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -53,6 +57,37 @@ public final class Edges {
             && Arrays.equals(prefix, edge.computeChildrenPrefix(otherVersion.values()))
         ? null
         : prefix;
+  }
+
+  /**
+   * Returns whether an update changes a referenced key that has no NULL. As in PostgreSQL, an equal
+   * value with another representation, such as 2.50 for 2.5, is a change.
+   */
+  static boolean changesReferencedValues(Edge edge, Row oldRow, Row newRow) {
+    boolean mayDiffer = false;
+    for (int columnId : edge.getForeignKey().parentColumnIds()) {
+      Object oldValue = oldRow.values()[columnId];
+      if (oldValue == null) {
+        return false;
+      }
+      mayDiffer |= !oldValue.equals(newRow.values()[columnId]);
+    }
+    return mayDiffer
+        && !encodeReferencedValues(edge, oldRow).equals(encodeReferencedValues(edge, newRow));
+  }
+
+  /** Returns the exact representation of the values that {@code edge} references. */
+  static ByteBuffer encodeReferencedValues(Edge edge, Row parent) {
+    var writer = new ByteWriter(32);
+    for (int columnId : edge.getForeignKey().parentColumnIds()) {
+      Object value = parent.values()[columnId];
+      writer.writeByte(value == null ? 0 : 1);
+      if (value != null) {
+        Column column = edge.getParent().getTable().columns().get(columnId);
+        ValueCodec.writeValue(writer, column.type().dataType(), value);
+      }
+    }
+    return ByteBuffer.wrap(writer.toByteArray());
   }
 
   /** Returns the key of a row in a unique key, or null if it has a NULL and so cannot conflict. */

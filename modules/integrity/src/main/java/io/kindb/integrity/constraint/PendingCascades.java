@@ -7,7 +7,6 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.buffer.WriteBuffer;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -81,9 +80,8 @@ public final class PendingCascades {
         && put.table().getChildEdges().stream()
             .anyMatch(
                 edge ->
-                    !Arrays.equals(
-                        edge.computeChildrenPrefix(oldRow.values()),
-                        edge.computeChildrenPrefix(put.row().values())));
+                    Edges.changesReferencedValues(edge, oldRow, put.row())
+                        || Edges.computeChangedPrefix(edge, put.row(), oldRow) != null);
   }
 
   /** A tombstone would cascade to the children of a row that takes one of its keys. */

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
-import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.IndexSchema;
-import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.KeyMatches;
@@ -41,7 +39,8 @@ public final class WriteApplier {
    *
    * @param newParent the parent after an update, or null after a delete
    */
-  private record Action(Edge edge, byte[] prefix, @Nullable Row newParent, boolean expanded) {}
+  private record Action(
+      Edge edge, byte[] prefix, Row oldParent, @Nullable Row newParent, boolean expanded) {}
 
   /** A child's values after all actions of a wave, or null if it is deleted. */
   private record Outcome(TableSchema table, Row row, @Nullable Object @Nullable [] values) {}
@@ -50,6 +49,7 @@ public final class WriteApplier {
   private final WriteBuffer buffer;
   private final boolean expandsDeletes;
   private final CascadedBlockerCheck blockerCheck;
+  private @Nullable UpdateActions updateActions;
   private List<RowWrite> wave;
   private boolean cascading;
 
@@ -102,6 +102,7 @@ public final class WriteApplier {
     }
     return Promise.repeatWhile(
         () -> {
+          scope.keys().throwIfCancelled();
           Map.Entry<Integer, List<RowWrite>> deletes = deletesByStatement.pollFirstEntry();
           if (deletes == null) {
             return Promise.of(false);
@@ -170,7 +171,7 @@ public final class WriteApplier {
       for (Edge edge : table.getChildEdges()) {
         byte[] prefix = edge.computeChildrenPrefix(row.values());
         if (prefix != null && edge.getDeleteBehavior().changesChildren()) {
-          actions.add(new Action(edge, prefix, null, expanded));
+          actions.add(new Action(edge, prefix, row, null, expanded));
         }
       }
     }
@@ -197,9 +198,11 @@ public final class WriteApplier {
     } else {
       buffer.append(Kind.PUT, put.table().getId(), row.key(), oldRow, put, false);
     }
-    if (oldRow != null && oldRow.keyStamp() != row.keyStamp()) {
+    if (oldRow != null) {
       for (Edge edge : scope.schema().getTable(put.table().getId()).getChildEdges()) {
-        addKeyUpdate(edge, oldRow, row, actions);
+        if (Edges.changesReferencedValues(edge, oldRow, row)) {
+          addKeyUpdate(edge, oldRow, row, actions);
+        }
       }
     }
   }
@@ -221,11 +224,11 @@ public final class WriteApplier {
 
   private void addKeyUpdate(Edge edge, Row oldRow, Row row, List<Action> actions) {
     DeleteBehavior behavior = Edges.getUpdateBehavior(edge);
-    byte[] prefix = Edges.computeChangedPrefix(edge, oldRow, row);
-    if (prefix != null && behavior.changesChildren()) {
-      actions.add(new Action(edge, prefix, row, true));
-    } else if (prefix != null && behavior == DeleteBehavior.RESTRICT) {
-      blockerCheck.addKeyUpdate(edge, oldRow);
+    if (behavior.changesChildren()) {
+      byte[] prefix = requireNonNull(edge.computeChildrenPrefix(oldRow.values()));
+      actions.add(new Action(edge, prefix, oldRow, row, true));
+    } else if (behavior == DeleteBehavior.RESTRICT) {
+      blockerCheck.addKeyUpdate(edge, oldRow, row);
     }
   }
 
@@ -237,6 +240,7 @@ public final class WriteApplier {
             action -> findChildren(action).map(children -> addOutcomes(action, children, outcomes)))
         .map(
             _ -> {
+              scope.keys().throwIfCancelled();
               cascading = true;
               wave = outcomes.values().stream().map(this::createWrite).toList();
               return !wave.isEmpty();
@@ -252,6 +256,10 @@ public final class WriteApplier {
   }
 
   private Unit addOutcomes(Action action, Collection<Row> children, Map<byte[], Outcome> outcomes) {
+    scope.keys().throwIfCancelled();
+    if (cascading && action.newParent != null && !children.isEmpty()) {
+      getUpdateActions().recordCascadedChange(action.edge, action.oldParent, action.newParent);
+    }
     for (Row child : children) {
       Outcome earlier =
           outcomes.getOrDefault(
@@ -264,7 +272,7 @@ public final class WriteApplier {
     return Unit.VALUE;
   }
 
-  private static @Nullable Object @Nullable [] computeValues(
+  private @Nullable Object @Nullable [] computeValues(
       Action action, @Nullable Object[] childValues) {
     Edge edge = action.edge;
     if (action.newParent == null) {
@@ -272,15 +280,14 @@ public final class WriteApplier {
           ? null
           : edge.clearReference(childValues);
     }
-    ForeignKey foreignKey = edge.getForeignKey();
-    @Nullable Object[] values = childValues.clone();
-    for (int index = 0; index < foreignKey.childColumnIds().size(); index++) {
-      values[foreignKey.childColumnIds().get(index)] =
-          foreignKey.onUpdate() == ReferentialAction.CASCADE
-              ? action.newParent.values()[foreignKey.parentColumnIds().get(index)]
-              : null;
+    return getUpdateActions().computeValues(edge, action.oldParent, action.newParent, childValues);
+  }
+
+  private UpdateActions getUpdateActions() {
+    if (updateActions == null) {
+      updateActions = new UpdateActions(scope.errors());
     }
-    return values;
+    return updateActions;
   }
 
   private RowWrite createWrite(Outcome outcome) {

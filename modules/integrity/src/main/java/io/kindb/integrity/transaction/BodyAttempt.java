@@ -16,6 +16,7 @@ import io.kindb.integrity.ScanRange;
 import io.kindb.integrity.ValueCursor;
 import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.buffer.RowWrite;
+import io.kindb.integrity.constraint.DoomCheck;
 import io.kindb.integrity.constraint.Edges;
 import io.kindb.integrity.constraint.InsertPlan;
 import io.kindb.partition.protocol.Write;
@@ -96,7 +97,9 @@ final class BodyAttempt implements RowAccess {
   public Promise<List<@Nullable Row>> findConflicts(
       TableSchema table, @Nullable IndexSchema uniqueIndex, List<@Nullable Object[]> rowValues) {
     if (conflictFinder == null) {
-      conflictFinder = new ConflictFinder(reader, writes);
+      conflictFinder =
+          new ConflictFinder(
+              reader, writes, new DoomCheck(state.createWriteScope(schema, cancellation)));
       state.recordConflictLookup();
     }
     ConflictFinder finder = conflictFinder;

@@ -5,6 +5,7 @@ import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowReader;
+import io.kindb.integrity.constraint.DoomCheck;
 import io.kindb.integrity.constraint.Edges;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
@@ -13,18 +14,26 @@ import io.kindb.txn.Parallel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The key lookups of ON CONFLICT in one run of a statement's body. */
+/**
+ * The key lookups of ON CONFLICT in one run of a statement's body. A doomed row is no conflict: the
+ * statement waits for its cascade and runs again (I10).
+ */
 final class ConflictFinder {
   private final RowReader reader;
   private final StatementWrites writes;
+  private final DoomCheck doomCheck;
+  private final Set<byte[]> checkedHolderKeys = new TreeSet<>(Bytes.ORDER);
 
   /** The holder of each key that has been read, or null if the key was free. */
   private final Map<byte[], @Nullable Row> holdersByKey = new TreeMap<>(Bytes.ORDER);
 
-  ConflictFinder(RowReader reader, StatementWrites writes) {
+  ConflictFinder(RowReader reader, StatementWrites writes, DoomCheck doomCheck) {
+    this.doomCheck = doomCheck;
     this.reader = reader;
     this.writes = writes;
   }
@@ -50,12 +59,32 @@ final class ConflictFinder {
         index == null
             ? readRowKeys(table, unreadKeys)
             : Parallel.forEach(unreadKeys, key -> readPrefix(table, index, key));
-    return read.map(
-        _ -> {
-          var conflicts = new ArrayList<@Nullable Row>(keys.size());
-          keys.forEach(key -> conflicts.add(key == null ? null : findHolder(key)));
-          return conflicts;
-        });
+    return read.then(_ -> checkHolders(table, keys, rowValues))
+        .map(
+            _ -> {
+              var conflicts = new ArrayList<@Nullable Row>(keys.size());
+              keys.forEach(key -> conflicts.add(key == null ? null : findHolder(key)));
+              return conflicts;
+            });
+  }
+
+  /**
+   * A holder with the parents of its proposed row needs no check: if it is doomed, so is that row.
+   * So an upsert that keeps its parents reads no ancestor.
+   */
+  private Promise<Unit> checkHolders(
+      TableSchema table, List<byte @Nullable []> keys, List<@Nullable Object[]> rowValues) {
+    var holders = new ArrayList<Row>(0);
+    for (int index = 0; index < keys.size(); index++) {
+      byte[] key = keys.get(index);
+      Row holder = key == null ? null : holdersByKey.get(key);
+      if (holder != null
+          && !DoomCheck.hasAllParentsOf(table, holder, rowValues.get(index))
+          && checkedHolderKeys.add(holder.key())) {
+        holders.add(holder);
+      }
+    }
+    return holders.isEmpty() ? Promise.done() : doomCheck.requireNotDoomed(table, holders);
   }
 
   private @Nullable Row findHolder(byte[] key) {

@@ -9,6 +9,7 @@ import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.constraint.InsertPlan;
+import io.kindb.integrity.constraint.WriteScope;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * changed; otherwise its writes are reused, so a refused INSERT does not draw from its sequences
  * twice. After a write conflict, an autocommit statement queues for its rows with intents, so a
  * contended row cannot starve it.
+ *
+ * <p>Invariant: under READ COMMITTED, a snapshot is read under one catalog version only.
  */
 final class StatementRun<T> {
   private static final int MAX_CONTENDED_ROW_COUNT = 4_096;
@@ -41,6 +44,7 @@ final class StatementRun<T> {
   private List<IntentSet.Target> contendedRows = List.of();
   private boolean allowsBlindWrites;
   private boolean optimistic = true;
+  private int conflictCount;
   private @Nullable BodyAttempt bodyAttempt;
   private @Nullable WriteAttempt writeAttempt;
 
@@ -88,7 +92,10 @@ final class StatementRun<T> {
     if (result != null && canReuseWrites(requireNonNull(bodyAttempt), schema)) {
       return Promise.of(bodyAttempt);
     }
-    result = null;
+    // An older snapshot may precede the backfill of an index or table that this version reads.
+    if (bodyAttempt != null && bodyAttempt.getCatalogVersion() != schema.getVersion()) {
+      discardResult();
+    }
     var attempt =
         new BodyAttempt(state, schema, snapshot, settings.cancellation(), allowsBlindWrites);
     bodyAttempt = attempt;
@@ -187,15 +194,15 @@ final class StatementRun<T> {
 
   private Promise<Boolean> finish() {
     if (writeAttempt != null) {
-      writeAttempt.releaseIntents();
+      writeAttempt.finish();
     }
     return Promise.of(false);
   }
 
   private Promise<Boolean> handleFailure(Schema schema, RuntimeException failure) {
     if (writeAttempt != null) {
-      writeAttempt.releaseIntents();
       writeAttempt.undoWrites();
+      writeAttempt.finish();
     }
     if (!(failure instanceof RetryException retry)) {
       return Promise.failed(failure);
@@ -207,7 +214,36 @@ final class StatementRun<T> {
     if (retries == null) {
       retries = new RetrySchedule(state.getGateway());
     }
-    return retries.awaitRetry(retry, schema.getVersion()).map(_ -> true);
+    RetrySchedule schedule = retries;
+    return checkBlockCanCommit(schema, retry.getReason())
+        .then(_ -> schedule.awaitRetry(retry, schema.getVersion()))
+        .map(_ -> true);
+  }
+
+  /**
+   * A conflict that repeats may come from an outdated change of an earlier statement, which no
+   * retry replaces. The check reads every buffered key, so it runs when the count has doubled.
+   */
+  private Promise<Unit> checkBlockCanCommit(Schema schema, Reason reason) {
+    boolean isBlockConflict =
+        kind != StatementKind.AUTOCOMMIT
+            && (reason == Reason.WRITE_CONFLICT || reason == Reason.CHECK_CONFLICT);
+    if (!isBlockConflict || ++conflictCount == 1 || Integer.bitCount(conflictCount) != 1) {
+      return Promise.done();
+    }
+    WriteScope scope = state.createWriteScope(schema, settings.cancellation());
+    return Promise.start(
+            () -> new OutdatedChangeCheck(scope).checkBuffer(key -> state.findPatch(key) != null))
+        .recover(
+            failure -> {
+              if (!(failure instanceof RetryException retry)) {
+                return Promise.failed(failure);
+              }
+              // The next attempt meets any other refusal again, and waits for it.
+              return retry.getReason() == Reason.WRITE_CONFLICT
+                  ? Promise.failed(retry.toSqlException())
+                  : Promise.done();
+            });
   }
 
   /** Decides what the next attempt repeats. Returns false if no attempt could succeed. */

@@ -31,7 +31,7 @@ final class TransactionBlock implements Transaction {
 
   @Override
   public int createSavepoint() {
-    var savepoint = new Savepoint(state.getBuffer().getSize(), state.getTiming());
+    var savepoint = new Savepoint(state.getExpander().getStableSize(), state.getTiming());
     if (savepoints.isEmpty() || !savepoints.getLast().equals(savepoint)) {
       savepoints.add(savepoint);
     }
@@ -41,7 +41,7 @@ final class TransactionBlock implements Transaction {
   @Override
   public void rollbackToSavepoint(int savepoint) {
     savepoints.subList(savepoint + 1, savepoints.size()).clear();
-    state.getBuffer().truncate(savepoints.getLast().bufferSize);
+    state.getExpander().truncateBuffer(savepoints.getLast().bufferSize);
     state.setTiming(savepoints.getLast().timing);
     state.discardPatches();
   }

@@ -16,8 +16,6 @@ import io.kindb.integrity.buffer.RowDelta;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.buffer.WriteBuffer;
 import io.kindb.integrity.constraint.ConstraintTiming;
-import io.kindb.integrity.constraint.PendingCascades;
-import io.kindb.integrity.constraint.WriteApplier;
 import io.kindb.integrity.constraint.WriteScope;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.TransactionId;
@@ -34,7 +32,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +49,7 @@ final class TransactionState {
   private final Gateway gateway;
   private final LoopResources resources;
   private final WriteBuffer buffer;
+  private final CascadeExpander expander;
   private final @Nullable Snapshot repeatableSnapshot;
   private ConstraintTiming timing = ConstraintTiming.DECLARED;
   private @Nullable Schema bufferSchema;
@@ -59,8 +57,6 @@ final class TransactionState {
   private @Nullable TransactionId age;
   private @Nullable RowLeases leases;
   private @Nullable BlockPatches patches;
-  private Promise<Unit> expansion = Promise.done();
-
   private boolean usedConflictLookup;
   private boolean closed;
 
@@ -68,6 +64,7 @@ final class TransactionState {
     this.resources = resources;
     gateway = resources.gateway();
     buffer = resources.node().createWriteBuffer();
+    expander = new CascadeExpander(this, buffer);
     repeatableSnapshot =
         isolationLevel == IsolationLevel.REPEATABLE_READ ? new Snapshot(gateway, true) : null;
   }
@@ -82,6 +79,10 @@ final class TransactionState {
 
   WriteBuffer getBuffer() {
     return buffer;
+  }
+
+  CascadeExpander getExpander() {
+    return expander;
   }
 
   ConstraintTiming getTiming() {
@@ -142,7 +143,11 @@ final class TransactionState {
   }
 
   WriteScope createWriteScope(Schema schema, Cancellation cancellation) {
-    var keys = new KeyReader(gateway, schema, null, createCancellationCheck(cancellation));
+    return createWriteScope(schema, createCancellationCheck(cancellation));
+  }
+
+  WriteScope createWriteScope(Schema schema, Runnable cancellationCheck) {
+    var keys = new KeyReader(gateway, schema, null, cancellationCheck);
     return new WriteScope(
         schema, buffer, keys, resources.node().getErrors(), gateway.loop().getRandom());
   }
@@ -211,16 +216,15 @@ final class TransactionState {
 
   /** Completes when {@code table} can be read: the transaction's own cascades are visible in it. */
   Promise<Unit> prepareRead(Schema schema, TableSchema table, Cancellation cancellation) {
-
     if (repeatableSnapshot != null
         && requireNonNull(snapshotSchema).getVersion() != schema.getVersion()) {
       checkUnchanged(table, snapshotSchema);
     }
-    return expandCascadesIf(schema, cancellation, cascades -> cascades.affectsRead(table));
+    return expander.expandIf(schema, cancellation, cascades -> cascades.affectsRead(table));
   }
 
   Promise<Unit> prepareWrites(Schema schema, List<RowWrite> writes, Cancellation cancellation) {
-    return expandCascadesIf(schema, cancellation, cascades -> cascades.affectsWrites(writes));
+    return expander.expandIf(schema, cancellation, cascades -> cascades.affectsWrites(writes));
   }
 
   /** Queues for those committed rows of {@code writes} on which conflicts are likely. */
@@ -262,28 +266,5 @@ final class TransactionState {
     if (repeatableSnapshot != null) {
       repeatableSnapshot.close();
     }
-  }
-
-  /**
-   * An expansion is atomic, and other reads wait for it. It outlives the statement that needs it.
-   */
-  private Promise<Unit> expandCascadesIf(
-      Schema schema, Cancellation cancellation, Predicate<PendingCascades> isNeeded) {
-    if (!expansion.isDone()) {
-      return expansion;
-    }
-    if (buffer.getTombstoneTableIds().isEmpty()
-        || !isNeeded.test(new PendingCascades(schema, buffer))) {
-      return Promise.done();
-    }
-    int size = buffer.getSize();
-    expansion =
-        WriteApplier.expandCascades(createWriteScope(schema, cancellation))
-            .recover(
-                failure -> {
-                  buffer.truncate(size);
-                  return Promise.failed(failure);
-                });
-    return expansion;
   }
 }

@@ -1,7 +1,5 @@
 package io.kindb.integrity.transaction;
 
-import io.kindb.catalog.Row;
-import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -71,6 +69,7 @@ final class WriteAttempt {
         .prepareWrites(scope.schema(), writes, settings.cancellation())
         .then(
             _ -> {
+              state.getExpander().beginWrites();
               startPosition = scope.buffer().getSize();
               scope.buffer().beginStatement();
               return WriteApplier.applyWrites(scope, writes);
@@ -131,8 +130,10 @@ final class WriteAttempt {
             .toList();
   }
 
-  void releaseIntents() {
+  /** Releases the intents and the buffer. */
+  void finish() {
     intents.release();
+    state.getExpander().endWrites();
   }
 
   /** Removes the attempt's changes from the buffer. */
@@ -154,27 +155,9 @@ final class WriteAttempt {
       return Promise.failed(failure);
     }
     int firstPosition = kind == StatementKind.COMMIT ? 0 : startPosition;
-    var replacedRows = new ArrayList<Row>();
-    for (RowDelta delta : scope.buffer().collectDeltas(scope.schema(), firstPosition)) {
-      Row base = delta.change().base();
-      if (base != null && scope.buffer().findChange(base.key(), firstPosition) == null) {
-        replacedRows.add(base);
-      }
-    }
-    return scope
-        .keys()
-        .getRows(replacedRows.stream().map(Row::key).toList())
-        .then(
-            storedRows -> {
-              for (int index = 0; index < storedRows.size(); index++) {
-                byte[] value = storedRows.get(index).value();
-                if (value == null
-                    || RowCodec.getVersion(value) != replacedRows.get(index).version()) {
-                  return Promise.failed(new RetryException(Reason.WRITE_CONFLICT));
-                }
-              }
-              return Promise.failed(failure);
-            });
+    return new OutdatedChangeCheck(scope)
+        .checkReplacedRows(firstPosition)
+        .then(_ -> Promise.failed(failure));
   }
 
   private CheckRequest createCheckRequest(BodyAttempt body, boolean optimistic) {

@@ -7,6 +7,7 @@ import io.kindb.integrity.RowEvaluator;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneOffset;
@@ -31,6 +32,11 @@ public final class SqlRowEvaluator implements RowEvaluator {
             functions, table, SqlParser.parseExpression(check.expression()));
     var context = new DetachedContext(wallClockMicros);
     return values -> !Boolean.FALSE.equals(condition.evaluate(values, context));
+  }
+
+  @Override
+  public Object applyModifier(ColumnType type, Object value) {
+    return ModifiedType.of(type).applyModifier(value, false);
   }
 
   @Override

@@ -66,6 +66,11 @@ public final class KeyReader {
     return versionConfirmed;
   }
 
+  /** Throws what the next request would throw if the attempt has been cancelled. */
+  public void throwIfCancelled() {
+    cancellationCheck.run();
+  }
+
   /** Has one partition, any that is available, confirm the catalog version. */
   public Promise<Unit> confirmVersion() {
     EventLoop loop = gateway.loop();

@@ -1,0 +1,67 @@
+package io.kindb.integrity.transaction;
+
+import io.kindb.catalog.Row;
+import io.kindb.catalog.RowCodec;
+import io.kindb.integrity.buffer.RowChange;
+import io.kindb.integrity.buffer.RowDelta;
+import io.kindb.integrity.constraint.WriteScope;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.RetryException.Reason;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Fails with {@link Reason#WRITE_CONFLICT} if the stored row under a buffered change differs. */
+final class OutdatedChangeCheck {
+  private final WriteScope scope;
+
+  OutdatedChangeCheck(WriteScope scope) {
+    this.scope = scope;
+  }
+
+  /** Checks the rows that were first replaced at buffer index {@code firstPosition} or later. */
+  Promise<Unit> checkReplacedRows(int firstPosition) {
+    return checkChanges(
+        firstPosition,
+        change ->
+            change.base() != null
+                && scope.buffer().findChange(change.key(), firstPosition) == null);
+  }
+
+  /**
+   * Checks all replaced rows but the patched ones, and the keys that were inserted and deleted
+   * again. A stored row at the key of a live insert is a unique violation instead.
+   */
+  Promise<Unit> checkBuffer(Predicate<byte[]> isPatched) {
+    return checkChanges(
+        0, change -> change.base() == null ? change.row() == null : !isPatched.test(change.key()));
+  }
+
+  private Promise<Unit> checkChanges(int firstPosition, Predicate<RowChange> isChecked) {
+    List<RowChange> changes =
+        scope.buffer().collectDeltas(scope.schema(), firstPosition).stream()
+            .map(RowDelta::change)
+            .filter(isChecked)
+            .toList();
+    return scope
+        .keys()
+        .getRows(changes.stream().map(RowChange::key).toList())
+        .then(
+            storedRows -> {
+              for (int index = 0; index < changes.size(); index++) {
+                if (!isCurrent(changes.get(index).base(), storedRows.get(index).value())) {
+                  return Promise.failed(new RetryException(Reason.WRITE_CONFLICT));
+                }
+              }
+              return Promise.done();
+            });
+  }
+
+  private static boolean isCurrent(@Nullable Row base, byte @Nullable [] storedValue) {
+    return storedValue == null
+        ? base == null
+        : base != null && RowCodec.getVersion(storedValue) == base.version();
+  }
+}
