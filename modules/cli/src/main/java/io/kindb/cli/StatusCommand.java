@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 /** {@code kindb status}. */
 @Command(name = "status", description = "Show a cluster's settings, nodes and pending moves.")
 final class StatusCommand extends HostCommand {
-  private static final String ROW_FORMAT = "%-6s %-24s %-10s %-16s %8s %8s %8s";
+  private static final String ROW_FORMAT = "%-6s %-24s %-10s %-16s %8s %8s %8s %12s";
 
   @Override
   void execute() throws InterruptedException {
@@ -23,7 +23,17 @@ final class StatusCommand extends HostCommand {
       printLine(
           "At most %d moves a minute; a node is replaced after %d s of silence",
           settings.movesPerMinute(), settings.deadNodeTimeoutSeconds());
-      printLine(ROW_FORMAT, "NODE", "ADDRESS", "ZONE", "STATE", "CATALOG", "REPLICAS", "LEADERS");
+      printLine("Cluster version %d", status.clusterVersion());
+      printLine(
+          ROW_FORMAT,
+          "NODE",
+          "ADDRESS",
+          "ZONE",
+          "STATE",
+          "CATALOG",
+          "REPLICAS",
+          "LEADERS",
+          "MAX VERSION");
       for (NodeStatus node : status.nodes()) {
         printLine(
             ROW_FORMAT,
@@ -33,7 +43,8 @@ final class StatusCommand extends HostCommand {
             node.state(),
             node.catalogVersion(),
             node.replicaCount(),
-            node.leaderCount());
+            node.leaderCount(),
+            node.maxClusterVersion());
       }
     }
   }

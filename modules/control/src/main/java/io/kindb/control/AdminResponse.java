@@ -28,6 +28,10 @@ public sealed interface AdminResponse {
   /** {@code pendingMoveCount} counts the groups that are moving or waiting to move. */
   @Tag(7)
   record Status(
-      int partitionCount, ClusterSettings settings, int pendingMoveCount, List<NodeStatus> nodes)
+      int partitionCount,
+      ClusterSettings settings,
+      int pendingMoveCount,
+      List<NodeStatus> nodes,
+      int clusterVersion)
       implements AdminResponse {}
 }

@@ -8,6 +8,7 @@ import io.kindb.runtime.NodeAddress;
  * @param state {@code live}, {@code decommissioning} or {@code unreachable}
  * @param replicaCount the partition replicas that the node holds now
  * @param metadataVoter whether the node is assigned to the metadata group
+ * @param maxClusterVersion the newest cluster version that the node has reported to support
  */
 public record NodeStatus(
     int nodeId,
@@ -17,4 +18,5 @@ public record NodeStatus(
     long catalogVersion,
     int replicaCount,
     int leaderCount,
-    boolean metadataVoter) {}
+    boolean metadataVoter,
+    int maxClusterVersion) {}

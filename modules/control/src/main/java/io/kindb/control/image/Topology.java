@@ -2,6 +2,7 @@ package io.kindb.control.image;
 
 import io.kindb.control.ClusterSettings;
 import io.kindb.replication.Replica;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,11 @@ public record Topology(
     SortedMap<Integer, Member> members,
     List<Assignment> assignments,
     @Since(2) int clusterVersion) {
+
+  public Topology {
+    // A topology of format version 1 has none.
+    clusterVersion = Math.max(clusterVersion, ClusterVersion.OLDEST);
+  }
 
   public int getPartitionCount() {
     return assignments.size() - 1;

@@ -54,7 +54,11 @@ record AdminService(
               .map(
                   nodes ->
                       new AdminResponse.Status(
-                          topology.getPartitionCount(), topology.settings(), count, nodes));
+                          topology.getPartitionCount(),
+                          topology.settings(),
+                          count,
+                          nodes,
+                          topology.clusterVersion()));
       default -> Promise.of(new AdminResponse.Retry("the placement is being planned"));
     };
   }

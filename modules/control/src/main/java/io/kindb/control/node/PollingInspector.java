@@ -102,7 +102,8 @@ final class PollingInspector implements ClusterInspector {
         counts.catalogVersion(),
         counts.replicaCount(),
         counts.leaderCount(),
-        topology.listMetadataNodeIds().contains(member.nodeId()));
+        topology.listMetadataNodeIds().contains(member.nodeId()),
+        member.descriptor().maxClusterVersion());
   }
 
   /** If two nodes claim a partition, the one with the higher term is its leader. */

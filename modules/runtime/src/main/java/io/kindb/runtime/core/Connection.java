@@ -126,12 +126,10 @@ public final class Connection {
     }
   }
 
-  /**
-   * An anonymous peer may belong to any cluster, unless this node has called it in order to join.
-   */
+  /** An anonymous peer of a member may belong to any cluster. */
   private boolean isToOwnCluster() {
     return peerNodeId != Network.NO_NODE
-        || (!accepted && messenger.getContext().getNetwork().getLocalNodeId() == Network.NO_NODE);
+        || messenger.getContext().getNetwork().getLocalNodeId() == Network.NO_NODE;
   }
 
   private void flush() {

@@ -9,6 +9,7 @@ import io.kindb.control.ControlOptions;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.replication.ReplicationOptions;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
@@ -51,13 +52,16 @@ public final class SimulatedCluster {
   private final Map<Integer, RunningNode> runningNodes = new TreeMap<>();
   private final Set<Integer> removedNodeIndexes = new TreeSet<>();
   private final EventLoop adminLoop;
+  private int maxClusterVersionOfNewNodes = ClusterVersion.LATEST;
 
   private SimulatedCluster(Simulation simulation, int nodeCount) {
     this.simulation = simulation;
     for (int index = 0; index < nodeCount; index++) {
       addMachine();
     }
-    adminLoop = simulation.addNode(1).start().getEventLoop(0);
+    SimulatedNode adminMachine = simulation.addNode(1);
+    adminMachine.setMaxClusterVersion(ClusterVersion.LATEST + 1);
+    adminLoop = adminMachine.start().getEventLoop(0);
   }
 
   /** Returns a new cluster, with three replicas of each partition, whose nodes all serve SQL. */
@@ -121,6 +125,10 @@ public final class SimulatedCluster {
         simulation,
         isReady(nodeIndex) ? runningNodes.get(nodeIndex) : null,
         simulation.getRandom().nextInt(64));
+  }
+
+  public void setMaxClusterVersionOfNewNodes(int version) {
+    maxClusterVersionOfNewNodes = version;
   }
 
   /** Starts a node on a new machine, and returns its index. It joins by itself. */
@@ -216,6 +224,7 @@ public final class SimulatedCluster {
 
   private void addMachine() {
     machines.add(simulation.addNode(1 + simulation.getRandom().nextInt(3)));
+    machines.getLast().setMaxClusterVersion(maxClusterVersionOfNewNodes);
   }
 
   private void handleExit(int nodeIndex, RunningNode running, Node.Exit exit) {

@@ -40,6 +40,7 @@ final class FaultInjector {
   private final IntConsumer wakeListener;
   private final NetworkConditions baseConditions;
   private final int initialNodeCount;
+  private final RollingUpgrade upgrade;
   private final Set<Integer> longOutageIndexes = new HashSet<>();
   private boolean diskFaultInjected;
   private int decommissionedIndex = -1;
@@ -54,6 +55,7 @@ final class FaultInjector {
     random = simulation.getRandom();
     baseConditions = BASE_CONDITIONS.get(random.nextInt(BASE_CONDITIONS.size()));
     initialNodeCount = cluster.getNodeCount();
+    upgrade = new RollingUpgrade(cluster, statistics);
   }
 
   /**
@@ -63,6 +65,9 @@ final class FaultInjector {
     if (random.nextBoolean()) {
       IntStream.range(0, initialNodeCount)
           .forEach(index -> cluster.getMachine(index).jumpClock(random.nextLong(1_000)));
+    }
+    if (random.nextInt(3) == 0) {
+      upgrade.start();
     }
     startBaseConditions();
     simulation.schedule(random.nextInt(MAX_FAULT_MILLIS), this::addNode);
@@ -89,6 +94,7 @@ final class FaultInjector {
   /** Ends all faults and starts every node. */
   void stop() {
     stopped = true;
+    upgrade.stop();
     simulation.getNetwork().heal();
     simulation.getNetwork().setConditions(NetworkConditions.RELIABLE);
     for (int nodeIndex = 0; nodeIndex < cluster.getNodeCount(); nodeIndex++) {

@@ -132,7 +132,8 @@ class CatalogFunctionsTest {
     public Promise<List<NodeStatus>> listNodes() {
       return Promise.of(
           List.of(
-              new NodeStatus(1, new NodeAddress("127.0.0.1", 5433), "a", "live", 1, 1, 1, true)));
+              new NodeStatus(
+                  1, new NodeAddress("127.0.0.1", 5433), "a", "live", 1, 1, 1, true, 2)));
     }
 
     @Override
