@@ -28,6 +28,9 @@ public interface Transaction {
 
   boolean hasWrites();
 
+  /** Returns how much of the node's memory for uncommitted writes this transaction has reserved. */
+  long getReservedBytes();
+
   /** Ends the transaction. Any failure other than SQLSTATE 40003 means that nothing was changed. */
   Promise<Unit> commit(StatementSettings settings);
 

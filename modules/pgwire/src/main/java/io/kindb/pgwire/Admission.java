@@ -7,5 +7,5 @@ import org.jspecify.annotations.Nullable;
 record Admission(
     @Nullable ScramVerifier verifier,
     @Nullable SslContext sslContext,
-    SessionRegistry sessions,
+    SessionSlots sessionSlots,
     MessageMemory messageMemory) {}

@@ -3,6 +3,7 @@ package io.kindb.pgwire;
 import static io.kindb.pgwire.OutputBuffer.writeString;
 
 import io.kindb.catalog.SqlException;
+import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.session.SessionClient;
 import io.kindb.sql.session.TransactionStatus;
@@ -63,7 +64,7 @@ record BackendWriter(OutputBuffer output) {
     output.endMessage(message);
   }
 
-  void writeBackendKeyData(SessionRegistry.CancelKey key) {
+  void writeBackendKeyData(CancelKey key) {
     output.endMessage(output.beginMessage('K').writeInt(key.processId()).writeInt(key.secret()));
   }
 
@@ -102,7 +103,6 @@ record BackendWriter(OutputBuffer output) {
       writeEmptyMessage(EmptyMessage.NO_DATA);
       return;
     }
-    FormatCodes.checkCount(formats, columns.size());
     ByteBuf message = output.beginMessage('T').writeShort(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       ResultColumn column = columns.get(index);

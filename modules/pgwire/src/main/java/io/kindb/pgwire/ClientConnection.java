@@ -3,6 +3,9 @@ package io.kindb.pgwire;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.netty.KeepAlive;
+import io.kindb.sql.session.CancelKey;
+import io.kindb.sql.session.ConnectionSettings;
 import io.kindb.sql.session.Session;
 import io.kindb.sql.session.SessionClient;
 import io.netty.channel.Channel;
@@ -18,7 +21,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A turn writes to its clients last, so those system calls do not delay the messages to peers.
  * See journal/transport.md.
  */
-final class ClientConnection extends ChannelInboundHandlerAdapter {
+final class ClientConnection extends ChannelInboundHandlerAdapter implements SessionEndpoint.Owner {
+  /** From this size, an idle transaction is subject to {@code client_stall_timeout}. */
+  private static final long LARGE_TRANSACTION_BYTES = 1 << 20;
+
+  /** The COPY data whose rows reserve about that much, outside a transaction block too. */
+  private static final long LARGE_COPY_BYTES = 128 << 10;
+
   private final Channel channel;
   private final EventLoop loop;
   private final BackendWriter writer;
@@ -27,7 +36,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private final Session session;
   private final QueryProcessor processor;
 
+  private final ClientTimer timer;
   private final Runnable flushTask;
+  private ConnectionSettings settings;
   private boolean isMessageRunning;
   private boolean isInProcessingLoop;
   private boolean isDraining;
@@ -44,10 +55,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.loop = loop;
     this.writer = writer;
     this.input = input;
-    endpoint = new SessionEndpoint(channel, writer, input);
+    endpoint = new SessionEndpoint(this, channel, writer, input);
     session = openSession.apply(endpoint);
     processor = new QueryProcessor(session, endpoint, writer, input);
     flushTask = writer.output()::flush;
+    timer = new ClientTimer(channel, loop, this::terminate);
+    settings = session.getConnectionSettings();
+  }
+
+  CancelKey createCancelKey(int secret) {
+    return session.createCancelKey(secret);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    applyKeepAlive();
+    updateTimeout();
   }
 
   @Override
@@ -61,6 +84,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    timer.recordInput();
     resume();
   }
 
@@ -70,15 +94,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
       // The event can fire inside a flush that the session itself caused.
       loop.executeNextTurn(this::resume);
     }
+    updateTimeout();
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event == ConnectionEvent.CANCEL && isMessageRunning && !isClosed) {
-      session.cancel();
-      endpoint.interruptSession(
-          new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
-    } else if (event == ConnectionEvent.DRAIN) {
+    if (event == ConnectionEvent.DRAIN) {
       isDraining = true;
       processMessages();
     }
@@ -87,8 +108,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     isClosed = true;
+    timer.stop();
     session.close();
-    endpoint.interruptSession(
+    endpoint.interruptWait(
         new SqlException(SqlState.CONNECTION_FAILURE, "connection to client lost"));
     writer.output().flush();
   }
@@ -121,6 +143,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (processor.takeFlushRequest()) {
       loop.executeAfterFlush(flushTask);
     }
+    updateTimeout();
     if (isDraining && !isMessageRunning && !isClosed && processor.isIdle()) {
       terminate(
           new SqlException(
@@ -153,7 +176,56 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     processMessages();
   }
 
-  private void terminate(SqlException error) {
+  @Override
+  @SuppressWarnings("ReferenceEquality") // The settings are replaced whenever one changes.
+  public void updateTimeout() {
+    if (isClosed || !channel.isActive()) {
+      return;
+    }
+    if (session.getConnectionSettings() != settings) {
+      settings = session.getConnectionSettings();
+      applyKeepAlive();
+    }
+    timer.setWait(findWait(), settings);
+  }
+
+  private ClientTimer.@Nullable Wait findWait() {
+    if (!channel.isWritable()) {
+      return ClientTimer.Wait.OUTPUT;
+    }
+    if (isMessageRunning) {
+      return endpoint.isAwaitingCopyData()
+              && (input.isInputIncomplete()
+                  || isTransactionLarge()
+                  || endpoint.getCopiedByteCount() >= LARGE_COPY_BYTES)
+          ? ClientTimer.Wait.INPUT
+          : null;
+    }
+    if (input.isInputIncomplete()) {
+      return ClientTimer.Wait.INPUT;
+    }
+    if (processor.isIdle()) {
+      return ClientTimer.Wait.IDLE;
+    }
+    return isTransactionLarge()
+        ? ClientTimer.Wait.IDLE_WITH_MEMORY
+        : ClientTimer.Wait.IDLE_IN_TRANSACTION;
+  }
+
+  private boolean isTransactionLarge() {
+    return session.getReservedBytes() >= LARGE_TRANSACTION_BYTES;
+  }
+
+  private void applyKeepAlive() {
+    new KeepAlive(
+            settings.keepAliveIdleSeconds(),
+            settings.keepAliveIntervalSeconds(),
+            settings.keepAliveProbeCount())
+        .applyTo(channel);
+  }
+
+  @Override
+  public void terminate(SqlException error) {
     writer.writeFatalError(error);
     close();
   }

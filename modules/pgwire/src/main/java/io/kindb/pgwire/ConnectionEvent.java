@@ -2,8 +2,6 @@ package io.kindb.pgwire;
 
 /** The events that other threads fire through a connection's pipeline. */
 enum ConnectionEvent {
-  /** Cancel the running statement. */
-  CANCEL,
   /** Close the connection once it is idle. */
   DRAIN
 }

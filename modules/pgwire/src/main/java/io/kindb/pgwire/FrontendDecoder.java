@@ -51,6 +51,11 @@ final class FrontendDecoder extends ByteToMessageDecoder {
     maxMessageBytes = MAX_MESSAGE_BYTES;
   }
 
+  /** Returns whether a message has arrived in part, or a large one has not been processed. */
+  boolean isMessagePending() {
+    return bytesToSkip > 0 || reservedBytes > 0 || actualReadableBytes() > 0;
+  }
+
   /** Returns the total size of the messages emitted so far. */
   long getDecodedByteCount() {
     return decodedByteCount;

@@ -1,6 +1,7 @@
 package io.kindb.pgwire;
 
 import io.kindb.catalog.SqlException;
+import io.kindb.sql.session.CancelKey;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ sealed interface FrontendMessage {
 
   record GssEncryptionRequest() implements HandshakeMessage {}
 
-  record CancelRequest(SessionRegistry.CancelKey key) implements HandshakeMessage {}
+  record CancelRequest(CancelKey key) implements HandshakeMessage {}
 
   record Startup(int minorVersion, Map<String, String> parameters) implements HandshakeMessage {}
 

@@ -78,6 +78,11 @@ final class InputQueue {
     return binds;
   }
 
+  /** Called after {@link #poll} has returned null. Returns whether the client owes more bytes. */
+  boolean isInputIncomplete() {
+    return decoder.isMessagePending();
+  }
+
   int getMessageCount() {
     return messages.size();
   }

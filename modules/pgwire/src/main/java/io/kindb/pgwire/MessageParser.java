@@ -2,6 +2,7 @@ package io.kindb.pgwire;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.type.Utf8;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -25,8 +26,7 @@ record MessageParser(ByteBuf body) {
           case SSL_REQUEST_CODE -> new FrontendMessage.SslRequest();
           case GSS_ENCRYPTION_REQUEST_CODE -> new FrontendMessage.GssEncryptionRequest();
           case CANCEL_REQUEST_CODE ->
-              new FrontendMessage.CancelRequest(
-                  new SessionRegistry.CancelKey(readInt(), readInt()));
+              new FrontendMessage.CancelRequest(new CancelKey(readInt(), readInt()));
           default -> parseStartup(code >>> Short.SIZE, code & 0xFFFF);
         });
   }

@@ -35,7 +35,8 @@ public final class PgServer implements AutoCloseable {
    * Creates a server that does not listen yet.
    *
    * @param getEventLoop returns the loop on whose thread a channel of {@code group} runs
-   * @param getSessionFactory is called on the loop that it receives
+   * @param getSessionFactory is called on the loop that it receives. It throws 57P03 while the node
+   *     cannot serve SQL
    */
   public PgServer(
       EventLoopGroup group,
@@ -49,7 +50,7 @@ public final class PgServer implements AutoCloseable {
         new Admission(
             passwords == null ? null : new ScramVerifier(passwords),
             options.tlsContext(),
-            new SessionRegistry(options.maxConnections()),
+            new SessionSlots(options.maxConnections()),
             new MessageMemory(options.messageMemoryBytes()));
     var initializer =
         new ChannelInitializer<>() {
@@ -61,12 +62,7 @@ public final class PgServer implements AutoCloseable {
             }
             clients.add(channel);
             EventLoop loop = getEventLoop.apply(channel);
-            StartupHandler.install(
-                channel,
-                loop,
-                admission,
-                (parameters, client) ->
-                    getSessionFactory.apply(loop).openSession(parameters, client));
+            StartupHandler.install(channel, loop, admission, () -> getSessionFactory.apply(loop));
           }
         };
     bootstrap =
@@ -75,7 +71,6 @@ public final class PgServer implements AutoCloseable {
             .channel(channelClass)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
             .childHandler(initializer);
   }

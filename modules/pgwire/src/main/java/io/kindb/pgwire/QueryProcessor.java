@@ -124,10 +124,7 @@ final class QueryProcessor {
       }
       case FrontendMessage.Close close -> closeObject(close);
       case FrontendMessage.Sync _ -> session.sync();
-      case FrontendMessage.Flush _ -> {
-        needsFlush = true;
-        yield Promise.done();
-      }
+      case FrontendMessage.Flush _ -> session.flush().andFinally(() -> needsFlush = true);
       // The remainder of a COPY that has already failed.
       case FrontendMessage.CopyData _, FrontendMessage.CopyDone _, FrontendMessage.CopyFail _ ->
           Promise.done();
@@ -173,8 +170,10 @@ final class QueryProcessor {
     return session.executeAhead(first.statementName(), parameterRows);
   }
 
+  /** Validates the whole message, so that no error in it surfaces after its write commits. */
   private @Nullable Object[] decodeParameters(FrontendMessage.Bind bind) {
-    List<Integer> typeOids = session.describeStatement(bind.statementName()).parameterTypeOids();
+    StatementDescription statement = session.describeStatement(bind.statementName());
+    List<Integer> typeOids = statement.parameterTypeOids();
     if (bind.parameters().size() != typeOids.size()) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION,
@@ -182,6 +181,9 @@ final class QueryProcessor {
               .formatted(bind.parameters().size(), bind.statementName(), typeOids.size()));
     }
     FormatCodes.checkCount(bind.parameterFormats(), typeOids.size());
+    if (statement.columns() != null) {
+      FormatCodes.checkCount(bind.resultFormats(), statement.columns().size());
+    }
     @Nullable Object[] values = new Object[typeOids.size()];
     for (int index = 0; index < values.length; index++) {
       byte[] bytes = bind.parameters().get(index);

@@ -23,7 +23,6 @@ final class RowEncoder {
   private final ByteWriter row = new ByteWriter(256);
 
   RowEncoder(List<ResultColumn> columns, short[] formats, ZoneId zone) {
-    FormatCodes.checkCount(formats, columns.size());
     codecs = new TypeCodec[columns.size()];
     Arrays.setAll(codecs, index -> TypeCodec.of(SqlType.fromOid(columns.get(index).typeOid())));
     this.formats = formats;

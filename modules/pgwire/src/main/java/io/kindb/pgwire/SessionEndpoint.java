@@ -18,6 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The connection as its session sees it: a sink of results and a source of COPY data. */
 final class SessionEndpoint implements SessionClient {
+  /** The endpoint's connection. */
+  interface Owner {
+    /** Called when the session starts to wait for COPY data. */
+    void updateTimeout();
+
+    void terminate(SqlException error);
+  }
+
+  private final Owner owner;
   private final Channel channel;
   private final BackendWriter writer;
   private final InputQueue input;
@@ -25,8 +34,10 @@ final class SessionEndpoint implements SessionClient {
   private @Nullable RowEncoder rowEncoder;
   private @Nullable Promise<Unit> writability;
   private @Nullable Promise<byte[]> copyChunk;
+  private long copiedByteCount;
 
-  SessionEndpoint(Channel channel, BackendWriter writer, InputQueue input) {
+  SessionEndpoint(Owner owner, Channel channel, BackendWriter writer, InputQueue input) {
+    this.owner = owner;
     this.channel = channel;
     this.writer = writer;
     this.input = input;
@@ -48,6 +59,7 @@ final class SessionEndpoint implements SessionClient {
   /** Forgets the state of the operation that has ended, including a wait that it abandoned. */
   void reset() {
     rowEncoder = null;
+    copiedByteCount = 0;
     writability = null;
     copyChunk = null;
   }
@@ -66,8 +78,22 @@ final class SessionEndpoint implements SessionClient {
     }
   }
 
-  /** Fails the session's wait, if there is one. */
-  void interruptSession(SqlException reason) {
+  /** Returns the size of the data that the running COPY has received. */
+  long getCopiedByteCount() {
+    return copiedByteCount;
+  }
+
+  boolean isAwaitingCopyData() {
+    return copyChunk != null;
+  }
+
+  @Override
+  public void disconnect(SqlException reason) {
+    owner.terminate(reason);
+  }
+
+  @Override
+  public void interruptWait(SqlException reason) {
     Promise<?> waiter = writability != null ? writability : copyChunk;
     writability = null;
     copyChunk = null;
@@ -128,9 +154,11 @@ final class SessionEndpoint implements SessionClient {
       switch (input.poll()) {
         case null -> {
           copyChunk = new Promise<>();
+          owner.updateTimeout();
           return copyChunk;
         }
         case FrontendMessage.CopyData(byte[] data) when data.length > 0 -> {
+          copiedByteCount += data.length;
           return Promise.of(data);
         }
         // Clients send Sync and Flush before they learn that the statement is a COPY.

@@ -6,36 +6,43 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.pgwire.BackendWriter.AuthenticationStep;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.sql.session.TransactionStatus;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Handles a connection until its session opens: optional encryption requests, then a cancel request
  * or the startup message, then SCRAM if the server has a password. Any error ends the connection.
  */
 final class StartupHandler extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(StartupHandler.class);
   private static final long TIMEOUT_MILLIS = 60_000;
   private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final FrontendDecoder decoder;
+  private final ClientTls tls;
   private final Set<FrontendMessage> encryptionRequests = new HashSet<>();
   private final Channel channel;
   private final EventLoop loop;
   private final Admission admission;
-  private final SessionFactory sessionFactory;
+  private final Supplier<SessionFactory> sessionFactory;
   private final BackendWriter writer;
   private final EventLoop.Timer timeout;
   private Map<String, String> parameters = Map.of();
@@ -43,21 +50,29 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   private boolean isClosed;
 
   private StartupHandler(
-      Channel channel, EventLoop loop, Admission admission, SessionFactory sessionFactory) {
+      Channel channel,
+      EventLoop loop,
+      Admission admission,
+      Supplier<SessionFactory> sessionFactory) {
     this.channel = channel;
     this.loop = loop;
     this.admission = admission;
     this.sessionFactory = sessionFactory;
     decoder = new FrontendDecoder(admission.messageMemory());
+    tls = new ClientTls(channel, admission.sslContext());
     writer = new BackendWriter(new OutputBuffer(channel));
     timeout = loop.schedule(TIMEOUT_MILLIS, () -> Channels.close(channel));
   }
 
-  /** Sets up the pipeline of a new connection. */
+  /** Sets up the pipeline of a new connection. {@code sessionFactory} may throw 57P03. */
   static void install(
-      Channel channel, EventLoop loop, Admission admission, SessionFactory sessionFactory) {
+      Channel channel,
+      EventLoop loop,
+      Admission admission,
+      Supplier<SessionFactory> sessionFactory) {
     var handler = new StartupHandler(channel, loop, admission, sessionFactory);
     channel.pipeline().addLast(handler.decoder, handler);
+    handler.tls.acceptDirectHandshake();
   }
 
   @Override
@@ -92,13 +107,11 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   }
 
   private void handleMessage(FrontendMessage message) {
+    tls.checkApplicationProtocol();
     switch (message) {
-      case FrontendMessage.SslRequest _ -> answerEncryptionRequest(message, admission.sslContext());
-      case FrontendMessage.GssEncryptionRequest _ -> answerEncryptionRequest(message, null);
-      case FrontendMessage.CancelRequest(var key) -> {
-        admission.sessions().cancelStatement(key);
-        close();
-      }
+      case FrontendMessage.SslRequest _ -> answerEncryptionRequest(message, tls.canStart());
+      case FrontendMessage.GssEncryptionRequest _ -> answerEncryptionRequest(message, false);
+      case FrontendMessage.CancelRequest(var key) -> cancelStatement(key);
       case FrontendMessage.Startup startup -> handleStartup(startup);
       case FrontendMessage.SaslResponse(byte[] body) -> continueAuthentication(body);
       case FrontendMessage.Terminate _ -> close();
@@ -112,15 +125,28 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failure to the pipeline.
-  private void answerEncryptionRequest(FrontendMessage request, @Nullable SslContext sslContext) {
+  private void answerEncryptionRequest(FrontendMessage request, boolean startsTls) {
     if (!encryptionRequests.add(request)) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "repeated encryption request");
     }
     channel.writeAndFlush(
-        Unpooled.buffer(1).writeByte(sslContext == null ? 'N' : 'S'), channel.voidPromise());
-    if (sslContext != null) {
-      channel.pipeline().addFirst(sslContext.newHandler(channel.alloc()));
+        Unpooled.buffer(1).writeByte(startsTls ? 'S' : 'N'), channel.voidPromise());
+    if (startsTls) {
+      tls.start();
     }
+  }
+
+  /** Clients take the end of the connection to mean that their next statement is not affected. */
+  private void cancelStatement(CancelKey key) {
+    isClosed = true;
+    Promise.start(() -> sessionFactory.get().cancelStatement(key))
+        .onComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                LOG.debug("Could not cancel a statement of processId={}", key.processId(), failure);
+              }
+              close();
+            });
   }
 
   private void handleStartup(FrontendMessage.Startup startup) {
@@ -137,37 +163,43 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
       throw new SqlException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
     }
-    parameters.putIfAbsent("database", getUserName());
+    parameters.merge("database", getUserName(), (given, user) -> given.isEmpty() ? user : given);
+    String replication = parameters.remove("replication");
+    if (replication != null && !replication.matches("(?i)f(alse)?|no?|off|0")) {
+      throw SqlException.createUnsupported("a replication connection");
+    }
     boolean isLoopback =
         channel.remoteAddress() instanceof InetSocketAddress address
             && address.getAddress().isLoopbackAddress();
-    if (admission.sslContext() != null
-        && !isLoopback
-        && channel.pipeline().get(SslHandler.class) == null) {
+    if (tls.canStart() && !isLoopback) {
       throw new SqlException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS");
     }
-    if (admission.verifier() == null) {
-      openSession();
+    // libpq acts on 57P03, by trying its next host, only before any authentication message.
+    SessionFactory readyFactory = sessionFactory.get();
+    ScramVerifier verifier = admission.verifier();
+    if (verifier == null) {
+      openSession(readyFactory);
     } else {
-      writer.writeAuthentication(
-          AuthenticationStep.SASL, ScramVerifier.MECHANISM.getName() + "\0\0");
+      exchange = new ScramExchange(verifier, tls.computeChannelBinding());
+      writer.writeAuthentication(AuthenticationStep.SASL, exchange.formatMechanismList());
     }
   }
 
   private void continueAuthentication(byte[] response) {
-    if (exchange == null) {
-      exchange = new ScramExchange(requireNonNull(admission.verifier()), response);
-      writer.writeAuthentication(AuthenticationStep.SASL_CONTINUE, exchange.formatServerFirst());
+    ScramExchange current = requireNonNull(exchange);
+    if (!current.isStarted()) {
+      writer.writeAuthentication(
+          AuthenticationStep.SASL_CONTINUE, current.answerClientFirst(response));
     } else {
       writer.writeAuthentication(
-          AuthenticationStep.SASL_FINAL, exchange.verifyClientFinal(response, getUserName()));
-      openSession();
+          AuthenticationStep.SASL_FINAL, current.verifyClientFinal(response, getUserName()));
+      openSession(sessionFactory.get());
     }
   }
 
-  private void openSession() {
-    SessionRegistry.CancelKey key = admission.sessions().register(channel);
+  private void openSession(SessionFactory factory) {
+    admission.sessionSlots().acquireSlot(channel);
     writer.writeAuthentication(AuthenticationStep.OK, "");
     var connection =
         new ClientConnection(
@@ -175,8 +207,8 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
             loop,
             writer,
             new InputQueue(channel, decoder),
-            client -> sessionFactory.openSession(parameters, client));
-    writer.writeBackendKeyData(key);
+            client -> factory.openSession(parameters, client));
+    writer.writeBackendKeyData(connection.createCancelKey(RANDOM.nextInt()));
     writer.writeReadyForQuery(TransactionStatus.IDLE);
     decoder.allowLargeMessages();
     channel.pipeline().replace(this, "connection", connection);

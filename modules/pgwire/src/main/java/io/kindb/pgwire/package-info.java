@@ -7,6 +7,7 @@
  * for {@code QueryProcessor}. Responses collect in one buffer, which is flushed once per batch.
  *
  * <p>Memory per connection is bounded in both directions: reading stops while the queue is full,
- * and execution stops while the client does not read.
+ * and execution stops while the client does not read. {@code ClientTimer} bounds the time for which
+ * a client can hold that memory.
  */
 package io.kindb.pgwire;

@@ -29,7 +29,8 @@ class PgServerTest {
   private static final String PASSWORD = "pässword";
 
   private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final ScriptedSessions sessions = new ScriptedSessions(_ -> {});
   private PgServer server;
   private int port;
 
@@ -98,7 +99,7 @@ class PgServerTest {
             group,
             NioServerSocketChannel.class,
             ChannelLoops::createLoop,
-            _ -> (_, client) -> new ScriptedSession(client),
+            _ -> sessions,
             new PgServerOptions(
                 password == null ? null : () -> List.of(password), 10, 1 << 20, null));
     port = server.bind(InetAddress.ofLiteral("127.0.0.1"), 0).getPort();

@@ -1,8 +1,13 @@
 package io.kindb.pgwire;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.session.SessionFactory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.charset.StandardCharsets;
 
@@ -15,17 +20,32 @@ final class ProtocolClient {
 
   final EmbeddedChannel channel = new EmbeddedChannel();
   ScriptedSession session;
+  boolean isNodeReady = true;
 
   ProtocolClient() {
-    this(new Admission(null, null, new SessionRegistry(1), new MessageMemory(1 << 20)));
+    this(new Admission(null, null, new SessionSlots(1), new MessageMemory(1 << 20)));
   }
 
   ProtocolClient(Admission admission) {
-    StartupHandler.install(
-        channel,
-        ChannelLoops.createLoop(channel),
-        admission,
-        (_, client) -> session = new ScriptedSession(client));
+    StartupHandler.install(channel, ChannelLoops.createLoop(channel), admission, this::getFactory);
+  }
+
+  private SessionFactory getFactory() {
+    if (!isNodeReady) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the node is starting");
+    }
+    return new ScriptedSessions(opened -> session = opened);
+  }
+
+  /** Keeps written bytes in the channel, as when the socket's buffer is full. */
+  void stopReading() {
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
   }
 
   static byte[] encodeParse(String sql) {

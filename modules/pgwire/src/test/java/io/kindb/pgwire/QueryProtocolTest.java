@@ -9,8 +9,6 @@ import static io.kindb.pgwire.ProtocolClient.encodeParse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.sql.type.SqlType;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +68,25 @@ class QueryProtocolTest {
   }
 
   @Test
+  void refusesWrongCountOfResultFormatsBeforeExecution() {
+    byte[] parse = encodeMessage('P', "", "insert", (short) 1, SqlType.TEXT.getOid());
+    byte[] bind =
+        encodeMessage(
+            'B',
+            "",
+            "",
+            (short) 0,
+            (short) 1,
+            1,
+            new byte[] {'x'},
+            (short) 2,
+            (short) 0,
+            (short) 0);
+    assertThat(client.exchange(parse, bind, EXECUTE, SYNC)).isEqualTo("1E(08P01)Z");
+    assertThat(client.session.operations).containsExactly("abort", "sync");
+  }
+
+  @Test
   void survivesInvalidEncodingAndOversizedMessage() {
     assertThat(client.exchange(encodeMessage('Q', new byte[] {(byte) 0xFF, 0})))
         .isEqualTo("E(22021)Z");
@@ -114,23 +131,14 @@ class QueryProtocolTest {
     client.send(encodeMessage('Q', "wait"));
     client.send(encodeMessage('Q', "x".repeat(300_000)));
     assertThat(client.channel.config().isAutoRead()).isFalse();
-    client.channel.pipeline().fireUserEventTriggered(ConnectionEvent.CANCEL);
+    client.session.cancel();
     assertThat(client.receive()).isEqualTo("E(57014)ZCZ");
     assertThat(client.channel.config().isAutoRead()).isTrue();
   }
 
   @Test
   void stopsStreamingWhileClientDoesNotRead() {
-    client
-        .channel
-        .pipeline()
-        .addFirst(
-            new ChannelOutboundHandlerAdapter() {
-              @Override
-              public void flush(ChannelHandlerContext context) {
-                // Written bytes stay in the channel, as when the socket's buffer is full.
-              }
-            });
+    client.stopReading();
     client.send(encodeMessage('Q', "stream"));
     assertThat(client.session.streamedRowCount).isBetween(32L, 128L);
     client.channel.finishAndReleaseAll();

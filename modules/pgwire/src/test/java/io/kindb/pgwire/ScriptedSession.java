@@ -4,6 +4,8 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.session.CancelKey;
+import io.kindb.sql.session.ConnectionSettings;
 import io.kindb.sql.session.PortalDescription;
 import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.session.Session;
@@ -16,6 +18,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A session with one statement and one portal, which records its operations. The statement {@code
@@ -24,7 +27,12 @@ import java.util.List;
  */
 final class ScriptedSession implements Session {
   final List<String> operations = new ArrayList<>();
+  final Map<String, String> startupParameters;
   long streamedRowCount;
+  long reservedBytes;
+  CancelKey cancelKey;
+  TransactionStatus status = TransactionStatus.IDLE;
+  ConnectionSettings settings = new ConnectionSettings(0, 0, 60_000, 60, 10, 6);
   private final SessionClient client;
   private Promise<Unit> waiting = Promise.done();
   private String sql = "";
@@ -32,7 +40,8 @@ final class ScriptedSession implements Session {
   private Object[] parameters = {};
   private short[] resultFormats = {};
 
-  ScriptedSession(SessionClient client) {
+  ScriptedSession(Map<String, String> startupParameters, SessionClient client) {
+    this.startupParameters = startupParameters;
     this.client = client;
     client.reportParameter("server_version", "15.0");
   }
@@ -95,7 +104,28 @@ final class ScriptedSession implements Session {
 
   @Override
   public TransactionStatus getTransactionStatus() {
-    return TransactionStatus.IDLE;
+    return status;
+  }
+
+  @Override
+  public Promise<Unit> flush() {
+    return Promise.done();
+  }
+
+  @Override
+  public ConnectionSettings getConnectionSettings() {
+    return settings;
+  }
+
+  @Override
+  public long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  @Override
+  public CancelKey createCancelKey(int secret) {
+    cancelKey = new CancelKey(1, secret);
+    return cancelKey;
   }
 
   @Override

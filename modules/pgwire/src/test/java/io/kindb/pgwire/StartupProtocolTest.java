@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +46,7 @@ class StartupProtocolTest {
             new Admission(
                 new ScramVerifier(() -> List.of("password")),
                 null,
-                new SessionRegistry(1),
+                new SessionSlots(1),
                 new MessageMemory(1 << 20)));
     assertThat(unauthenticated.exchange(STARTUP, encodeMessage('Q', "select")))
         .isEqualTo("RE(08P01)");
@@ -53,8 +54,28 @@ class StartupProtocolTest {
   }
 
   @Test
+  void refusesBeforeAuthenticationWhileNodeIsStarting() {
+    client.isNodeReady = false;
+    assertThat(client.exchange(STARTUP)).isEqualTo("E(57P03)");
+  }
+
+  @Test
+  void defaultsEmptyDatabaseToUserAndDropsDisabledReplication() {
+    client.send(encodeUntyped(3 << 16, "user", "app", "database", "", "replication", "false", ""));
+    assertThat(client.session.startupParameters)
+        .isEqualTo(Map.of("user", "app", "database", "app"));
+  }
+
+  @Test
+  void refusesReplicationConnection() {
+    assertThat(
+            client.exchange(encodeUntyped(3 << 16, "user", "app", "replication", "database", "")))
+        .isEqualTo("E(0A000)");
+  }
+
+  @Test
   void refusesLargeMessageWhileAnotherHoldsTheMemory() {
-    var admission = new Admission(null, null, new SessionRegistry(3), new MessageMemory(1 << 20));
+    var admission = new Admission(null, null, new SessionSlots(3), new MessageMemory(1 << 20));
     List<ProtocolClient> clients =
         Stream.generate(() -> new ProtocolClient(admission)).limit(3).toList();
     clients.forEach(opened -> opened.exchange(STARTUP));
@@ -71,7 +92,7 @@ class StartupProtocolTest {
 
   @Test
   void limitsSessionsAndFreesSlotOnClose() {
-    var admission = new Admission(null, null, new SessionRegistry(1), new MessageMemory(1 << 20));
+    var admission = new Admission(null, null, new SessionSlots(1), new MessageMemory(1 << 20));
     var first = new ProtocolClient(admission);
     first.send(STARTUP);
     assertThat(new ProtocolClient(admission).exchange(STARTUP)).isEqualTo("E(53300)");

@@ -18,6 +18,7 @@ import io.kindb.sql.execution.MemoryPool;
 import io.kindb.sql.expression.BuiltinFunctions;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.plan.Planner;
+import io.kindb.sql.session.SessionDirectory;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.sql.session.SqlEngine;
 import io.kindb.sql.system.CatalogFunctions;
@@ -69,6 +70,7 @@ final class SqlLayer {
             SqlEngine.listSettingNames());
     return new SqlEngine(
         services,
+        new SessionDirectory(runtime, loop),
         schemas,
         new Planner(FUNCTIONS, new SystemRelations(sources)),
         new DdlExecutor(control.getSchemaChanger(gateway), FUNCTIONS));

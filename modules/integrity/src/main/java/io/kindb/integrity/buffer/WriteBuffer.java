@@ -86,6 +86,10 @@ public final class WriteBuffer {
     return quota.isMemoryScarce();
   }
 
+  public long getReservedBytes() {
+    return quota.getReservedBytes();
+  }
+
   public @Nullable RowChange findChange(byte[] key) {
     return writtenTableIds.contains(Keys.getRelationId(key)) ? latestChanges.get(key) : null;
   }

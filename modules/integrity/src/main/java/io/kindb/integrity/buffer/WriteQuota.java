@@ -55,6 +55,10 @@ public final class WriteQuota {
     reservedBytes = heapBytes;
   }
 
+  long getReservedBytes() {
+    return reservedBytes;
+  }
+
   /** Returns whether the transaction should wait for older ones to end before it grows. */
   boolean isMemoryScarce() {
     return reservedBytes > 0 && memory.isScarceFor(this);

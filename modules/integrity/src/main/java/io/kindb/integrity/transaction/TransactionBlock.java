@@ -66,6 +66,11 @@ final class TransactionBlock implements Transaction {
   }
 
   @Override
+  public long getReservedBytes() {
+    return state.getBuffer().getReservedBytes();
+  }
+
+  @Override
   public Promise<Unit> commit(StatementSettings settings) {
     Promise<Unit> committed =
         hasWrites()

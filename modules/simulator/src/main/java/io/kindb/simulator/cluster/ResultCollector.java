@@ -73,4 +73,11 @@ final class ResultCollector implements SessionClient {
 
   @Override
   public void endCopyOut() {}
+
+  @Override
+  public void interruptWait(SqlException reason) {}
+
+  /** The session's further queries fail with SQLSTATE 08006. */
+  @Override
+  public void disconnect(SqlException reason) {}
 }

@@ -24,6 +24,7 @@ final class RecordingClient implements SessionClient {
   final List<SqlException> notices = new ArrayList<>();
   final Map<String, String> parameters = new TreeMap<>();
   final Session session;
+  SqlException disconnectReason;
   Promise<Unit> writable = Promise.done();
   Promise<byte[]> copyEnd = Promise.of(new byte[0]);
 
@@ -147,4 +148,14 @@ final class RecordingClient implements SessionClient {
 
   @Override
   public void endCopyOut() {}
+
+  @Override
+  public void interruptWait(SqlException reason) {
+    writable.fail(reason);
+  }
+
+  @Override
+  public void disconnect(SqlException reason) {
+    disconnectReason = reason;
+  }
 }

@@ -1,5 +1,6 @@
 package io.kindb.simulator.sql;
 
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -198,12 +199,5 @@ class SessionTest {
     assertThat(client.notices)
         .extracting(SqlException::getSqlState)
         .containsExactly(SqlState.NO_ACTIVE_SQL_TRANSACTION);
-  }
-
-  private static void assertFails(SqlState expected, Runnable operation) {
-    assertThatThrownBy(operation::run)
-        .isInstanceOfSatisfying(
-            SqlException.class,
-            error -> assertThat(error.getSqlState()).as(error.getMessage()).isEqualTo(expected));
   }
 }

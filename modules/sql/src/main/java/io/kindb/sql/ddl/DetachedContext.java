@@ -68,6 +68,11 @@ class DetachedContext implements EvaluationContext {
   }
 
   @Override
+  public int getProcessId() {
+    throw createError("the process id");
+  }
+
+  @Override
   public @Nullable String findSetting(String name) {
     throw createError("the setting " + name);
   }

@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.runtime.Promise;
 import java.time.ZoneId;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,15 @@ public interface SessionContext {
   String getUserName();
 
   String getDatabaseName();
+
+  /** Returns the number that identifies this session in the cluster. */
+  int getProcessId();
+
+  /**
+   * Cancels the statement of the session with {@code processId}, or ends that session if {@code
+   * terminates}. Sends a warning and yields false if the signal was not delivered.
+   */
+  Promise<Boolean> signalSession(int processId, boolean terminates);
 
   /** Returns the value that SHOW would print, or null if the setting does not exist. */
   @Nullable String findSetting(String name);

@@ -72,6 +72,11 @@ public class SessionEvaluation implements EvaluationContext {
   }
 
   @Override
+  public int getProcessId() {
+    return session.getProcessId();
+  }
+
+  @Override
   public @Nullable String findSetting(String name) {
     return session.findSetting(name);
   }

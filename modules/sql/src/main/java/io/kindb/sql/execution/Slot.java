@@ -11,9 +11,11 @@ public sealed interface Slot {
   /** Returns the expressions over the current row that the value depends on. */
   List<BoundExpression> operands();
 
-  /** Returns whether computing the value reads or changes a sequence or an advisory lock. */
+  /** Returns whether computing the value involves a sequence, an advisory lock or a signal. */
   default boolean hasSideEffects() {
-    return this instanceof SequenceCall || this instanceof AdvisoryLockCall;
+    return this instanceof SequenceCall
+        || this instanceof AdvisoryLockCall
+        || this instanceof SignalCall;
   }
 
   /** A value of an enclosing query, which the frame received as an argument. */

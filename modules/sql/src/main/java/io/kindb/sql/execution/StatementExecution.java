@@ -34,6 +34,10 @@ public final class StatementExecution {
     return rootFrame;
   }
 
+  public long getReservedBytes() {
+    return reservedBytes;
+  }
+
   /** Releases all memory. Work that is still in progress fails at its next step. */
   public void close() {
     closed = true;

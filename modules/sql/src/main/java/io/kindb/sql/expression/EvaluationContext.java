@@ -33,6 +33,9 @@ public interface EvaluationContext {
 
   String getDatabaseName();
 
+  /** Returns the value of {@code pg_backend_pid()}. */
+  int getProcessId();
+
   /** Returns the value that SHOW would print, or null if the setting does not exist. */
   @Nullable String findSetting(String name);
 

@@ -2,6 +2,7 @@ package io.kindb.sql.expression;
 
 import static io.kindb.sql.type.SqlType.ANY;
 import static io.kindb.sql.type.SqlType.BOOLEAN;
+import static io.kindb.sql.type.SqlType.INTEGER;
 import static io.kindb.sql.type.SqlType.NAME;
 import static io.kindb.sql.type.SqlType.NAME_ARRAY;
 import static io.kindb.sql.type.SqlType.REGTYPE;
@@ -28,6 +29,11 @@ final class SessionFunctions {
       registry.addStable(
           Signature.of(name, NAME), arguments -> arguments.getContext().getDatabaseName());
     }
+    registry.addStable(
+        Signature.of("pg_backend_pid", INTEGER),
+        arguments -> (long) arguments.getContext().getProcessId());
+    // Every node accepts writes.
+    registry.addStable(Signature.of("pg_is_in_recovery", BOOLEAN), _ -> false);
     registry.addStable(Signature.of("current_schema", NAME), _ -> USER_SCHEMA);
     registry.addStable(
         Signature.of("current_schemas", NAME_ARRAY, BOOLEAN),

@@ -71,6 +71,10 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
                   CastContext.IMPLICIT);
       return context.addSlot(new SleepCall(List.of(seconds)), SqlType.VOID, -1);
     }
+    BoundExpression signalCall = SignalBinder.bindCall(call, context, binder);
+    if (signalCall != null) {
+      return signalCall;
+    }
     BoundExpression lockCall = AdvisoryLockBinder.bindCall(call, context, binder);
     return lockCall != null ? lockCall : SequenceBinder.bindCall(call, context, binder);
   }

@@ -25,7 +25,7 @@ public record Plan(
     @Nullable CopyFormat copyFormat,
     Operator root,
     List<Slot> slots) {
-  /** Returns whether a run calls a sequence or advisory lock function. */
+  /** Returns whether a run calls a sequence, advisory lock or signal function. */
   public boolean hasSideEffects() {
     return !slots.isEmpty() && slots.stream().anyMatch(Slot::hasSideEffects);
   }

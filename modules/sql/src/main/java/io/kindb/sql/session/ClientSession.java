@@ -1,6 +1,9 @@
 package io.kindb.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -23,6 +26,8 @@ final class ClientSession implements Session {
   /** That of the operation in progress, or null between operations. */
   private @Nullable Interruption runningInterruption;
 
+  private @Nullable CancelKey cancelKey;
+
   ClientSession(SqlEngine engine, SessionState state) {
     this.engine = engine;
     this.state = state;
@@ -36,7 +41,9 @@ final class ClientSession implements Session {
   public Promise<Unit> executeQuery(String sql) {
     var interruption = new Interruption();
     var query = new SimpleQueryRun(engine, state, dispatcher, timer, interruption);
-    return runOperation(interruption, () -> query.executeStatements(sql));
+    objects.removeStatement("");
+    objects.closePortal("");
+    return runAfterBoundQueries(null, interruption, () -> query.executeStatements(sql));
   }
 
   @Override
@@ -45,7 +52,9 @@ final class ClientSession implements Session {
     return runOperation(
         interruption,
         () -> {
-          objects.removeStatement("");
+          if (statementName.isEmpty()) {
+            objects.removeStatement("");
+          }
           StatementSettings settings =
               state.createStatementSettings(interruption.getCancellation());
           return engine
@@ -81,7 +90,9 @@ final class ClientSession implements Session {
         () -> {
           PreparedStatement statement = objects.getStatement(statementName);
           dispatcher.checkAllowed(statement.findStatement());
-          objects.addPortal(portalName, new Portal(statement, parameters, resultFormats));
+          var portal = new Portal(statement, parameters, resultFormats);
+          portal.setSavepointNumber(block.getLastSavepointNumber());
+          objects.addPortal(portalName, portal);
           return Unit.VALUE;
         });
   }
@@ -96,7 +107,8 @@ final class ClientSession implements Session {
     var interruption = new Interruption();
     return block.getStatus() == TransactionStatus.FAILED
         ? Promise.done()
-        : runOperation(
+        : runAfterBoundQueries(
+            null,
             interruption,
             () ->
                 insertGroup.executeAll(
@@ -112,10 +124,21 @@ final class ClientSession implements Session {
   public Promise<Boolean> execute(String portalName, int rowLimit, boolean syncFollows) {
     return Promise.start(
         () -> {
-          Portal portal = abortOnFailure(() -> objects.getPortal(portalName));
-          return runOperation(
-              portal.getInterruption(), () -> executePortal(portal, rowLimit, syncFollows));
+          Portal portal = abortOnFailure(() -> getRunnablePortal(portalName));
+          return runAfterBoundQueries(
+              portal, portal.getInterruption(), () -> executePortal(portal, rowLimit, syncFollows));
         });
+  }
+
+  /** A refusal here leaves the portal intact, for use after ROLLBACK TO SAVEPOINT. */
+  private Portal getRunnablePortal(String portalName) {
+    Portal portal = objects.getPortal(portalName);
+    dispatcher.checkAllowed(portal.findStatement());
+    if (!portal.isRunnable()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"" + portalName + "\" cannot be run");
+    }
+    return portal;
   }
 
   private Promise<Boolean> executePortal(Portal portal, int rowLimit, boolean syncFollows) {
@@ -124,24 +147,68 @@ final class ClientSession implements Session {
       state.getClient().completeEmptyQuery();
       return Promise.of(false);
     }
-    dispatcher.checkAllowed(statement);
-    if (!syncFollows) {
+    // COPY FROM consumes the Sync that follows it, and must commit only at the one after its data.
+    if (!syncFollows || (statement instanceof Statement.Copy copy && copy.from())) {
       block.beginImplicit();
     }
-    return portal.sendRows(
-        rowLimit,
-        () -> {
-          portal.setSavepointNumber(block.getLastSavepointNumber());
-          return dispatcher.startStatement(statement, portal, portal.getInterruption());
-        });
+    return portal.sendRows(rowLimit, () -> startPortal(portal));
+  }
+
+  private Promise<ResultSender> startPortal(Portal portal) {
+    portal.setSavepointNumber(block.getLastSavepointNumber());
+    return dispatcher.startStatement(
+        requireNonNull(portal.findStatement()), portal, portal.getInterruption());
   }
 
   @Override
   public Promise<Unit> sync() {
+    if (block.getStatus() != TransactionStatus.IDLE) {
+      return startBoundQueries(null);
+    }
     var interruption = new Interruption();
     return block.isAutocommit()
         ? dispatcher.commitImplicit(interruption)
         : runOperation(interruption, () -> dispatcher.commitImplicit(interruption));
+  }
+
+  @Override
+  public Promise<Unit> flush() {
+    return startBoundQueries(null);
+  }
+
+  private <T> Promise<T> runAfterBoundQueries(
+      @Nullable Portal executedPortal, Interruption interruption, Supplier<Promise<T>> operation) {
+    return objects.findUnstartedQuery(executedPortal) == null
+        ? runOperation(interruption, operation)
+        : startBoundQueries(executedPortal).then(_ -> runOperation(interruption, operation));
+  }
+
+  /**
+   * Starts the queries that are bound but not executed, so that they take their snapshots. It is
+   * called before another statement runs and before the client learns of a Bind, so the effect is
+   * that of a snapshot at Bind, and a query that is executed at once still runs in autocommit mode.
+   * An error other than a cancellation stays in its portal until Execute.
+   */
+  private Promise<Unit> startBoundQueries(@Nullable Portal executedPortal) {
+    return Promise.repeatWhile(
+        () -> {
+          Portal portal = objects.findUnstartedQuery(executedPortal);
+          return portal == null || block.getStatus() == TransactionStatus.FAILED
+              ? Promise.of(false)
+              : runOperation(portal.getInterruption(), () -> startQuery(portal)).map(_ -> true);
+        });
+  }
+
+  private Promise<Unit> startQuery(Portal portal) {
+    block.beginImplicit();
+    return portal
+        .startOnce(() -> startPortal(portal))
+        .handle(
+            _ -> Promise.done(),
+            failure ->
+                portal.getInterruption().getCancellation().isCancelled()
+                    ? Promise.failed(failure)
+                    : Promise.done());
   }
 
   /** Runs {@code operation} under the statement timeout, and aborts the transaction if it fails. */
@@ -193,7 +260,7 @@ final class ClientSession implements Session {
   @Override
   public void abortTransaction() {
     insertGroup.discardResults();
-    objects.closePortals();
+    objects.closePortalsStartedAfter(block.getInnermostSavepointNumber());
     block.abort();
   }
 
@@ -208,15 +275,51 @@ final class ClientSession implements Session {
   }
 
   @Override
+  public ConnectionSettings getConnectionSettings() {
+    return state.getSettings().getCurrent().getConnectionSettings();
+  }
+
+  @Override
+  public long getReservedBytes() {
+    return state.getReservedBytes();
+  }
+
+  @Override
+  public CancelKey createCancelKey(int secret) {
+    cancelKey = new CancelKey(state.getProcessId(), secret);
+    return cancelKey;
+  }
+
+  boolean hasCancelKey(CancelKey key) {
+    return key.equals(cancelKey);
+  }
+
+  @Override
   public void cancel() {
-    if (runningInterruption != null) {
-      runningInterruption.cancel("user request");
+    Interruption cancelled = runningInterruption;
+    if (cancelled != null) {
+      cancelled.cancel("user request");
+      // The operation may have ended already, and the next one must not be affected.
+      if (cancelled.equals(runningInterruption) && !state.isClosed()) {
+        state.getClient().interruptWait(Interruption.createError("user request"));
+      }
     }
+  }
+
+  /** Implements {@code pg_terminate_backend}. */
+  void terminate() {
+    state
+        .getClient()
+        .disconnect(
+            new SqlException(
+                SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+    close();
   }
 
   @Override
   public void close() {
     state.close();
+    engine.getDirectory().removeSession(state.getProcessId(), this);
     if (runningInterruption != null) {
       cancel();
     } else {

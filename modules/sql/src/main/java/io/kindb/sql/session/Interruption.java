@@ -13,13 +13,17 @@ final class Interruption {
   private final Cancellation cancellation = new Cancellation();
   private @Nullable Consumer<SqlException> listener;
 
+  static SqlException createError(String reason) {
+    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to " + reason);
+  }
+
   Cancellation getCancellation() {
     return cancellation;
   }
 
   void cancel(String reason) {
     if (!cancellation.isCancelled()) {
-      var error = new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to " + reason);
+      SqlException error = createError(reason);
       cancellation.cancel(error);
       if (listener != null) {
         listener.accept(error);

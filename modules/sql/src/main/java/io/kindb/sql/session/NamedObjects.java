@@ -5,6 +5,7 @@ import io.kindb.catalog.SqlState;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's prepared statements and portals. Storing under the empty name replaces the old one.
@@ -62,6 +63,16 @@ final class NamedObjects {
     return portal;
   }
 
+  /** Returns a portal of a pure query that has not started, other than {@code excluded}. */
+  @Nullable Portal findUnstartedQuery(@Nullable Portal excluded) {
+    for (Portal portal : portals.values()) {
+      if (portal.isUnstartedQuery() && !portal.equals(excluded)) {
+        return portal;
+      }
+    }
+    return null;
+  }
+
   void closePortal(String name) {
     Portal portal = portals.remove(name);
     if (portal != null) {
@@ -74,7 +85,7 @@ final class NamedObjects {
     portals.clear();
   }
 
-  /** Such portals may read the writes that a rollback to the savepoint has discarded. */
+  /** Closes the portals of the savepoint's subtransaction, or all if its number is 0. */
   void closePortalsStartedAfter(long savepointNumber) {
     portals.keySet().stream()
         .filter(name -> getPortal(name).getSavepointNumber() >= savepointNumber)

@@ -9,13 +9,11 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.CopyInput;
 import io.kindb.sql.execution.ExecutionServices;
-import io.kindb.sql.execution.Frame;
 import io.kindb.sql.execution.Invocation;
 import io.kindb.sql.execution.MemoryPool;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowSource;
 import io.kindb.sql.execution.StatementExecution;
-import io.kindb.sql.plan.Command;
 import io.kindb.sql.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,24 +98,23 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     var invocation =
         new Invocation(state, rows, resolved.parameters, interruption.getCancellation(), this);
     var execution = new StatementExecution(services, invocation, plan.slots());
-    Frame frame = execution.getRootFrame();
     return Promise.start(
             () ->
                 plan.root()
-                    .open(frame, Operator.NO_LIMIT)
-                    .forEachBatch(batch -> acceptBatch(plan, frame, rows, batch)))
+                    .open(execution.getRootFrame(), Operator.NO_LIMIT)
+                    .forEachBatch(batch -> acceptBatch(plan, execution, rows, batch)))
         .andFinally(execution::close);
   }
 
   private Promise<Unit> acceptBatch(
-      Plan plan, Frame frame, RowAccess rows, List<@Nullable Object[]> batch) {
+      Plan plan, StatementExecution execution, RowAccess rows, List<@Nullable Object[]> batch) {
     rowCount += batch.size();
     if (plan.columns() == null) {
       return Promise.done();
     }
     buffer.addAll(batch);
     if (plan.command().isWrite()) {
-      batch.forEach(frame::reserveRow);
+      batch.forEach(execution.getRootFrame()::reserveRow);
       return Promise.done();
     }
     for (int index = 0; index < batch.size(); index++) {
@@ -127,12 +124,13 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
       return Promise.done();
     }
     return result.isDone()
-        ? awaitDrainedBuffer()
-        : rows.beginStreaming().then(_ -> awaitDrainedBuffer());
+        ? awaitDrainedBuffer(execution)
+        : rows.beginStreaming().then(_ -> awaitDrainedBuffer(execution));
   }
 
-  private Promise<Unit> awaitDrainedBuffer() {
+  private Promise<Unit> awaitDrainedBuffer(StatementExecution execution) {
     Promise<Unit> drained = interruption.createWait();
+    state.countPausedStatement(execution.getReservedBytes(), drained);
     bufferDrained = drained;
     publishRows();
     return drained;
@@ -142,7 +140,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     if (!result.isDone()) {
       CachedPlan published = requireNonNull(cachedPlan);
       Plan plan = published.plan();
-      boolean countsSentRows = plan.command() == Command.SELECT;
+      boolean countsSentRows = plan.columns() != null;
       result.complete(
           new StatementResult(
               published.columns(),

@@ -12,10 +12,11 @@ final class Portal implements PlanRun.PlanResolver {
   private final @Nullable Object[] parameters;
   private final short[] resultFormats;
   private final Interruption interruption = new Interruption();
-  private @Nullable ResultSender sender;
-  private boolean suspended;
+  private @Nullable Promise<ResultSender> sender;
+  private boolean producingRows;
+  private boolean runnable = true;
 
-  /** The number of the session's last savepoint when the statement started. */
+  /** The number of the session's last savepoint when the portal was bound or, later, started. */
   private long savepointNumber;
 
   Portal(PreparedStatement statement, @Nullable Object[] parameters, short[] resultFormats) {
@@ -44,19 +45,41 @@ final class Portal implements PlanRun.PlanResolver {
     this.savepointNumber = savepointNumber;
   }
 
-  /** Sends up to {@code rowLimit} rows. {@code starter} runs the statement, on the first call. */
+  boolean isUnstartedQuery() {
+    return sender == null && statement.isPureQuery();
+  }
+
+  /** Returns false after a failure, and after the end of a statement that returns no rows. */
+  boolean isRunnable() {
+    return runnable;
+  }
+
+  /** Runs the statement with {@code starter}, on the first call. Later calls share its outcome. */
+  Promise<ResultSender> startOnce(Supplier<Promise<ResultSender>> starter) {
+    if (sender == null) {
+      sender =
+          Promise.start(starter)
+              .map(
+                  started -> {
+                    producingRows = true;
+                    return started;
+                  });
+    }
+    return sender;
+  }
+
+  /** Sends up to {@code rowLimit} rows. Yields true if rows may remain. */
   Promise<Boolean> sendRows(int rowLimit, Supplier<Promise<ResultSender>> starter) {
-    return (sender != null ? Promise.of(sender) : starter.get())
+    runnable = false;
+    return startOnce(starter)
         .then(
-            started -> {
-              sender = started;
-              suspended = true;
-              return started.sendRows(rowLimit).map(rowsRemain -> finishStep(started, rowsRemain));
-            });
+            started ->
+                started.sendRows(rowLimit).map(rowsRemain -> finishStep(started, rowsRemain)));
   }
 
   private boolean finishStep(ResultSender started, boolean rowsRemain) {
-    suspended = rowsRemain;
+    producingRows = rowsRemain;
+    runnable = statement.getDescription().columns() != null;
     if (!rowsRemain) {
       started.completeCommand();
     }
@@ -65,7 +88,7 @@ final class Portal implements PlanRun.PlanResolver {
 
   /** Stops the statement if it is still producing rows. */
   void close() {
-    if (suspended) {
+    if (producingRows) {
       interruption.cancel("closing its portal");
     }
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PreparedStatement {
   private final boolean named;
+  private final boolean pureQuery;
   private final StatementDescription description;
   private final List<SqlType> parameterTypes;
   private @Nullable CachedStatement source;
@@ -29,8 +30,10 @@ final class PreparedStatement {
       boolean named,
       @Nullable CachedStatement source,
       List<SqlType> parameterTypes,
-      @Nullable List<ResultColumn> columns) {
+      @Nullable List<ResultColumn> columns,
+      boolean pureQuery) {
     this.named = named;
+    this.pureQuery = pureQuery;
     this.source = source;
     this.parameterTypes = parameterTypes;
     description =
@@ -39,6 +42,11 @@ final class PreparedStatement {
 
   StatementDescription getDescription() {
     return description;
+  }
+
+  /** Returns whether this is a SELECT that locks no row and has no side effect. */
+  boolean isPureQuery() {
+    return pureQuery;
   }
 
   @Nullable Statement findStatement() {

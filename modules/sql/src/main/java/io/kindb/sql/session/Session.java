@@ -27,7 +27,7 @@ public interface Session {
   StatementDescription describeStatement(String statementName);
 
   /**
-   * Creates a portal.
+   * Creates a portal. That of a query reads a snapshot from before the client's next response.
    *
    * @param parameters one value of the described type for each parameter
    * @param resultFormats the client's format codes, which the session only stores
@@ -62,6 +62,9 @@ public interface Session {
   /** Commits the implicit transaction, if there is one. */
   Promise<Unit> sync();
 
+  /** Precedes the responses that a Flush message asks for. */
+  Promise<Unit> flush();
+
   void closeStatement(String statementName);
 
   void closePortal(String portalName);
@@ -73,6 +76,14 @@ public interface Session {
 
   /** Returns the zone in which timestamps are parsed and formatted. */
   java.time.ZoneId getTimeZone();
+
+  ConnectionSettings getConnectionSettings();
+
+  /** Returns the node's memory that uncommitted writes and paused statements have reserved. */
+  long getReservedBytes();
+
+  /** Returns the key with which {@link SessionFactory#cancelStatement} finds this session. */
+  CancelKey createCancelKey(int secret);
 
   /** Fails the running statement with 57014, unless its commit has been sent. */
   void cancel();

@@ -53,4 +53,10 @@ public interface SessionClient {
   void sendCopyData(byte[] line, int length);
 
   void endCopyOut();
+
+  /** Fails the pending result of {@link #awaitWritable} or {@link #readCopyData}, if any. */
+  void interruptWait(SqlException reason);
+
+  /** Ends the connection with a fatal error. It is the last call. */
+  void disconnect(SqlException reason);
 }

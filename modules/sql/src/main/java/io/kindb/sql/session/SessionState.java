@@ -6,6 +6,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.integrity.Cancellation;
 import io.kindb.integrity.Database;
 import io.kindb.integrity.StatementSettings;
+import io.kindb.runtime.Promise;
 import io.kindb.sql.execution.SessionContext;
 import io.kindb.sql.execution.SessionLocks;
 import java.time.ZoneId;
@@ -19,7 +20,8 @@ final class SessionState implements SessionContext {
   private final SessionClient client;
   private final SchemaRegistry schemas;
   private final String userName;
-  private final String databaseName;
+  private final int processId;
+  private final SessionDirectory directory;
   private final SessionSettings settings;
   private final TransactionBlock block;
   private final SessionLocks advisoryLocks;
@@ -27,17 +29,20 @@ final class SessionState implements SessionContext {
 
   private long transactionStartMicros;
   private long statementStartMicros;
+  private long pausedStatementBytes;
   private boolean closed;
 
   SessionState(
+      SqlEngine engine,
+      int processId,
       Map<String, String> startupParameters,
-      SessionClient client,
-      Database database,
-      SchemaRegistry schemas) {
+      SessionClient client) {
+    this.processId = processId;
     this.client = client;
-    this.schemas = schemas;
+    directory = engine.getDirectory();
+    schemas = engine.getSchemas();
     userName = startupParameters.getOrDefault("user", "kindb");
-    databaseName = startupParameters.getOrDefault("database", userName);
+    Database database = engine.getServices().database();
     settings =
         new SessionSettings(
             SessionSettings.parseStartupParameters(startupParameters), this::reportParameter);
@@ -67,6 +72,16 @@ final class SessionState implements SessionContext {
 
   void close() {
     closed = true;
+  }
+
+  long getReservedBytes() {
+    return block.getReservedBytes() + pausedStatementBytes;
+  }
+
+  /** Counts the memory of a statement that waits for the client, until {@code resumption}. */
+  void countPausedStatement(long reservedBytes, Promise<?> resumption) {
+    pausedStatementBytes += reservedBytes;
+    resumption.onComplete((_, _) -> pausedStatementBytes -= reservedBytes);
   }
 
   void startStatement(long wallClockMicros) {
@@ -153,7 +168,32 @@ final class SessionState implements SessionContext {
 
   @Override
   public String getDatabaseName() {
-    return databaseName;
+    return SqlEngine.DATABASE_NAME;
+  }
+
+  @Override
+  public int getProcessId() {
+    return processId;
+  }
+
+  @Override
+  public Promise<Boolean> signalSession(int targetProcessId, boolean terminates) {
+    return directory
+        .sendSignal(new SessionDirectory.Signal(targetProcessId, terminates, null))
+        .handle(
+            delivered ->
+                delivered
+                    ? Promise.of(true)
+                    : warnOfUndeliveredSignal("PID " + targetProcessId + " is not a session"),
+            failure ->
+                warnOfUndeliveredSignal(
+                    "could not send signal to process %d: %s"
+                        .formatted(targetProcessId, failure.getMessage())));
+  }
+
+  private Promise<Boolean> warnOfUndeliveredSignal(String message) {
+    sendNotice(SessionClient.Severity.WARNING, new SqlException(SqlState.WARNING, message));
+    return Promise.of(false);
   }
 
   @Override

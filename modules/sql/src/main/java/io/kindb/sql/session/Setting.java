@@ -20,6 +20,8 @@ enum Setting {
       false,
       SettingParsers.acceptOnly(
           "debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error")),
+  CLIENT_STALL_TIMEOUT(
+      "client_stall_timeout", "1min", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
   DATE_STYLE("DateStyle", "ISO, MDY", true, SettingParsers::normalizeDateStyle),
   DEFAULT_TABLE_ACCESS_METHOD(
       "default_table_access_method", "heap", false, SettingParsers.acceptOnly("heap")),
@@ -32,7 +34,12 @@ enum Setting {
   ESCAPE_STRING_WARNING("escape_string_warning", "on", false, SettingParsers::normalizeBoolean),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", false, SettingParsers.acceptOnly("1", "2", "3")),
   IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
-      "idle_in_transaction_session_timeout", "0", false, SettingParsers.acceptOnly("0")),
+      "idle_in_transaction_session_timeout",
+      "0",
+      false,
+      SettingParsers.acceptDuration(Integer.MAX_VALUE)),
+  IDLE_SESSION_TIMEOUT(
+      "idle_session_timeout", "0", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
   IN_HOT_STANDBY("in_hot_standby", "off", true, null),
   INTEGER_DATETIMES("integer_datetimes", "on", true, null),
   INTERVAL_STYLE("IntervalStyle", "postgres", true, SettingParsers.acceptOnly("postgres")),
@@ -60,6 +67,10 @@ enum Setting {
       "on",
       false,
       SettingParsers.acceptOnly("on", "off", "local", "remote_write", "remote_apply")),
+  TCP_KEEPALIVES_COUNT("tcp_keepalives_count", "6", false, ConnectionSettings::normalizeProbeCount),
+  TCP_KEEPALIVES_IDLE("tcp_keepalives_idle", "60", false, ConnectionSettings::normalizeSeconds),
+  TCP_KEEPALIVES_INTERVAL(
+      "tcp_keepalives_interval", "10", false, ConnectionSettings::normalizeSeconds),
   TIME_ZONE("TimeZone", "UTC", true, SettingParsers::normalizeTimeZone),
   TRANSACTION_ISOLATION("transaction_isolation", "", false, SettingParsers::normalizeIsolation),
   TRANSACTION_READ_ONLY("transaction_read_only", "", false, SettingParsers::normalizeBoolean),

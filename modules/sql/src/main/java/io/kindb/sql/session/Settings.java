@@ -22,10 +22,12 @@ final class Settings {
   private final long minCatalogVersion;
   private final long statementTimeoutMillis;
   private final ZoneId timeZone;
+  private final ConnectionSettings connectionSettings;
 
   private Settings(EnumMap<Setting, String> changedValues, SortedMap<String, String> customValues) {
     this.changedValues = changedValues;
     this.customValues = customValues;
+    connectionSettings = ConnectionSettings.extractFrom(this);
     cascadeWaitMillis = SettingParsers.parseDurationMillis(getValue(Setting.CASCADE_WAIT));
     minCatalogVersion = Long.parseLong(getValue(Setting.MIN_CATALOG_VERSION));
     statementTimeoutMillis =
@@ -66,6 +68,10 @@ final class Settings {
   static SqlException createUnrecognizedError(String name) {
     return new SqlException(
         SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+  }
+
+  ConnectionSettings getConnectionSettings() {
+    return connectionSettings;
   }
 
   long getCascadeWaitMillis() {

@@ -10,6 +10,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.plan.Command;
 import io.kindb.sql.plan.Planner;
 import java.util.List;
 import java.util.Map;
@@ -17,17 +18,23 @@ import java.util.stream.Stream;
 
 /** The SQL layer of one event loop: it opens sessions, and holds what they share. */
 public final class SqlEngine implements SessionFactory {
+  /** The only database. No other name is an alias, since its user expects other tables. */
+  static final String DATABASE_NAME = "kindb";
+
   private final ExecutionServices services;
+  private final SessionDirectory directory;
   private final SchemaRegistry schemas;
   private final StatementCache cache;
   private final DdlExecutor ddlExecutor;
 
   public SqlEngine(
       ExecutionServices services,
+      SessionDirectory directory,
       SchemaRegistry schemas,
       Planner planner,
       DdlExecutor ddlExecutor) {
     this.services = services;
+    this.directory = directory;
     this.schemas = schemas;
     this.ddlExecutor = ddlExecutor;
     cache =
@@ -46,8 +53,29 @@ public final class SqlEngine implements SessionFactory {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW, "the node has not received a catalog yet");
     }
-    return new ClientSession(
-        this, new SessionState(startupParameters, client, services.database(), schemas));
+    String databaseName = startupParameters.get("database");
+    if (!DATABASE_NAME.equals(databaseName)) {
+      throw new SqlException(
+              SqlState.INVALID_CATALOG_NAME, "database \"" + databaseName + "\" does not exist")
+          .withField(
+              SqlException.Field.HINT, "A cluster has one database, \"" + DATABASE_NAME + "\".");
+    }
+    return directory.addSession(
+        processId ->
+            new ClientSession(this, new SessionState(this, processId, startupParameters, client)));
+  }
+
+  @Override
+  public Promise<Boolean> cancelStatement(CancelKey key) {
+    return directory.sendSignal(new SessionDirectory.Signal(key.processId(), false, key));
+  }
+
+  SessionDirectory getDirectory() {
+    return directory;
+  }
+
+  SchemaRegistry getSchemas() {
+    return schemas;
   }
 
   ExecutionServices getServices() {
@@ -82,7 +110,11 @@ public final class SqlEngine implements SessionFactory {
           source == null ? null : SessionCommands.describeResult(source.getStatement());
       return Promise.of(
           new PreparedStatement(
-              named, source, new ParameterTypes(parameterTypeOids).getResolvedTypes(), columns));
+              named,
+              source,
+              new ParameterTypes(parameterTypeOids).getResolvedTypes(),
+              columns,
+              /* pureQuery= */ false));
     }
     return Promise.start(
             () -> Promise.of(source.getPlan(() -> requireNonNull(schemas.findLatestSchema()))))
@@ -98,6 +130,7 @@ public final class SqlEngine implements SessionFactory {
                     named,
                     source,
                     cached.plan().parameterTypes(),
-                    cached.plan().copyFormat() == null ? cached.columns() : null));
+                    cached.plan().copyFormat() == null ? cached.columns() : null,
+                    cached.plan().command() == Command.SELECT && !cached.plan().hasSideEffects()));
   }
 }

@@ -78,6 +78,10 @@ final class TransactionBlock {
     return permanentChangeCount > 0;
   }
 
+  long getReservedBytes() {
+    return transaction == null ? 0 : transaction.getReservedBytes();
+  }
+
   String getIsolation() {
     return isolation != null
         ? isolation
@@ -246,6 +250,11 @@ final class TransactionBlock {
   /** The savepoints of a session are numbered in the order of their creation. */
   long getLastSavepointNumber() {
     return lastSavepointNumber;
+  }
+
+  /** Returns the number of the savepoint whose subtransaction is current, or 0 if there is none. */
+  long getInnermostSavepointNumber() {
+    return savepoints.isEmpty() ? 0 : savepoints.getLast().number;
   }
 
   /** Returns the number of the savepoint. */

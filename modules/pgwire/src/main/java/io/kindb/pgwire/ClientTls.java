@@ -1,0 +1,99 @@
+package io.kindb.pgwire;
+
+import com.ongres.scram.common.util.TlsServerEndpoint;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The encryption of one connection. It starts after an SSLRequest, or directly if the client's
+ * first bytes are a TLS handshake ({@code sslnegotiation=direct}).
+ */
+final class ClientTls {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientTls.class);
+  private static final String APPLICATION_PROTOCOL = "postgresql";
+
+  private final Channel channel;
+  private final @Nullable SslContext sslContext;
+  private @Nullable SslHandler handler;
+  private boolean isDirect;
+
+  ClientTls(Channel channel, @Nullable SslContext sslContext) {
+    this.channel = channel;
+    this.sslContext = sslContext;
+  }
+
+  /** Makes the pipeline recognize a direct handshake. Called before the first read. */
+  void acceptDirectHandshake() {
+    if (sslContext != null) {
+      channel
+          .pipeline()
+          .addFirst(
+              new OptionalSslHandler(sslContext) {
+                @Override
+                protected SslHandler newSslHandler(ChannelHandlerContext context, SslContext tls) {
+                  isDirect = true;
+                  return createHandler(tls);
+                }
+              });
+    }
+  }
+
+  /** Returns whether the server has a certificate that this connection does not use yet. */
+  boolean canStart() {
+    return sslContext != null && handler == null;
+  }
+
+  /** Starts the handshake that follows an SSLRequest, if {@link #canStart}. */
+  void start() {
+    if (sslContext != null) {
+      channel.pipeline().addFirst(createHandler(sslContext));
+    }
+  }
+
+  /** Throws if a direct handshake may have been meant for another protocol. */
+  void checkApplicationProtocol() {
+    if (isDirect
+        && handler != null
+        && !APPLICATION_PROTOCOL.equals(handler.engine().getApplicationProtocol())) {
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "a direct TLS connection must negotiate the ALPN protocol \"postgresql\"");
+    }
+  }
+
+  /**
+   * Returns the channel binding {@code tls-server-end-point} (RFC 5929). It is null without TLS,
+   * and for a certificate whose signature names no single hash function, such as Ed25519.
+   */
+  byte @Nullable [] computeChannelBinding() {
+    if (handler == null) {
+      return null;
+    }
+    try {
+      return TlsServerEndpoint.getChannelBindingHash(
+          (X509Certificate) handler.engine().getSession().getLocalCertificates()[0]);
+    } catch (GeneralSecurityException exception) {
+      LOG.debug("The certificate allows no channel binding", exception);
+      return null;
+    }
+  }
+
+  private SslHandler createHandler(SslContext tls) {
+    handler = tls.newHandler(channel.alloc());
+    SSLParameters parameters = handler.engine().getSSLParameters();
+    parameters.setApplicationProtocols(new String[] {APPLICATION_PROTOCOL});
+    handler.engine().setSSLParameters(parameters);
+    return handler;
+  }
+}

@@ -1,0 +1,35 @@
+package io.kindb.pgwire;
+
+import io.kindb.runtime.Promise;
+import io.kindb.sql.session.CancelKey;
+import io.kindb.sql.session.Session;
+import io.kindb.sql.session.SessionClient;
+import io.kindb.sql.session.SessionFactory;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Opens {@link ScriptedSession}s, of which the last can be canceled. Used on one thread. */
+final class ScriptedSessions implements SessionFactory {
+  private final Consumer<ScriptedSession> listener;
+  private ScriptedSession lastSession;
+
+  ScriptedSessions(Consumer<ScriptedSession> listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  public Session openSession(Map<String, String> startupParameters, SessionClient client) {
+    lastSession = new ScriptedSession(startupParameters, client);
+    listener.accept(lastSession);
+    return lastSession;
+  }
+
+  @Override
+  public Promise<Boolean> cancelStatement(CancelKey key) {
+    boolean isKnown = key.equals(lastSession.cancelKey);
+    if (isKnown) {
+      lastSession.cancel();
+    }
+    return Promise.of(isKnown);
+  }
+}

@@ -1,0 +1,152 @@
+package io.kindb.simulator.sql;
+
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.runtime.Simulation;
+import io.kindb.sql.session.Session;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The lifetime and snapshot of portals and statements. PostgreSQL 15 gives the same results. */
+class PortalTest {
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 4);
+  private final Simulation simulation = cluster.getSimulation();
+  private final RecordingClient client =
+      new RecordingClient(simulation, cluster.getSessionFactory(0));
+  private final RecordingClient other =
+      new RecordingClient(simulation, cluster.getSessionFactory(1));
+  private final Session session = client.session;
+
+  @BeforeEach
+  void createTable() {
+    client.executeQuery("CREATE TABLE t (id bigint PRIMARY KEY)");
+    client.executeQuery("INSERT INTO t VALUES (1), (2), (3)");
+    client.prepare("all", "SELECT id FROM t ORDER BY id");
+  }
+
+  @Test
+  void errorClosesOnlyPortalsOfItsSubtransaction() {
+    client.executeQuery("BEGIN; INSERT INTO t SELECT generate_series(4, 6000)");
+    bindPortal("outer", "all");
+    assertThat(fetchIds("outer", 1)).containsExactly("1");
+    client.executeQuery("SAVEPOINT s; DELETE FROM t WHERE id = 6000");
+    bindPortal("inner", "all");
+    assertFails(SqlState.DIVISION_BY_ZERO, () -> client.executeQuery("SELECT 1 / 0"));
+    assertFails(SqlState.IN_FAILED_SQL_TRANSACTION, () -> fetchIds("outer", 1));
+    client.executeQuery("ROLLBACK TO s");
+    assertThat(fetchIds("outer", 0)).hasSize(5999).startsWith("2").endsWith("6000");
+    assertFails(SqlState.INVALID_CURSOR_NAME, () -> fetchIds("inner", 1));
+  }
+
+  @Test
+  void failedPortalReportsItsErrorAtExecuteAndCannotRunAgain() {
+    client.executeQuery("BEGIN");
+    client.prepare("", "SELECT 1 / (id - 2) FROM t");
+    bindPortal("failing", "");
+    client.executeQuery("SAVEPOINT s");
+    assertFails(SqlState.DIVISION_BY_ZERO, () -> fetchIds("failing", 0));
+    client.executeQuery("ROLLBACK TO s");
+    assertFails(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, () -> fetchIds("failing", 0));
+  }
+
+  @Test
+  void queryIgnoresOwnWritesAfterBind() {
+    client.executeQuery("BEGIN");
+    bindPortal("cursor", "all");
+    client.executeQuery("DELETE FROM t WHERE id = 2");
+    assertThat(fetchIds("cursor", 0)).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void queryIgnoresCommitsAfterBindIsAcknowledged() {
+    bindPortal("flushed", "all");
+    simulation.await(session.flush());
+    other.executeQuery("INSERT INTO t VALUES (4)");
+    assertThat(fetchIds("flushed", 0)).containsExactly("1", "2", "3");
+
+    client.executeQuery("BEGIN");
+    bindPortal("synced", "all");
+    simulation.await(session.sync());
+    other.executeQuery("INSERT INTO t VALUES (5)");
+    assertThat(fetchIds("synced", 0)).containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void portalWithSideEffectsRunsOnlyAtExecute() {
+    client.executeQuery("CREATE SEQUENCE numbers");
+    client.prepare("next", "SELECT nextval('numbers')");
+    client.executeQuery("BEGIN");
+    bindPortal("cursor", "next");
+    assertThat(client.executeQuery("SELECT nextval('numbers')")).containsExactly(List.of("1"));
+    assertThat(fetchIds("cursor", 0)).containsExactly("2");
+  }
+
+  @Test
+  void finishedWriteCannotRunAgain() {
+    client.prepare("", "INSERT INTO t VALUES (4)");
+    bindPortal("", "");
+    fetchIds("", 0);
+    assertFails(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, () -> fetchIds("", 0));
+    assertThat(other.executeQuery("SELECT id FROM t WHERE id = 4")).isEmpty();
+  }
+
+  @Test
+  void finishedPortalWithRowsReturnsNoMore() {
+    client.prepare("", "INSERT INTO t VALUES (4) RETURNING id");
+    bindPortal("", "");
+    assertThat(fetchIds("", 0)).containsExactly("4");
+    assertThat(fetchIds("", 0)).isEmpty();
+    assertThat(client.commandTags).containsExactly("INSERT 0 0");
+  }
+
+  @Test
+  void unnamedStatementSurvivesNamedParseButNotSimpleQuery() {
+    client.prepare("", "SELECT 7");
+    client.prepare("named", "SELECT 8");
+    bindPortal("", "");
+    assertThat(fetchIds("", 0)).containsExactly("7");
+    client.executeQuery("SELECT 9");
+    assertFails(SqlState.INVALID_SQL_STATEMENT_NAME, () -> bindPortal("", ""));
+  }
+
+  @Test
+  void copyCommitsOnlyAtSyncAfterItsData() {
+    client.prepare("", "COPY t FROM STDIN");
+    client.clearResults("4\n");
+    bindPortal("", "");
+    simulation.await(session.execute("", 0, /* syncFollows= */ true));
+    assertThat(client.commandTags).containsExactly("COPY 1");
+    assertFails(SqlState.SYNTAX_ERROR, () -> client.prepare("", "SELEC"));
+    simulation.await(session.sync());
+    assertThat(other.executeQuery("SELECT id FROM t WHERE id = 4")).isEmpty();
+  }
+
+  @Test
+  void countsMemoryOfWritesAndSuspendedSorts() {
+    client.executeQuery("BEGIN");
+    client.prepare("", "SELECT n FROM generate_series(1, 20000) n ORDER BY -n");
+    bindPortal("sorted", "");
+    fetchIds("sorted", 1);
+    assertThat(session.getReservedBytes()).isGreaterThan(1 << 20);
+    session.closePortal("sorted");
+    assertThat(session.getReservedBytes()).isZero();
+    client.executeQuery("INSERT INTO t SELECT generate_series(4, 6000)");
+    assertThat(session.getReservedBytes()).isGreaterThan(1 << 20);
+    client.executeQuery("ROLLBACK");
+    assertThat(session.getReservedBytes()).isZero();
+  }
+
+  private void bindPortal(String portalName, String statementName) {
+    session.bind(portalName, statementName, new Object[0], new short[0]);
+  }
+
+  private List<String> fetchIds(String portalName, int rowLimit) {
+    client.clearResults("");
+    simulation.await(session.execute(portalName, rowLimit, /* syncFollows= */ false));
+    return client.rows.stream().map(List::getFirst).toList();
+  }
+}

@@ -1,0 +1,106 @@
+package io.kindb.sql.session;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Service;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions of one event loop by process id, and the way to signal any session of the cluster.
+ *
+ * <p>A process id holds its node's id above {@code SESSION_BITS}. The number below is a shard of
+ * the session's loop, so a signal goes straight to that loop. The numbers are used in rotation. A
+ * node whose id does not fit writes 0 instead, and its sessions can be signaled only through it.
+ */
+public final class SessionDirectory {
+  private static final int SESSION_BITS = 15;
+  private static final int SESSION_NUMBER_COUNT = 1 << SESSION_BITS;
+  private static final int MAX_NODE_ID = Integer.MAX_VALUE >> SESSION_BITS;
+  private static final long SIGNAL_TIMEOUT_MILLIS = 2_000;
+  private static final Service<Signal, Receipt> SERVICE =
+      new Service<>(70, RecordCodec.create(Signal.class), RecordCodec.create(Receipt.class));
+
+  /** {@code requiredKey} is null if the sender is an authenticated session. */
+  record Signal(int processId, boolean terminates, @Nullable CancelKey requiredKey) {}
+
+  record Receipt(boolean delivered) {}
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final Map<Integer, ClientSession> sessionsByProcessId = new HashMap<>();
+  private int lastSessionNumber;
+
+  /** Registers a handler on {@code loop}. */
+  public SessionDirectory(NodeRuntime runtime, EventLoop loop) {
+    this.runtime = runtime;
+    this.loop = loop;
+    lastSessionNumber = loop.getIndex();
+    loop.getMessenger()
+        .serve(SERVICE, (_, signal) -> Promise.of(new Receipt(deliverSignal(signal))));
+  }
+
+  /** Adds the session that {@code factory} creates for an unused process id. */
+  ClientSession addSession(IntFunction<ClientSession> factory) {
+    int processId = findUnusedProcessId();
+    ClientSession session = factory.apply(processId);
+    sessionsByProcessId.put(processId, session);
+    return session;
+  }
+
+  void removeSession(int processId, ClientSession session) {
+    sessionsByProcessId.remove(processId, session);
+  }
+
+  /** Yields false if there is no such session. Fails if its node is unreachable. */
+  Promise<Boolean> sendSignal(Signal signal) {
+    if (signal.processId <= 0) {
+      return Promise.of(false);
+    }
+    int nodeId = signal.processId >> SESSION_BITS;
+    return loop.getMessenger()
+        .call(
+            SERVICE,
+            nodeId == 0 ? runtime.getNetwork().getLocalNodeId() : nodeId,
+            signal.processId % SESSION_NUMBER_COUNT,
+            signal,
+            SIGNAL_TIMEOUT_MILLIS)
+        .map(Receipt::delivered);
+  }
+
+  private boolean deliverSignal(Signal signal) {
+    ClientSession session = sessionsByProcessId.get(signal.processId);
+    if (session == null
+        || (signal.requiredKey != null && !session.hasCancelKey(signal.requiredKey))) {
+      return false;
+    }
+    if (signal.terminates) {
+      session.terminate();
+    } else {
+      session.cancel();
+    }
+    return true;
+  }
+
+  private int findUnusedProcessId() {
+    int nodeId = runtime.getNetwork().getLocalNodeId();
+    int nodeBits = nodeId <= MAX_NODE_ID ? nodeId << SESSION_BITS : 0;
+    int loopCount = runtime.getEventLoops().size();
+    for (int attempt = 0; attempt < SESSION_NUMBER_COUNT / loopCount; attempt++) {
+      lastSessionNumber += loopCount;
+      if (lastSessionNumber >= SESSION_NUMBER_COUNT) {
+        lastSessionNumber = loop.getIndex() + loopCount;
+      }
+      if (!sessionsByProcessId.containsKey(nodeBits | lastSessionNumber)) {
+        return nodeBits | lastSessionNumber;
+      }
+    }
+    throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+  }
+}
