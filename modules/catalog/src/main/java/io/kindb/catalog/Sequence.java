@@ -1,6 +1,12 @@
 package io.kindb.catalog;
 
-/** A sequence definition. Its counter is stored in a partition, and nodes reserve blocks of it. */
+import io.kindb.runtime.Since;
+
+/**
+ * A sequence definition. Its counter is stored in a partition.
+ *
+ * @param cacheSize how many values a node takes at a time; data of format version 1 has none
+ */
 public record Sequence(
     int id,
     String name,
@@ -8,4 +14,9 @@ public record Sequence(
     long start,
     long increment,
     long minimum,
-    long maximum) {}
+    long maximum,
+    @Since(2) long cacheSize) {
+  public Sequence {
+    cacheSize = Math.max(cacheSize, 1);
+  }
+}

@@ -76,7 +76,7 @@ class ContentionTest extends IntegrityTestBase {
   @Test
   void nodesDrawDistinctSequenceValuesUpToMaximum() {
     startTracker();
-    var sequence = new Sequence(99, "numbers", DataType.BIGINT, 10, 2, 10, 1_000);
+    var sequence = new Sequence(99, "numbers", DataType.BIGINT, 10, 2, 10, 1_000, 1);
     assertThat(IntStream.range(0, 4).mapToObj(_ -> await(client.database.getNextValue(sequence))))
         .containsExactly(10L, 12L, 14L, 16L);
     List<Promise<Long>> values =

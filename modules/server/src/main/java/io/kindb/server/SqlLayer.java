@@ -25,7 +25,7 @@ import io.kindb.sql.system.CatalogFunctions;
 import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.system.SystemSources;
 import io.kindb.txn.Gateway;
-import io.kindb.txn.sequence.SequenceCounter;
+import io.kindb.txn.sequence.SequenceGenerator;
 
 /** Builds each loop's SQL engine, on the resources that all loops of a node share. */
 final class SqlLayer {
@@ -66,7 +66,7 @@ final class SqlLayer {
             control.getInspector(loop),
             () -> CascadeLister.listCascades(gateway),
             new ClusterAuditor(gateway)::audit,
-            sequence -> SequenceCounter.readCounter(gateway, sequence),
+            sequence -> SequenceGenerator.readCounter(gateway, sequence),
             SqlEngine.listSettingNames());
     return new SqlEngine(
         services,

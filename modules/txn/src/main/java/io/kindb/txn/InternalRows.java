@@ -17,8 +17,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compare-and-set on single rows that belong to no table, such as a sequence's counter. A row's
- * payload is {@code keyStamp(8) format(1) content}.
+ * Compare-and-set on single rows that belong to no table, such as a bucket of advisory locks. A
+ * row's payload is {@code keyStamp(8) format(1) content}.
  */
 public final class InternalRows {
   private static final long KEY_STAMP = 1;

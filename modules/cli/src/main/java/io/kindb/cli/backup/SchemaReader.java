@@ -21,7 +21,7 @@ final class SchemaReader {
   private static final String SEQUENCE_OPTIONS =
       """
       ' START WITH ' || s.seqstart || ' INCREMENT BY ' || s.seqincrement
-        || ' MINVALUE ' || s.seqmin || ' MAXVALUE ' || s.seqmax""";
+        || ' MINVALUE ' || s.seqmin || ' MAXVALUE ' || s.seqmax || ' CACHE ' || s.seqcache""";
 
   /** A default that calls nextval is set later, because the sequence may be another table's. */
   private static final String COLUMNS_QUERY =

@@ -32,6 +32,7 @@ public final class PartitionLeader {
   private final Participant participant;
   private final StepHandler steps;
   private final StaleEntryQueue staleEntries;
+  private final SequenceAllocator sequences;
 
   /** Includes answered ones, until the next tick or until those before them are answered. */
   private final ArrayDeque<Promise<PartitionResponse>> openResponses = new ArrayDeque<>();
@@ -46,6 +47,7 @@ public final class PartitionLeader {
     var subtrees = new SubtreeRemover(leadership, fence, cleanup, this::awaitEvaluatedAttempts);
     tombstones = new TombstoneTracker(leadership, cleanup, subtrees);
     staleEntries = new StaleEntryQueue(leadership);
+    sequences = new SequenceAllocator(leadership);
     sweeper = new OutcomeSweeper(leadership);
     participant = new Participant(leadership, fence, intents, tombstones, sweeper);
     steps = new StepHandler(leadership, fence, intents, tombstones, cleanup);
@@ -123,6 +125,8 @@ public final class PartitionLeader {
         intents.releaseIntent(release);
         yield Promise.of(PartitionResponse.DONE);
       }
+      case PartitionRequest.AllocateSequenceValues allocate -> sequences.allocateValues(allocate);
+      case PartitionRequest.SetSequenceValue set -> sequences.setValue(set);
       case PartitionRequest.Pin pin -> reads.pin(pin);
       case PartitionRequest.AdvanceFence advance -> fence.advanceFence(advance);
       case PartitionRequest.DropRelations(int[] relationIds) ->
@@ -151,6 +155,7 @@ public final class PartitionLeader {
   private Promise<PartitionResponse> dropRelations(int[] relationIds) {
     var drop = Effect.Cleanup.createEmpty();
     for (int relationId : relationIds) {
+      sequences.forgetSequence(relationId);
       Effect.KeySpan range = computeRelationRange(relationId);
       List<byte[]> keys =
           leadership.scanKeys(range.startKey(), range.endKey(), MAX_POINT_DELETE_COUNT);

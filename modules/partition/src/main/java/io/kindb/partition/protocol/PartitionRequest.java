@@ -2,6 +2,7 @@ package io.kindb.partition.protocol;
 
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
+import io.kindb.catalog.Sequence;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Tag;
@@ -239,4 +240,12 @@ public sealed interface PartitionRequest {
    */
   @Tag(18)
   record GetChecksum(long checksumId) implements PartitionRequest {}
+
+  /** Allocates up to {@code count} values, or only reads with 0. Yields {@code SequenceValues}. */
+  @Tag(40)
+  record AllocateSequenceValues(Sequence sequence, long count) implements PartitionRequest {}
+
+  /** Stores {@code counter} if its generation is the next one. Yields {@code Done}. */
+  @Tag(41)
+  record SetSequenceValue(Sequence sequence, SequenceCounter counter) implements PartitionRequest {}
 }

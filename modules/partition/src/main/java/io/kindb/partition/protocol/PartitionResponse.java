@@ -109,6 +109,10 @@ public sealed interface PartitionResponse {
   @Tag(19)
   record Checksum(long value) implements PartitionResponse {}
 
+  /** The {@code count} values that follow {@code previous}. */
+  @Tag(40)
+  record SequenceValues(SequenceCounter previous, long count) implements PartitionResponse {}
+
   /** {@code rowCount} is the progress that the current leader has seen. */
   record TombstoneStatus(Tombstone tombstone, long rowCount) {}
 

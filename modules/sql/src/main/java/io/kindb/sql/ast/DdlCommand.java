@@ -30,6 +30,10 @@ public sealed interface DdlCommand {
   record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)
       implements DdlCommand {}
 
+  /** {@code ALTER SEQUENCE name CACHE cacheSize}. */
+  record SetSequenceCache(QualifiedName name, boolean ifExists, long cacheSize)
+      implements DdlCommand {}
+
   /** {@code ALTER SEQUENCE name OWNED BY table.columnName}. */
   record SetSequenceOwner(
       QualifiedName name, boolean ifExists, QualifiedName table, String columnName)

@@ -8,6 +8,8 @@ public record SequenceOptions(
     @Nullable Long start,
     @Nullable Long increment,
     @Nullable Long minimum,
-    @Nullable Long maximum) {
-  public static final SequenceOptions DEFAULTS = new SequenceOptions(null, null, null, null, null);
+    @Nullable Long maximum,
+    @Nullable Long cacheSize) {
+  public static final SequenceOptions DEFAULTS =
+      new SequenceOptions(null, null, null, null, null, null);
 }

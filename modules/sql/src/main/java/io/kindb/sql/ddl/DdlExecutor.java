@@ -18,6 +18,7 @@ import io.kindb.sql.ast.DdlCommand.Drop;
 import io.kindb.sql.ast.DdlCommand.Rename;
 import io.kindb.sql.ast.DdlCommand.SetOwner;
 import io.kindb.sql.ast.DdlCommand.SetSchemaOwner;
+import io.kindb.sql.ast.DdlCommand.SetSequenceCache;
 import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
 import io.kindb.sql.ast.DdlCommand.Truncate;
 import io.kindb.sql.ast.DdlStatement;
@@ -70,7 +71,7 @@ public final class DdlExecutor {
       case AlterTable _ -> "ALTER TABLE";
       case CreateIndex _ -> "CREATE INDEX";
       case CreateSequence _ -> "CREATE SEQUENCE";
-      case SetSequenceOwner _ -> "ALTER SEQUENCE";
+      case SetSequenceOwner _, SetSequenceCache _ -> "ALTER SEQUENCE";
       case CreateSchema _ -> "CREATE SCHEMA";
       case Rename rename -> "ALTER " + rename.kind();
       case SetOwner setOwner -> "ALTER " + setOwner.kind();
@@ -89,6 +90,7 @@ public final class DdlExecutor {
       case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
       case CreateIndex create -> new IndexCommands(draft).createIndex(create);
       case CreateSequence create -> new SequenceCommands(draft).createSequence(create);
+      case SetSequenceCache setCache -> new SequenceCommands(draft).setCacheSize(setCache);
       case SetSequenceOwner setOwner -> new SequenceCommands(draft).setOwningColumn(setOwner);
       case CreateSchema create -> checkSchemaCreation(create, draft);
       case Rename rename -> new RenameCommands(draft).renameRelation(rename);

@@ -8,6 +8,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.DdlCommand.CreateSequence;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
+import io.kindb.sql.ast.DdlCommand.SetSequenceCache;
 import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.SequenceOptions;
@@ -33,7 +34,8 @@ final class SequenceCommands {
         sequence.start(),
         sequence.increment(),
         sequence.minimum(),
-        sequence.maximum());
+        sequence.maximum(),
+        sequence.cacheSize());
   }
 
   void createSequence(CreateSequence command) {
@@ -70,12 +72,9 @@ final class SequenceCommands {
   }
 
   void setOwningColumn(SetSequenceOwner command) {
-    CatalogRelation relation = draft.resolveRelation(command.name(), command.ifExists());
-    if (relation == null) {
+    Sequence sequence = resolveSequence(command.name(), command.ifExists());
+    if (sequence == null) {
       return;
-    }
-    if (!(relation instanceof CatalogRelation.OfSequence(Sequence sequence))) {
-      throw CatalogDraft.createWrongKindError(relation, RelationKind.SEQUENCE);
     }
     Table table = draft.resolveTable(command.table());
     Column column = ColumnCommands.resolveColumn(table, command.columnName());
@@ -90,6 +89,22 @@ final class SequenceCommands {
       draft.editColumn(owner.table().id(), owner.column().id(), builder -> builder.sequenceId = 0);
     }
     draft.editColumn(table.id(), column.id(), builder -> builder.sequenceId = sequence.id());
+  }
+
+  void setCacheSize(SetSequenceCache command) {
+    Sequence sequence = resolveSequence(command.name(), command.ifExists());
+    if (sequence != null) {
+      draft.putSequence(
+          new Sequence(
+              sequence.id(),
+              sequence.name(),
+              sequence.dataType(),
+              sequence.start(),
+              sequence.increment(),
+              sequence.minimum(),
+              sequence.maximum(),
+              checkCacheSize(command.cacheSize())));
+    }
   }
 
   /** Changes the sequence's type, and each bound that was at the limit of the previous type. */
@@ -107,7 +122,8 @@ final class SequenceCommands {
             sequence.start(),
             sequence.increment(),
             minimum,
-            maximum));
+            maximum,
+            sequence.cacheSize()));
   }
 
   private Sequence addSequence(String name, DataType type, SequenceOptions options) {
@@ -135,9 +151,25 @@ final class SequenceCommands {
     checkOption(
         start <= maximum,
         "START value (%d) cannot be greater than MAXVALUE (%d)".formatted(start, maximum));
-    var sequence = new Sequence(draft.allocateId(), name, type, start, increment, minimum, maximum);
+    long cacheSize = checkCacheSize(Objects.requireNonNullElse(options.cacheSize(), 1L));
+    var sequence =
+        new Sequence(draft.allocateId(), name, type, start, increment, minimum, maximum, cacheSize);
     draft.putSequence(sequence);
     return sequence;
+  }
+
+  private @Nullable Sequence resolveSequence(QualifiedName name, boolean ifExists) {
+    return switch (draft.resolveRelation(name, ifExists)) {
+      case null -> null;
+      case CatalogRelation.OfSequence(Sequence sequence) -> sequence;
+      case CatalogRelation other ->
+          throw CatalogDraft.createWrongKindError(other, RelationKind.SEQUENCE);
+    };
+  }
+
+  private static long checkCacheSize(long cacheSize) {
+    checkOption(cacheSize > 0, "CACHE (%d) must be greater than zero".formatted(cacheSize));
+    return cacheSize;
   }
 
   private static void checkOption(boolean valid, String message) {

@@ -25,15 +25,23 @@ final class SequenceReferences {
     return FunctionCall.of(NEXTVAL.name(), List.of(new Cast(name, REGCLASS)));
   }
 
-  /** Returns the sequence's name if {@code node} is a call of nextval with a constant. */
+  static boolean isNextValueCall(Expression node) {
+    return node instanceof FunctionCall call
+        && call.name().equals(NEXTVAL)
+        && call.arguments().size() == 1;
+  }
+
+  /**
+   * Returns the sequence's name if {@code node} is a call of nextval with a {@code regclass}
+   * constant. A name that is given as {@code text} is resolved at each call, and creates no
+   * dependency.
+   */
   static @Nullable QualifiedName findSequenceName(Expression node) {
-    if (!(node instanceof FunctionCall call)
-        || !call.name().equals(NEXTVAL)
-        || call.arguments().size() != 1) {
+    if (!isNextValueCall(node)) {
       return null;
     }
-    Expression argument = call.arguments().getFirst();
-    while (argument instanceof Cast cast) {
+    Expression argument = ((FunctionCall) node).arguments().getFirst();
+    if (argument instanceof Cast cast && cast.type().equals(REGCLASS)) {
       argument = cast.operand();
     }
     return argument instanceof Literal literal && literal.kind() == Literal.Kind.STRING

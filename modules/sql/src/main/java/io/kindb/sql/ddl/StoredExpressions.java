@@ -140,7 +140,7 @@ final class StoredExpressions {
     }
     QualifiedName sequenceName = SequenceReferences.findSequenceName(node);
     if (sequenceName == null) {
-      return null;
+      return SequenceReferences.isNextValueCall(node) ? NEXT_VALUE : null;
     }
     CatalogRelation relation = requireNonNull(draft.resolveRelation(sequenceName, false));
     if (relation.getKind() != RelationKind.SEQUENCE) {

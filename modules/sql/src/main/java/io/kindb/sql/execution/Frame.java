@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +85,10 @@ public final class Frame extends SessionEvaluation {
       }
       return Promise.of(results);
     }
+    // A call of nextval holds no memory while it waits, and a batch of them shares one request.
     return Batches.forEachInTurn(
-            splitForConcurrency(rows), chunk -> evaluateConcurrently(chunk, function, results))
+            execution.callsOnlyNextValue() ? List.of(rows) : splitForConcurrency(rows),
+            chunk -> evaluateConcurrently(chunk, function, results))
         .map(_ -> results);
   }
 
@@ -130,6 +133,33 @@ public final class Frame extends SessionEvaluation {
     return !slots.isEmpty()
         && expression.containsMatch(
             node -> node instanceof BoundSlot slot && slots.get(slot.index()).hasSideEffects());
+  }
+
+  /**
+   * Returns whether {@code expressions} may use one sequence twice. Their rows must then be
+   * evaluated one at a time, or the calls of different rows would interleave.
+   */
+  boolean repeatsSequence(List<BoundExpression> expressions) {
+    if (execution.getSlots().isEmpty()) {
+      return false;
+    }
+    var calls = new ArrayList<SequenceCall>();
+    expressions.forEach(expression -> collectSequenceCalls(expression, calls));
+    return calls.size() > 1
+        && calls.stream().map(SequenceCall::sequence).filter(Objects::nonNull).distinct().count()
+            < calls.size();
+  }
+
+  private void collectSequenceCalls(BoundExpression expression, List<SequenceCall> calls) {
+    List<BoundExpression> operands = expression.operands();
+    if (expression instanceof BoundSlot reference) {
+      Slot slot = execution.getSlots().get(reference.index());
+      operands = slot.operands();
+      if (slot instanceof SequenceCall call) {
+        calls.add(call);
+      }
+    }
+    operands.forEach(operand -> collectSequenceCalls(operand, calls));
   }
 
   /** Splits {@code items} into chunks whose reads may be in progress together. */

@@ -28,7 +28,10 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
       return source.mapRows(row -> frame.evaluateAll(expressions, row));
     }
     // A row beyond the limit must raise no error and have no effect.
-    var window = new RowWindow(FIRST_WINDOW_ROW_COUNT, true);
+    var window =
+        frame.repeatsSequence(expressions)
+            ? new RowWindow(1, false)
+            : new RowWindow(FIRST_WINDOW_ROW_COUNT, true);
     return Limit.truncateSource(source, rowLimit)
         .flatMapBatches(batch -> window.processRows(batch, rows -> computeRows(frame, rows)));
   }

@@ -10,9 +10,7 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.parser.Identifiers;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +39,11 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
         .findFirst()
         .orElseThrow(
             () ->
-                new SqlException(
-                    SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+                catalog.tables().stream().anyMatch(table -> table.name().equals(name.name()))
+                    ? new SqlException(
+                        SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a sequence")
+                    : new SqlException(
+                        SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
   }
 
   @Override
@@ -50,14 +51,13 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
     if (Arrays.asList(operandValues).contains(null)) {
       return Promise.of(Optional.empty());
     }
-    SequencedMap<Integer, Long> lastValues = frame.getSession().getSequenceValues();
+    SessionSequences lastValues = frame.getSession().getSequenceValues();
     Promise<Long> value =
         switch (kind) {
           case NEXTVAL -> advanceSequence(frame, getSequence(frame, operandValues));
           case SETVAL -> setValue(frame, getSequence(frame, operandValues), operandValues);
-          case CURRVAL ->
-              Promise.of(getCurrentValue(lastValues, getSequence(frame, operandValues)));
-          case LASTVAL -> Promise.of(getLastValue(lastValues));
+          case CURRVAL -> Promise.of(lastValues.getCurrentValue(getSequence(frame, operandValues)));
+          case LASTVAL -> Promise.of(lastValues.getLastValue(frame.getCatalog()));
         };
     return value.map(Optional::of);
   }
@@ -75,7 +75,7 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
         .getServices()
         .database()
         .getNextValue(target)
-        .map(value -> recordValue(frame, target, value));
+        .map(value -> frame.getSession().getSequenceValues().recordNextValue(target, value));
   }
 
   private static Promise<Long> setValue(
@@ -88,31 +88,10 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
         .getServices()
         .database()
         .setValue(target, value, called)
-        .map(_ -> called ? recordValue(frame, target, value) : value);
-  }
-
-  private static long recordValue(Frame frame, Sequence target, long value) {
-    frame.getSession().getSequenceValues().putLast(target.id(), value);
-    return value;
-  }
-
-  private static long getCurrentValue(Map<Integer, Long> lastValues, Sequence target) {
-    Long value = lastValues.get(target.id());
-    if (value == null) {
-      throw createUndefinedError("currval of sequence \"" + target.name() + "\"");
-    }
-    return value;
-  }
-
-  private static long getLastValue(SequencedMap<Integer, Long> lastValues) {
-    if (lastValues.isEmpty()) {
-      throw createUndefinedError("lastval");
-    }
-    return lastValues.lastEntry().getValue();
-  }
-
-  private static SqlException createUndefinedError(String subject) {
-    return new SqlException(
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, subject + " is not yet defined in this session");
+        .map(
+            _ ->
+                called
+                    ? frame.getSession().getSequenceValues().recordCurrentValue(target, value)
+                    : value);
   }
 }

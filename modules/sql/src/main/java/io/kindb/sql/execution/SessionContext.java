@@ -2,7 +2,6 @@ package io.kindb.sql.execution;
 
 import io.kindb.runtime.Promise;
 import java.time.ZoneId;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a session that its statements read and change. */
@@ -35,8 +34,7 @@ public interface SessionContext {
   /** Throws 25006, naming {@code operation}, in a read-only transaction. */
   void checkWritable(String operation);
 
-  /** Returns the last value of each sequence id in this session, the most recent last. */
-  SequencedMap<Integer, Long> getSequenceValues();
+  SessionSequences getSequenceValues();
 
   SessionLocks getAdvisoryLocks();
 

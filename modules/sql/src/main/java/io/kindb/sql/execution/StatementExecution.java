@@ -57,6 +57,12 @@ public final class StatementExecution {
     return slots;
   }
 
+  boolean callsOnlyNextValue() {
+    return slots.stream()
+        .allMatch(
+            slot -> slot instanceof SequenceCall call && call.kind() == SequenceCall.Kind.NEXTVAL);
+  }
+
   /** Counts {@code rowCount} rows of work, and completes when the statement may do more. */
   Promise<Unit> recordProgress(int rowCount) {
     checkRunning();

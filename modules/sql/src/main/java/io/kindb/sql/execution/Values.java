@@ -18,13 +18,21 @@ public record Values(List<List<BoundExpression>> rows) implements Operator {
               row -> Collections.singletonList(frame.evaluateAll(rows.getFirst(), row))));
     }
     // Each input row holds its index, so that the subqueries of a batch run concurrently.
+    var window =
+        new RowWindow(
+            rows.stream().anyMatch(frame::repeatsSequence) ? 1 : RowSource.BATCH_SIZE, false);
     return frame
         .createSource(
             IntStream.range(0, rows.size()).mapToObj(index -> new Object[] {index}).iterator())
-        .mapBatches(
+        .flatMapBatches(
             batch ->
-                frame.evaluateRows(
-                    batch, row -> frame.evaluateAll(rows.get((Integer) row[0]), row)));
+                window.processRows(
+                    batch,
+                    indexes ->
+                        RowSource.ofBatch(
+                            frame.evaluateRows(
+                                indexes,
+                                row -> frame.evaluateAll(rows.get((Integer) row[0]), row)))));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.kindb.sql.parser;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ADD;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALTER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BY;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CACHE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COLUMN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONSTRAINT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CURRENT_ROLE;
@@ -63,6 +64,7 @@ import io.kindb.sql.ast.DdlCommand.AlterTable;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.DdlCommand.Rename;
 import io.kindb.sql.ast.DdlCommand.SetOwner;
+import io.kindb.sql.ast.DdlCommand.SetSequenceCache;
 import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Cast;
@@ -133,6 +135,9 @@ final class AlterConverter {
     }
     return node.readNextRule(
         option -> {
+          if (option.peekToken() == CACHE) {
+            return new SetSequenceCache(name, ifExists, SequenceConverter.readNumber(option, null));
+          }
           option.requireTokens(OWNED, BY);
           List<String> parts = option.readNextRule(NameConverter::convertNameParts);
           if (parts.size() == 1) {

@@ -38,6 +38,7 @@ final class SequenceConverter {
   private @Nullable Long increment;
   private @Nullable Long minimum;
   private @Nullable Long maximum;
+  private @Nullable Long cacheSize;
 
   private SequenceConverter(SyntaxNode parent) {
     while (parent.peekRule() == RULE_sequence_body) {
@@ -71,7 +72,7 @@ final class SequenceConverter {
   }
 
   private SequenceOptions buildOptions() {
-    return new SequenceOptions(type, start, increment, minimum, maximum);
+    return new SequenceOptions(type, start, increment, minimum, maximum, cacheSize);
   }
 
   private void readOption(SyntaxNode node) {
@@ -81,8 +82,7 @@ final class SequenceConverter {
       case MINVALUE -> minimum = readNumber(node, minimum);
       case MAXVALUE -> maximum = readNumber(node, maximum);
       case AS -> type = readType(node);
-      // A storage hint: nodes choose the size of the blocks that they reserve.
-      case CACHE -> readNumber(node, null);
+      case CACHE -> cacheSize = readNumber(node, cacheSize);
       case NO -> {
         node.requireTokens(NO);
         node.acceptAnyToken(MINVALUE, MAXVALUE, CYCLE);
@@ -104,7 +104,7 @@ final class SequenceConverter {
         });
   }
 
-  private static long readNumber(SyntaxNode node, @Nullable Long previous) {
+  static long readNumber(SyntaxNode node, @Nullable Long previous) {
     if (previous != null) {
       throw node.createSyntaxError("conflicting or redundant options");
     }

@@ -1,11 +1,13 @@
 package io.kindb.sql.plan;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Sequence;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.execution.SequenceCall;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.CastContext;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
@@ -31,16 +33,20 @@ final class SequenceBinder {
     for (Expression argument : call.arguments()) {
       BoundExpression bound =
           binder.bind(operands.isEmpty() ? stripRegclassCast(argument) : argument);
+      if (operands.isEmpty() && bound.type() == SqlType.REGCLASS) {
+        bound = context.getCoercer().coerce(bound, SqlType.TEXT, CastContext.EXPLICIT);
+      }
       operands.add(
           context
               .getCoercer()
               .coerceArgument(bound, PARAMETER_TYPES.get(operands.size()), call.name().name()));
     }
+    Catalog catalog = context.getSchema().getCatalog();
     Sequence sequence =
         !operands.isEmpty()
                 && operands.getFirst() instanceof BoundConstant constant
                 && constant.value() instanceof String name
-            ? SequenceCall.resolveSequence(context.getSchema().getCatalog(), name)
+            ? SequenceCall.resolveSequence(catalog, name)
             : null;
     return context.addSlot(new SequenceCall(kind, sequence, operands), SqlType.BIGINT, -1);
   }

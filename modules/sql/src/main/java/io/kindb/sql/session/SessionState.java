@@ -9,10 +9,9 @@ import io.kindb.integrity.StatementSettings;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.execution.SessionContext;
 import io.kindb.sql.execution.SessionLocks;
+import io.kindb.sql.execution.SessionSequences;
 import java.time.ZoneId;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The state that a session's statements share: its client, settings and transaction. */
@@ -25,7 +24,7 @@ final class SessionState implements SessionContext {
   private final SessionSettings settings;
   private final TransactionBlock block;
   private final SessionLocks advisoryLocks;
-  private final SequencedMap<Integer, Long> sequenceValues = new LinkedHashMap<>();
+  private final SessionSequences sequenceValues = new SessionSequences();
 
   private long transactionStartMicros;
   private long statementStartMicros;
@@ -197,7 +196,7 @@ final class SessionState implements SessionContext {
   }
 
   @Override
-  public SequencedMap<Integer, Long> getSequenceValues() {
+  public SessionSequences getSequenceValues() {
     return sequenceValues;
   }
 

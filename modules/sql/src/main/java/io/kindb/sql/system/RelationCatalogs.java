@@ -127,7 +127,7 @@ final class RelationCatalogs {
         .addColumn("seqincrement", BIGINT, Sequence::increment)
         .addColumn("seqmax", BIGINT, Sequence::maximum)
         .addColumn("seqmin", BIGINT, Sequence::minimum)
-        .addConstants(BIGINT, 1, "seqcache")
+        .addColumn("seqcache", BIGINT, Sequence::cacheSize)
         .addConstants(BOOLEAN, false, "seqcycle");
   }
 

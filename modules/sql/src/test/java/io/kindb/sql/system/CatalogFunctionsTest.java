@@ -9,6 +9,7 @@ import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.integrity.audit.AuditReport;
+import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ddl.CatalogConstraint;
@@ -20,7 +21,6 @@ import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
-import io.kindb.txn.sequence.SequenceCounter;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +100,7 @@ class CatalogFunctionsTest {
             new IdleInspector(),
             () -> Promise.of(List.of()),
             () -> Promise.of(new AuditReport(0, 0, 1, 0, List.of(), 0)),
-            _ -> Promise.of(new SequenceCounter(1, true)),
+            _ -> Promise.of(new SequenceCounter(1, true, 0)),
             List.of());
     int valueCount = 0;
     for (RelationDefinition<?> definition : SystemRelations.getDefinitions()) {

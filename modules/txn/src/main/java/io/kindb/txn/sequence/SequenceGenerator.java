@@ -3,40 +3,57 @@ package io.kindb.txn.sequence;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse.SequenceValues;
+import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
-import io.kindb.txn.InternalRows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** One event loop's access to sequences. It reserves at most one block per sequence at a time. */
+/**
+ * One event loop's access to sequences. The calls for a sequence take effect in their order, with
+ * one request in progress at a time. Consecutive calls of {@code nextval} share a request, but only
+ * one that is sent after they began, so that each value follows all values returned before its
+ * call.
+ */
 public final class SequenceGenerator {
-  /** A new counter, and the values that storing it reserves. */
-  private record Reservation(SequenceCounter counter, long firstValue, long size) {}
+  private sealed interface Call {}
+
+  private record NextValue(Sequence sequence, Promise<Long> result) implements Call {}
+
+  private record SetValue(Sequence sequence, long value, boolean isCalled, Promise<Unit> result)
+      implements Call {}
 
   private final Gateway gateway;
   private final SequenceCache cache;
-  private final Map<Integer, Promise<Unit>> refillsBySequenceId = new HashMap<>();
+
+  /** The calls that have not been sent. A sequence has a queue until its last call completes. */
+  private final Map<Integer, ArrayDeque<Call>> queuesBySequenceId = new HashMap<>();
 
   public SequenceGenerator(Gateway gateway, SequenceCache cache) {
     this.gateway = gateway;
     this.cache = cache;
   }
 
+  /** Yields the newest state. No node has returned a value beyond it. */
+  public static Promise<SequenceCounter> readCounter(Gateway gateway, Sequence sequence) {
+    return allocateValues(gateway, sequence, 0).map(SequenceValues::previous);
+  }
+
   public Promise<Long> getNextValue(Sequence sequence) {
-    Long value = cache.takeValue(sequence);
+    Long value = queuesBySequenceId.containsKey(sequence.id()) ? null : takeCachedValue(sequence);
     if (value != null) {
       return Promise.of(value);
     }
-    Promise<Unit> refill = refillsBySequenceId.get(sequence.id());
-    if (refill == null || refill.isDone()) {
-      refill = updateCounter(sequence, counter -> reserveBlock(sequence, counter));
-      refillsBySequenceId.put(sequence.id(), refill);
-    }
-    return refill.then(_ -> getNextValue(sequence));
+    var call = new NextValue(sequence, new Promise<>());
+    enqueueCall(sequence, call);
+    return call.result;
   }
 
   public Promise<Unit> setValue(Sequence sequence, long value, boolean isCalled) {
@@ -47,61 +64,151 @@ public final class SequenceGenerator {
               "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
                   .formatted(value, sequence.name(), sequence.minimum(), sequence.maximum())));
     }
-    return updateCounter(
-        sequence, _ -> new Reservation(new SequenceCounter(value, isCalled), value, 0));
+    var call = new SetValue(sequence, value, isCalled, new Promise<>());
+    enqueueCall(sequence, call);
+    return call.result;
   }
 
-  private Reservation reserveBlock(Sequence sequence, SequenceCounter counter) {
-    long maxSize = cache.selectBlockSize(sequence, gateway.loop().getMonotonicMillis());
-    long size = counter.countRemaining(sequence, maxSize);
-    if (size == 0) {
-      boolean ascending = sequence.increment() > 0;
-      throw new SqlException(
-          SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
-          "nextval: reached %s value of sequence \"%s\" (%d)"
-              .formatted(
-                  ascending ? "maximum" : "minimum",
-                  sequence.name(),
-                  ascending ? sequence.maximum() : sequence.minimum()));
+  private @Nullable Long takeCachedValue(Sequence sequence) {
+    return sequence.cacheSize() > 1 ? cache.takeValue(sequence) : null;
+  }
+
+  private void enqueueCall(Sequence sequence, Call call) {
+    ArrayDeque<Call> queue = queuesBySequenceId.get(sequence.id());
+    if (queue == null) {
+      queue = new ArrayDeque<>();
+      queuesBySequenceId.put(sequence.id(), queue);
+      scheduleCalls(sequence.id(), queue);
     }
-    long firstValue = counter.getNextValue(sequence);
-    long lastValue = firstValue + (size - 1) * sequence.increment();
-    return new Reservation(new SequenceCounter(lastValue, true), firstValue, size);
+    queue.add(call);
   }
 
-  private Promise<Unit> updateCounter(
-      Sequence sequence, Function<SequenceCounter, Reservation> update) {
-    return InternalRows.executeWithRetries(gateway, rows -> attemptUpdate(rows, sequence, update));
+  /** Waits for the end of the turn, in which a statement makes the calls of a batch of rows. */
+  private void scheduleCalls(int sequenceId, ArrayDeque<Call> queue) {
+    gateway
+        .loop()
+        .executeNextTurn(
+            () ->
+                executeFirstCalls(queue)
+                    .onValue(
+                        _ -> {
+                          if (queue.isEmpty()) {
+                            queuesBySequenceId.remove(sequenceId);
+                          } else {
+                            scheduleCalls(sequenceId, queue);
+                          }
+                        }));
   }
 
-  private Promise<Unit> attemptUpdate(
-      InternalRows rows, Sequence sequence, Function<SequenceCounter, Reservation> update) {
-    byte[] key = SequenceCounter.createKey(sequence, rows.getPartitionCount());
-    return rows.readRow(key)
-        .then(
-            stored -> {
-              Reservation reservation =
-                  update.apply(SequenceCounter.decode(sequence, stored.orElse(null)));
-              return rows.replaceRow(key, stored.orElse(null), reservation.counter.encodePayload())
-                  .map(timestamp -> install(sequence, reservation, timestamp));
+  /** Completes after the calls that it removes from {@code queue}, and never fails. */
+  private Promise<Unit> executeFirstCalls(ArrayDeque<Call> queue) {
+    return switch (queue.getFirst()) {
+      case SetValue call -> {
+        queue.remove();
+        Promise.start(() -> storeValue(call)).forwardTo(call.result);
+        yield call.result.recover(_ -> Promise.done());
+      }
+      case NextValue first -> {
+        var batch = new ArrayList<Promise<Long>>();
+        while (queue.peek() instanceof NextValue call && call.sequence.equals(first.sequence)) {
+          queue.remove();
+          batch.add(call.result);
+        }
+        yield completeBatch(first.sequence, batch);
+      }
+    };
+  }
+
+  private Promise<Unit> completeBatch(Sequence sequence, List<Promise<Long>> batch) {
+    int cachedCount = 0;
+    while (cachedCount < batch.size()) {
+      Long value = takeCachedValue(sequence);
+      if (value == null) {
+        break;
+      }
+      batch.get(cachedCount++).complete(value);
+    }
+    List<Promise<Long>> results = batch.subList(cachedCount, batch.size());
+    if (results.isEmpty()) {
+      return Promise.done();
+    }
+    long count = Math.ceilDiv(results.size(), sequence.cacheSize()) * sequence.cacheSize();
+    return Promise.start(() -> allocateValues(gateway, sequence, count))
+        .handle(
+            values -> distributeValues(sequence, values, results),
+            failure -> {
+              results.forEach(result -> result.fail(failure));
+              return Promise.done();
             });
   }
 
-  /** A block whose outcome is unknown is never used, which at worst leaves a gap. */
-  private Unit install(Sequence sequence, Reservation reservation, Optional<Long> commitTimestamp) {
-    if (commitTimestamp.isEmpty()) {
-      throw new SqlException(
-          reservation.size == 0
-              ? SqlState.STATEMENT_COMPLETION_UNKNOWN
-              : SqlState.SERIALIZATION_FAILURE,
-          "the partition of sequence \"%s\" is unavailable".formatted(sequence.name()));
+  private Promise<Unit> distributeValues(
+      Sequence sequence, SequenceValues values, List<Promise<Long>> results) {
+    int usedCount = (int) Math.min(results.size(), values.count());
+    if (sequence.cacheSize() > 1) {
+      cache.installBlock(
+          sequence, values.previous().advance(sequence, usedCount), values.count() - usedCount);
     }
-    cache.installBlock(
-        sequence,
-        reservation.firstValue,
-        reservation.size,
-        commitTimestamp.get(),
-        gateway.loop().getMonotonicMillis());
-    return Unit.VALUE;
+    for (int index = 0; index < results.size(); index++) {
+      if (index < usedCount) {
+        results.get(index).complete(values.previous().advance(sequence, index + 1L).value());
+      } else {
+        results.get(index).fail(createLimitError(sequence));
+      }
+    }
+    return Promise.done();
+  }
+
+  /** The request names its generation, so a duplicate of it cannot set the sequence back. */
+  private Promise<Unit> storeValue(SetValue call) {
+    Sequence sequence = call.sequence;
+    return readCounter(gateway, sequence)
+        .then(
+            current -> {
+              var counter =
+                  new SequenceCounter(call.value, call.isCalled, current.generation() + 1);
+              return gateway
+                  .router()
+                  .send(
+                      getPartitionId(gateway, sequence),
+                      new PartitionRequest.SetSequenceValue(sequence, counter))
+                  .handle(
+                      _ -> {
+                        cache.installBlock(sequence, counter, 0);
+                        return Promise.done();
+                      },
+                      failure ->
+                          Promise.failed(
+                              new SqlException(
+                                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                  "setval of sequence \"%s\" has an unknown outcome: %s"
+                                      .formatted(sequence.name(), failure.getMessage()))));
+            });
+  }
+
+  /** A request that is repeated or gets no answer at worst leaves a gap. */
+  private static Promise<SequenceValues> allocateValues(
+      Gateway gateway, Sequence sequence, long count) {
+    return gateway
+        .router()
+        .sendOrRefuse(
+            getPartitionId(gateway, sequence),
+            new PartitionRequest.AllocateSequenceValues(sequence, count))
+        .map(SequenceValues.class::cast);
+  }
+
+  private static int getPartitionId(Gateway gateway, Sequence sequence) {
+    return 1 + sequence.id() % gateway.getLatestSchema().getPartitionCount();
+  }
+
+  private static SqlException createLimitError(Sequence sequence) {
+    boolean ascending = sequence.increment() > 0;
+    return new SqlException(
+        SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+        "nextval: reached %s value of sequence \"%s\" (%d)"
+            .formatted(
+                ascending ? "maximum" : "minimum",
+                sequence.name(),
+                ascending ? sequence.maximum() : sequence.minimum()));
   }
 }

@@ -1,0 +1,168 @@
+package io.kindb.partition.leader;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Sequence;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.SequenceCounter;
+import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.Mutation;
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Allocates the values of a partition's sequences from the leader's memory. The stored counter of a
+ * busy sequence runs ahead of its values, so that most requests need no log entry.
+ *
+ * <p>Invariant: a response is sent only after the latest stored counter has been applied, and after
+ * leadership has been confirmed. A later leader continues from the stored counter, so it repeats no
+ * value. A deposed leader cannot answer, so values increase in real time. The clock decides only
+ * how many values a failover skips.
+ *
+ * <p>The stored value is {@code version(8) keyStamp(8) format(1) value(8) called(1)}, and from
+ * format 2 on also {@code generation(8)}.
+ */
+final class SequenceAllocator {
+  private static final int FORMAT = 2;
+  private static final long KEY_STAMP = 1;
+  private static final long MAX_RESERVED_COUNT = 65_536;
+  private static final long USAGE_PERIOD_MILLIS = 1_000;
+
+  /** A sequence that has had a request in the current or the previous usage period. */
+  private static final class ActiveSequence {
+    final byte[] key;
+    SequenceCounter counter;
+
+    /** How many values after {@link #counter} the latest proposed counter covers. */
+    long reservedCount;
+
+    Promise<Unit> counterApplied = Promise.done();
+    long currentPeriodCount;
+    long previousPeriodCount;
+
+    ActiveSequence(byte[] key, SequenceCounter counter) {
+      this.key = key;
+      this.counter = counter;
+    }
+  }
+
+  private final Leadership leadership;
+  private final Map<Integer, ActiveSequence> sequencesById = new HashMap<>();
+
+  SequenceAllocator(Leadership leadership) {
+    this.leadership = leadership;
+  }
+
+  Promise<PartitionResponse> allocateValues(PartitionRequest.AllocateSequenceValues request) {
+    Sequence sequence = request.sequence();
+    ActiveSequence active = activateSequence(sequence);
+    long count = active.counter.countRemaining(sequence, request.count());
+    var response = new PartitionResponse.SequenceValues(active.counter, count);
+    active.counter = active.counter.advance(sequence, count);
+    active.reservedCount -= count;
+    if (active.reservedCount < 0) {
+      long recentCount = Math.max(active.currentPeriodCount, active.previousPeriodCount);
+      active.reservedCount = active.counter.countRemaining(sequence, recentCount);
+      storeCounter(active, active.counter.advance(sequence, active.reservedCount));
+    }
+    active.currentPeriodCount += Math.min(count, MAX_RESERVED_COUNT - active.currentPeriodCount);
+    return active.counterApplied.then(_ -> leadership.confirmResponse(response));
+  }
+
+  /**
+   * A request for an earlier generation is a duplicate, or lost against a concurrent request. In
+   * the second case it counts as having taken effect just before that one.
+   */
+  Promise<PartitionResponse> setValue(PartitionRequest.SetSequenceValue request) {
+    ActiveSequence active = activateSequence(request.sequence());
+    if (request.counter().generation() == active.counter.generation() + 1) {
+      active.counter = request.counter();
+      releaseReservedValues(active);
+    }
+    return active.counterApplied.then(_ -> leadership.confirmResponse(PartitionResponse.DONE));
+  }
+
+  /** Keeps the counter of a dropped relation from being stored again. */
+  void forgetSequence(int relationId) {
+    sequencesById.remove(relationId);
+  }
+
+  private ActiveSequence activateSequence(Sequence sequence) {
+    ActiveSequence active = sequencesById.get(sequence.id());
+    if (active == null) {
+      byte[] key = Keys.createRelationPrefix(leadership.getPartitionId(), sequence.id());
+      active = new ActiveSequence(key, readCounter(sequence, key));
+      sequencesById.put(sequence.id(), active);
+      schedulePeriodEnd(sequence.id(), active);
+    }
+    return active;
+  }
+
+  private void schedulePeriodEnd(int sequenceId, ActiveSequence active) {
+    leadership.context.loop().schedule(USAGE_PERIOD_MILLIS, () -> endPeriod(sequenceId, active));
+  }
+
+  /** An idle sequence stores its exact counter, so that a restart or a move leaves no gap. */
+  private void endPeriod(int sequenceId, ActiveSequence active) {
+    if (!leadership.isActive() || !active.equals(sequencesById.get(sequenceId))) {
+      return;
+    }
+    boolean idle = active.currentPeriodCount == 0;
+    active.previousPeriodCount = active.currentPeriodCount;
+    active.currentPeriodCount = 0;
+    if (idle && active.reservedCount > 0) {
+      releaseReservedValues(active);
+    }
+    if (idle && active.counterApplied.isDone()) {
+      sequencesById.remove(sequenceId);
+    } else {
+      schedulePeriodEnd(sequenceId, active);
+    }
+  }
+
+  private void releaseReservedValues(ActiveSequence active) {
+    active.reservedCount = 0;
+    storeCounter(active, active.counter);
+  }
+
+  private void storeCounter(ActiveSequence active, SequenceCounter counter) {
+    var writer = new ByteWriter();
+    writer.writeLong(KEY_STAMP);
+    writer.writeByte(FORMAT);
+    writer.writeLong(counter.value());
+    writer.writeBoolean(counter.isCalled());
+    writer.writeLong(counter.generation());
+    var mutation =
+        new Mutation(List.of(new Write.PutRow(active.key, writer.toByteArray())), List.of());
+    var applied = new Promise<Unit>();
+    active.counterApplied = applied;
+    leadership.propose(
+        new Effect.Mutate(leadership.nextTimestamp(), mutation),
+        () -> applied.complete(Unit.VALUE));
+  }
+
+  private SequenceCounter readCounter(Sequence sequence, byte[] key) {
+    byte[] storedValue = leadership.storage.get(key);
+    if (storedValue == null) {
+      return new SequenceCounter(sequence.start(), false, 0);
+    }
+    var reader = new ByteReader(storedValue);
+    reader.skip(2 * Long.BYTES);
+    int format = reader.readByte();
+    checkInvariant(
+        format == 1 || format == FORMAT,
+        "sequenceId=%d has a counter of unknown format=%d",
+        sequence.id(),
+        format);
+    return new SequenceCounter(
+        reader.readLong(), reader.readBoolean(), format == 1 ? 0 : reader.readLong());
+  }
+}

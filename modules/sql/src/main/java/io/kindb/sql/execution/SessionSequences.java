@@ -1,0 +1,52 @@
+package io.kindb.sql.execution;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The values that {@code currval} and {@code lastval} return in one session. */
+public final class SessionSequences {
+  private final Map<Integer, Long> valuesBySequenceId = new HashMap<>();
+
+  /** The sequence of the latest {@code nextval}, or 0. */
+  private int lastSequenceId;
+
+  public void clear() {
+    valuesBySequenceId.clear();
+    lastSequenceId = 0;
+  }
+
+  long recordNextValue(Sequence sequence, long value) {
+    lastSequenceId = sequence.id();
+    return recordCurrentValue(sequence, value);
+  }
+
+  long recordCurrentValue(Sequence sequence, long value) {
+    valuesBySequenceId.put(sequence.id(), value);
+    return value;
+  }
+
+  long getCurrentValue(Sequence sequence) {
+    Long value = valuesBySequenceId.get(sequence.id());
+    if (value == null) {
+      throw createUndefinedError("currval of sequence \"" + sequence.name() + "\"");
+    }
+    return value;
+  }
+
+  long getLastValue(Catalog catalog) {
+    return catalog.sequences().stream()
+        .filter(sequence -> sequence.id() == lastSequenceId)
+        .findFirst()
+        .map(this::getCurrentValue)
+        .orElseThrow(() -> createUndefinedError("lastval"));
+  }
+
+  private static SqlException createUndefinedError(String subject) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, subject + " is not yet defined in this session");
+  }
+}
