@@ -50,6 +50,11 @@ public final class Edge {
         .equals(child.getTable().primaryKeyColumnIds().getFirst());
   }
 
+  /** Returns whether a reference may lack its parent between the statements of a block. */
+  public boolean allowsTransientViolations() {
+    return foreignKey.isDeferrable() || child.checksNetEffect();
+  }
+
   /** Returns whether writers check the parent of a new reference. */
   public boolean isEnforcedOnWrites() {
     return foreignKey.state() != ForeignKey.State.DELETE_ONLY;
@@ -118,6 +123,9 @@ public final class Edge {
       return foreignKey.state() == ForeignKey.State.GUARDED
           ? DeleteBehavior.GUARD
           : DeleteBehavior.IGNORE;
+    }
+    if (child.checksNetEffect()) {
+      return DeleteBehavior.NO_ACTION;
     }
     return switch (foreignKey.onDelete()) {
       case NO_ACTION -> DeleteBehavior.NO_ACTION;

@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 
 /** The rollout state of a column, index or CHECK constraint, in the order of adding it. */
@@ -20,7 +21,14 @@ public enum ElementState {
    * waits for a later version.
    */
   @Tag(4)
-  READ_ONLY;
+  READ_ONLY,
+  /**
+   * Tables only: a transaction block is committing rows that fit only its own definition of the
+   * table, so reads wait for a later version too.
+   */
+  @Tag(5)
+  @Since(2)
+  LOCKED;
 
   public boolean isWritable() {
     return this == WRITE_ONLY || this == PUBLIC;

@@ -98,6 +98,13 @@ public final class RowCodec {
         key, version, keyStamp, creationStamp, columnStamps, readValues(reader, storedValue));
   }
 
+  /** Returns {@code values} as this version reads a stored row that has more or fewer columns. */
+  public @Nullable Object[] resizeValues(@Nullable Object[] values) {
+    @Nullable Object[] resized = missingValues.clone();
+    System.arraycopy(values, 0, resized, 0, Math.min(values.length, resized.length));
+    return resized;
+  }
+
   private static void writeStamps(ByteWriter writer, Row row) {
     writer.writeLong(row.keyStamp());
     long[] stamps = row.columnStamps();

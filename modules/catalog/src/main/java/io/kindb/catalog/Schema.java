@@ -21,12 +21,20 @@ public final class Schema {
   private final Map<Integer, Edge> edgesById = new HashMap<>();
 
   public Schema(Catalog catalog, int partitionCount) {
+    this(catalog, partitionCount, Set.of());
+  }
+
+  /**
+   * {@code netEffectTableIds} are the tables for which {@link TableSchema#checksNetEffect} holds.
+   */
+  public Schema(Catalog catalog, int partitionCount, Set<Integer> netEffectTableIds) {
     this.catalog = catalog;
     this.partitionCount = partitionCount;
     for (Table table : catalog.tables()) {
       var tableSchema = new TableSchema(table, partitionCount);
+      tableSchema.checksNetEffect = netEffectTableIds.contains(table.id());
       tablesById.put(table.id(), tableSchema);
-      if (table.state() == ElementState.PUBLIC || table.state() == ElementState.READ_ONLY) {
+      if (table.isVisible()) {
         publicTablesByName.put(table.name(), tableSchema);
       }
     }

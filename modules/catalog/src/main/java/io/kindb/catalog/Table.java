@@ -19,6 +19,13 @@ public record Table(
     List<CheckConstraint> checks,
     ElementState state) {
 
+  /** Returns whether statements can name the table, although they may have to wait for it. */
+  public boolean isVisible() {
+    return state == ElementState.PUBLIC
+        || state == ElementState.READ_ONLY
+        || state == ElementState.LOCKED;
+  }
+
   /** Returns the visible column named {@code columnName}. */
   public @Nullable Column findColumn(String columnName) {
     for (Column column : columns) {

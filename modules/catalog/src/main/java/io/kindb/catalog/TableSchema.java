@@ -25,6 +25,7 @@ public final class TableSchema {
   final List<Edge> parentEdges = new ArrayList<>();
   boolean reachesBlockingEdge;
   boolean reachesChangingEdge;
+  boolean checksNetEffect;
 
   TableSchema(Table table, int partitionCount) {
     this.table = table;
@@ -99,6 +100,15 @@ public final class TableSchema {
     return reachesChangingEdge;
   }
 
+  /**
+   * Returns whether a check of a block's buffered writes ignores the states between its statements.
+   * That holds if the block has changed the table, whose constraints then did not apply throughout.
+   * The block has carried out their referential actions itself.
+   */
+  public boolean checksNetEffect() {
+    return checksNetEffect;
+  }
+
   /** Returns whether the column is in the primary key or in any index, whatever its state. */
   public boolean isIndexed(int columnId) {
     return indexedColumnIds.get(columnId) || table.primaryKeyColumnIds().contains(columnId);
@@ -137,7 +147,8 @@ public final class TableSchema {
     return new Row(row.key(), 0, keyStamp, row.creationStamp(), stamps, values);
   }
 
-  private void checkIndexSizes(@Nullable Object[] values) {
+  /** Throws SQLSTATE 54000 if an index entry of {@code values} would be too large. */
+  public void checkIndexSizes(@Nullable Object[] values) {
     for (int id = indexedColumnIds.nextSetBit(0);
         id >= 0;
         id = indexedColumnIds.nextSetBit(id + 1)) {

@@ -26,6 +26,8 @@ public interface Transaction {
   Promise<Unit> setConstraints(
       StatementSettings settings, List<String> constraintNames, boolean deferred);
 
+  SchemaStaging getSchemaStaging();
+
   boolean hasWrites();
 
   /** Returns how much of the node's memory for uncommitted writes this transaction has reserved. */

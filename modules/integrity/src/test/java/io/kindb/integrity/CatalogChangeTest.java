@@ -134,15 +134,15 @@ class CatalogChangeTest extends IntegrityTestBase {
   }
 
   @Test
-  void openTransactionFailsOnlyIfTableThatItWroteIsAltered() {
+  void openTransactionMaintainsIndexThatIsAddedMeanwhile() {
     client.begin();
-    client.execute(insertRow("users", 8));
-    otherClient.begin();
-    otherClient.execute(insertRow("workspaces", 3, 0));
+    client.execute(Statements.setColumn("workspaces", 1, "counter", 5));
+    client.execute(Statements.setColumn("workspaces", 2, "counter", 6));
+    client.execute(insertRow("workspaces", 3, 7));
     cluster.installCatalog(
-        catalog.addIndex("workspaces", "counter", Index.Kind.SECONDARY, ElementState.WRITE_ONLY));
+        catalog.addIndex("workspaces", "counter", Index.Kind.SECONDARY, ElementState.PUBLIC));
     client.commit();
-    otherClient.awaitError(SERIALIZATION_FAILURE, otherClient.startCommit());
-    assertThat(selectAll("users")).hasSize(2);
+    assertThat(selectAll("workspaces")).hasSize(3);
+    assertThat(client.audit().findings()).isEmpty();
   }
 }

@@ -47,4 +47,26 @@ public record RowChange(
       return this == DELETE || this == BLIND_DELETE;
     }
   }
+
+  /** Returns this change with other contents, at the same position of the buffer. */
+  RowChange withContents(
+      Kind newKind,
+      @Nullable Row newBase,
+      @Nullable Row newRow,
+      byte @Nullable [] newPayload,
+      @Nullable RowChange newPrevious) {
+    return new RowChange(
+        newKind,
+        tableId,
+        key,
+        newBase,
+        newRow,
+        newPayload,
+        rekeyed,
+        keptForeignKeyIds,
+        cascaded,
+        statementNumber,
+        position,
+        newPrevious);
+  }
 }

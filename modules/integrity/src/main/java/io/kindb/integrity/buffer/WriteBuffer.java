@@ -17,10 +17,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +44,8 @@ public final class WriteBuffer {
 
   /** Includes every table of the log. It spares the search for the parents of inserted rows. */
   private final IntSet writtenTableIds = new IntArraySet();
+
+  private final Map<Integer, Integer> exemptStatementCountsByKeyId = new TreeMap<>();
 
   private int liveRowCount;
   private long rowCount;
@@ -66,6 +73,71 @@ public final class WriteBuffer {
   /** Changes until the next {@link #beginStatement} are the effects of an earlier statement. */
   public void resumeStatement(int earlierNumber) {
     statementNumber = earlierNumber;
+  }
+
+  /** Exempts the statements so far from a foreign key that the transaction adds as NOT VALID. */
+  public void exemptStatements(int foreignKeyId) {
+    exemptStatementCountsByKeyId.put(foreignKeyId, statementCount);
+  }
+
+  /** Returns how many of the first statements {@code edge} does not apply to, or -1 for none. */
+  public int countExemptStatements(Edge edge) {
+    return edge.getForeignKey().validated()
+        ? -1
+        : exemptStatementCountsByKeyId.getOrDefault(edge.getForeignKey().id(), -1);
+  }
+
+  /** Returns the tables in which a row is written, not just locked. */
+  public SortedSet<Integer> listChangedTableIds() {
+    var tableIds = new TreeSet<Integer>();
+    for (RowChange change : log) {
+      if (change.kind() != Kind.LOCK) {
+        tableIds.add(change.tableId());
+      }
+    }
+    return tableIds;
+  }
+
+  /** Visits every row that was written to the table, including those that were replaced since. */
+  public void forEachWrittenRow(int tableId, Consumer<Row> visitor) {
+    for (RowChange change : log) {
+      if (change.tableId() == tableId && change.kind() == Kind.PUT) {
+        visitor.accept(requireNonNull(change.row()));
+      }
+    }
+  }
+
+  /** Returns false if the buffer has no change of the table, and possibly true otherwise. */
+  public boolean mayHaveChanges(int tableId) {
+    return writtenTableIds.contains(tableId);
+  }
+
+  /**
+   * Replaces every change of a table with the result of {@code rewriter}, which receives it and the
+   * replacement of its predecessor. If that throws, the buffer is unchanged.
+   */
+  void rewriteChanges(int tableId, BiFunction<RowChange, @Nullable RowChange, RowChange> rewriter) {
+    var rewrittenLog = new ArrayList<>(log);
+    for (RowChange change : log) {
+      if (change.tableId() == tableId) {
+        RowChange previous = change.previous();
+        rewrittenLog.set(
+            change.position(),
+            rewriter.apply(
+                change, previous == null ? null : rewrittenLog.get(previous.position())));
+      }
+    }
+    searchedIndexesByTableId.clear();
+    rowsByEntry.clear();
+    for (RowChange change : rewrittenLog) {
+      if (change.tableId() == tableId) {
+        RowChange original = log.set(change.position(), change);
+        updateSize(original, -1);
+        updateSize(change, 1);
+        updateLookups(latestChanges.put(change.key(), change), false);
+        updateLookups(change, true);
+      }
+    }
   }
 
   public boolean hasSeveralStatements() {
@@ -201,17 +273,20 @@ public final class WriteBuffer {
   }
 
   /**
-   * Returns the net effect of the changes after the first {@code size}, in the order of writing.
+   * Returns the net effect of the changes after the first {@code size}, in the order of writing. It
+   * omits the tables that {@code schema} lacks, which the transaction has dropped.
    */
   public List<RowDelta> collectDeltas(Schema schema, int size) {
     var deltas = new ArrayList<RowDelta>(log.size() - size);
     boolean keysAreDistinct = log.size() == latestChanges.size();
     for (RowChange change : log.subList(size, log.size())) {
-      if (keysAreDistinct
-          || requireNonNull(latestChanges.get(change.key())).position() == change.position()) {
+      TableSchema table = schema.findTable(change.tableId());
+      if (table != null
+          && (keysAreDistinct
+              || requireNonNull(latestChanges.get(change.key())).position() == change.position())) {
         RowChange earlier = findChange(change.key(), size);
         Row oldRow = earlier == null ? change.base() : earlier.row();
-        deltas.add(new RowDelta(schema.getTable(change.tableId()), oldRow, change));
+        deltas.add(new RowDelta(table, oldRow, change));
       }
     }
     return deltas;

@@ -136,7 +136,7 @@ final class BlockHistory {
     if (reference.release() == null || gap >= reference.getEnd()) {
       return false;
     }
-    if (reference.start() != KeySpan.STORED && edge.getForeignKey().isDeferrable()) {
+    if (reference.start() != KeySpan.STORED && edge.allowsTransientViolations()) {
       return false;
     }
     DeleteBehavior behavior = findRemovalBehavior(edge, holders, gap);
@@ -144,7 +144,7 @@ final class BlockHistory {
   }
 
   private static boolean isImmediate(Edge edge, KeySpan reference) {
-    return reference.start() != KeySpan.STORED && !edge.getForeignKey().isDeferrable();
+    return reference.start() != KeySpan.STORED && !edge.allowsTransientViolations();
   }
 
   private static DeleteBehavior findRemovalBehavior(Edge edge, List<KeySpan> holders, int gap) {

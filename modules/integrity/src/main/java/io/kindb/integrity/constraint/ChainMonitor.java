@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps inserts from outrunning a cascade along a chain of self-references (I11). One event loop
@@ -29,7 +30,7 @@ public final class ChainMonitor {
   private final ConstraintErrors errors;
   private final Map<Integer, Boolean> cyclicByTableId = new HashMap<>();
   private final Set<Integer> strictTableIds = new HashSet<>();
-  private long catalogVersion;
+  private @Nullable Schema cachedSchema;
   private boolean sampling;
 
   public ChainMonitor(Gateway gateway, ConstraintErrors errors) {
@@ -63,8 +64,8 @@ public final class ChainMonitor {
   }
 
   boolean isCyclic(Schema schema, TableSchema table) {
-    if (schema.getVersion() != catalogVersion) {
-      catalogVersion = schema.getVersion();
+    if (!schema.equals(cachedSchema)) {
+      cachedSchema = schema;
       cyclicByTableId.clear();
     }
     return cyclicByTableId.computeIfAbsent(table.getId(), _ -> Edges.isCyclic(table));

@@ -16,6 +16,8 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.RowErrors;
 import io.kindb.integrity.RowEvaluator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Creates constraint violations with PostgreSQL's wording and error fields. */
@@ -96,16 +98,27 @@ public final class ConstraintErrors {
 
   /** Throws if a referential action has given a row values that its table does not allow. */
   void checkActionResult(Table table, @Nullable Object[] values) {
-    for (Column column : table.columns()) {
-      if (values[column.id()] == null && column.notNull() && column.state().isWritable()) {
-        throw createRowErrors(table, values).createNotNullViolation(column);
+    createRowValidator(table).accept(values);
+  }
+
+  /** Returns a function that throws if a row's values violate a NOT NULL or CHECK constraint. */
+  public Consumer<@Nullable Object[]> createRowValidator(Table table) {
+    List<CheckConstraint> checks =
+        table.checks().stream().filter(check -> check.state().isWritable()).toList();
+    List<Predicate<@Nullable Object[]>> predicates =
+        checks.stream().map(check -> evaluator.compileCheck(table, check)).toList();
+    return values -> {
+      for (Column column : table.columns()) {
+        if (values[column.id()] == null && column.notNull() && column.state().isWritable()) {
+          throw createRowErrors(table, values).createNotNullViolation(column);
+        }
       }
-    }
-    for (CheckConstraint check : table.checks()) {
-      if (check.state().isWritable() && !evaluator.compileCheck(table, check).test(values)) {
-        throw createRowErrors(table, values).createCheckViolation(check.name());
+      for (int index = 0; index < checks.size(); index++) {
+        if (!predicates.get(index).test(values)) {
+          throw createRowErrors(table, values).createCheckViolation(checks.get(index).name());
+        }
       }
-    }
+    };
   }
 
   /** Converts a referenced value for a referencing column, which may be narrower, or throws. */

@@ -121,7 +121,7 @@ public final class Edges {
 
   /** Returns whether references may outlast the statement that removes their parent key. */
   static boolean mayDeferRemoval(Edge edge, DeleteBehavior behavior) {
-    return behavior == DeleteBehavior.NO_ACTION && edge.getForeignKey().isDeferrable();
+    return behavior == DeleteBehavior.NO_ACTION && edge.allowsTransientViolations();
   }
 
   /**
@@ -129,7 +129,9 @@ public final class Edges {
    */
   static DeleteBehavior getUpdateBehavior(Edge edge) {
     DeleteBehavior deleteBehavior = edge.getDeleteBehavior();
-    if (deleteBehavior == DeleteBehavior.IGNORE || deleteBehavior == DeleteBehavior.GUARD) {
+    if (deleteBehavior == DeleteBehavior.IGNORE
+        || deleteBehavior == DeleteBehavior.GUARD
+        || edge.getChild().checksNetEffect()) {
       return deleteBehavior;
     }
     return switch (edge.getForeignKey().onUpdate()) {

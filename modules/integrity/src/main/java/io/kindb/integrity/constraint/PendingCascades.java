@@ -34,6 +34,12 @@ public final class PendingCascades {
     return affectedTableIds.contains(table.getId());
   }
 
+  /** Returns whether a buffered delete, or its cascade, is in one of {@code tableIds}. */
+  public boolean reachesAny(Set<Integer> tableIds) {
+    return !Collections.disjoint(tableIds, affectedTableIds)
+        || !Collections.disjoint(tableIds, buffer.getTombstoneTableIds());
+  }
+
   public boolean affectsWrites(List<RowWrite> writes) {
     if (affectedTableIds.isEmpty()) {
       return false;

@@ -192,8 +192,15 @@ final class ReferenceCheck {
     return parent.assumedLive || parent.getRow() != null || deletedLater;
   }
 
-  /** A committed reference that dangles may stay with its row when the primary key changes. */
-  private static boolean isKeptDanglingReference(Reference reference) {
+  /**
+   * A committed reference that dangles may stay with its row when the primary key changes. So may
+   * one that the block wrote before it added the constraint as NOT VALID.
+   */
+  private boolean isKeptDanglingReference(Reference reference) {
+    if (BlockHistory.findReferenceStart(reference.edge, reference.child)
+        <= scope.buffer().countExemptStatements(reference.edge)) {
+      return true;
+    }
     return reference.edge.allowsDanglingReferences()
         && reference.parent.matches.isAbsent()
         && reference.parent.matches.getTombstoneKey() == null

@@ -95,7 +95,8 @@ final class RemovedKeyCheck {
       DeleteBehavior behavior = updated ? Edges.getUpdateBehavior(edge) : edge.getDeleteBehavior();
       if (request.isBlocking(edge, behavior) || (checksActions && behavior.changesChildren())) {
         byte[] prefix = Edges.computeChangedPrefix(edge, oldRow, updatedRow);
-        if (prefix != null) {
+        if (prefix != null
+            && delta.change().statementNumber() > scope.buffer().countExemptStatements(edge)) {
           removedKeys.add(new RemovedKey(delta, oldRow, edge, behavior, prefix));
         }
       }

@@ -34,6 +34,7 @@ final class TransientKeyCheck {
     for (List<RowDelta> deltas : history.listDeltasByTable()) {
       for (IndexSchema index : deltas.getFirst().table().getIndexes()) {
         if (index.isUnique()
+            && !deltas.getFirst().table().checksNetEffect()
             && index.getIndex().state().isWritable()
             && deltas.stream().anyMatch(delta -> KeySpan.mayRelease(delta.change()))) {
           checkOwnHolders(deltas, index);

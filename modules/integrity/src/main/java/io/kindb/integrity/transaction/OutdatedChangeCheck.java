@@ -39,6 +39,11 @@ final class OutdatedChangeCheck {
         0, change -> change.base() == null ? change.row() == null : !isPatched.test(change.key()));
   }
 
+  /** Checks every written key, including those of live inserts. */
+  Promise<Unit> checkAllKeys() {
+    return checkChanges(0, _ -> true);
+  }
+
   private Promise<Unit> checkChanges(int firstPosition, Predicate<RowChange> isChecked) {
     List<RowChange> changes =
         scope.buffer().collectDeltas(scope.schema(), firstPosition).stream()

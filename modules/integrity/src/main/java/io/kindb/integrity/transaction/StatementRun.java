@@ -9,6 +9,7 @@ import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.constraint.InsertPlan;
+import io.kindb.integrity.constraint.PendingConstraints;
 import io.kindb.integrity.constraint.WriteScope;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
@@ -76,11 +77,11 @@ final class StatementRun<T> {
   /** Yields whether another attempt follows. */
   private Promise<Boolean> runAttempt() {
     settings.cancellation().throwIfCancelled();
-    Schema schema = state.getGateway().getLatestSchema();
+    Schema schema = state.getTransactionSchema().selectSchema(kind);
     writeAttempt = null;
     return Promise.start(() -> runBody(schema))
         .then(attempt -> runWrites(schema, attempt))
-        .handle(_ -> confirmVersion(), this::confirmError)
+        .handle(_ -> confirmVersion(), failure -> confirmError(schema, failure))
         .handle(_ -> finish(), failure -> handleFailure(schema, failure));
   }
 
@@ -88,7 +89,7 @@ final class StatementRun<T> {
     if (schema.getVersion() < settings.minCatalogVersion()) {
       throw new RetryException(Reason.STALE_CATALOG);
     }
-    state.adoptSchema(schema);
+    state.getTransactionSchema().adoptSchema(schema);
     if (result != null && canReuseWrites(requireNonNull(bodyAttempt), schema)) {
       return Promise.of(bodyAttempt);
     }
@@ -122,7 +123,7 @@ final class StatementRun<T> {
       attempt.getWrites().getWrites().stream()
           .map(RowWrite::table)
           .distinct()
-          .forEach(table -> TransactionState.checkUnchanged(table, schema));
+          .forEach(table -> SchemaAdoption.checkUnchanged(table, schema));
       return true;
     }
     return attempt.getCatalogVersion() == schema.getVersion();
@@ -176,12 +177,15 @@ final class StatementRun<T> {
         : Promise.done();
   }
 
-  private Promise<Unit> confirmError(RuntimeException failure) {
+  private Promise<Unit> confirmError(Schema schema, RuntimeException failure) {
     if (!(failure instanceof SqlException error) || isIndependentOfCatalog(error.getSqlState())) {
       return Promise.failed(failure);
     }
     if (writeAttempt != null && writeAttempt.wasOptimistic()) {
       return Promise.failed(new RetryException(Reason.CHECK_CONFLICT));
+    }
+    if (PendingConstraints.isViolation(schema, error)) {
+      return Promise.failed(new RetryException(Reason.SCHEMA_CHANGING));
     }
     return confirmVersion().then(_ -> Promise.failed(failure));
   }

@@ -1,5 +1,6 @@
 package io.kindb.integrity.transaction;
 
+import io.kindb.integrity.SchemaStaging;
 import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.Transaction;
@@ -55,9 +56,16 @@ final class TransactionBlock implements Transaction {
               state.getTiming().withDeferred(rows.getSchema(), constraintNames, deferred));
           return Promise.done();
         };
-    return new StatementRun<>(
-            state, deferred ? StatementKind.IN_BLOCK : StatementKind.RECHECK, settings, body)
-        .execute();
+    StatementKind kind = deferred ? StatementKind.IN_BLOCK : StatementKind.RECHECK;
+    return state
+        .getTransactionSchema()
+        .expandDeletes(settings.cancellation())
+        .then(_ -> new StatementRun<>(state, kind, settings, body).execute());
+  }
+
+  @Override
+  public SchemaStaging getSchemaStaging() {
+    return state.getTransactionSchema();
   }
 
   @Override
@@ -73,7 +81,7 @@ final class TransactionBlock implements Transaction {
   @Override
   public Promise<Unit> commit(StatementSettings settings) {
     Promise<Unit> committed =
-        hasWrites()
+        hasWrites() || state.getTransactionSchema().isStaging()
             ? new StatementRun<>(state, StatementKind.COMMIT, settings, _ -> Promise.done())
                 .execute()
             : Promise.done();

@@ -85,7 +85,10 @@ final class WriteAttempt {
                       unit ->
                           kind.commits()
                               ? commit(
-                                  check.createCommitRequest(state::findPatch), check.getDeltas())
+                                  state
+                                      .getTransactionSchema()
+                                      .completeRequest(check.createCommitRequest(state::findPatch)),
+                                  check.getDeltas())
                               : Promise.of(unit));
             })
         .recover(this::confirmViolation);

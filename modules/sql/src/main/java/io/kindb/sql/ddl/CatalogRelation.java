@@ -72,10 +72,7 @@ public sealed interface CatalogRelation {
   }
 
   static Stream<Table> streamTables(Catalog catalog) {
-    return catalog.tables().stream()
-        .filter(
-            table ->
-                table.state() == ElementState.PUBLIC || table.state() == ElementState.READ_ONLY);
+    return catalog.tables().stream().filter(Table::isVisible);
   }
 
   /** Returns the table's declared primary key, if it has one, and then its named indexes. */

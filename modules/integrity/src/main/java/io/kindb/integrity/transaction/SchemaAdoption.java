@@ -1,0 +1,140 @@
+package io.kindb.integrity.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.buffer.BufferConverter;
+import io.kindb.integrity.buffer.RowDelta;
+import io.kindb.integrity.buffer.WriteBuffer;
+import io.kindb.integrity.constraint.WriteScope;
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.RecordCodec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a transaction's buffered writes to a catalog version that another session has published.
+ *
+ * <p>The commit checks unique keys and references under the new version anyway. So the transaction
+ * fails, with SQLSTATE 40001, only if a table that it wrote is gone, if one of its rows violates a
+ * new NOT NULL or CHECK constraint, or if a referential action that it relied on has changed.
+ */
+final class SchemaAdoption {
+  private static final Codec<Table> TABLE_CODEC = RecordCodec.create(Table.class);
+
+  /** What a foreign key does to the referencing rows. */
+  private record Action(int foreignKeyId, DeleteBehavior onDelete, ReferentialAction onUpdate) {}
+
+  private SchemaAdoption() {}
+
+  /** Moves the scope's buffer from {@code previous} to its schema. Returns whether rows changed. */
+  static boolean moveWrites(Schema previous, WriteScope scope) {
+    WriteBuffer buffer = scope.buffer();
+    var alteredTables = new ArrayList<TableSchema>();
+    for (TableSchema table :
+        buffer.collectDeltas(previous, 0).stream().map(RowDelta::table).distinct().toList()) {
+      TableSchema current = scope.schema().findTable(table.getId());
+      if (current == null
+          || !listActions(current.getParentEdges())
+              .containsAll(listActions(table.getParentEdges()))) {
+        throw createAlteredError(table);
+      }
+      if (!isSameDefinition(table, current)) {
+        alteredTables.add(current);
+      }
+    }
+    if (!listActionsBelowDeletes(previous, buffer)
+        .equals(listActionsBelowDeletes(scope.schema(), buffer))) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a foreign key was changed during a transaction that deletes rows");
+    }
+    alteredTables.forEach(table -> convertRows(scope, table));
+    return !alteredTables.isEmpty();
+  }
+
+  /**
+   * Throws SQLSTATE 40001 unless {@code schema} has the same definition of {@code table}, with the
+   * same foreign keys.
+   */
+  static void checkUnchanged(TableSchema table, Schema schema) {
+    TableSchema current = schema.findTable(table.getId());
+    if (current == null
+        || !isSameDefinition(table, current)
+        || !listForeignKeys(table).equals(listForeignKeys(current))) {
+      throw createAlteredError(table);
+    }
+  }
+
+  /** A rollback to a savepoint can bring any buffered row back, so all of them must be valid. */
+  private static void convertRows(WriteScope scope, TableSchema table) {
+    try {
+      new BufferConverter(scope.buffer(), table).convertRows(scope.random());
+      Consumer<@Nullable Object[]> validator = scope.errors().createRowValidator(table.getTable());
+      scope.buffer().forEachWrittenRow(table.getId(), row -> validator.accept(row.values()));
+    } catch (SqlException violation) {
+      throw createAlteredError(table)
+          .withField(SqlException.Field.DETAIL, requireNonNull(violation.getMessage()));
+    }
+  }
+
+  private static boolean isSameDefinition(TableSchema first, TableSchema second) {
+    return Arrays.equals(
+        TABLE_CODEC.encode(first.getTable()), TABLE_CODEC.encode(second.getTable()));
+  }
+
+  private static List<ForeignKey> listForeignKeys(TableSchema table) {
+    return table.getParentEdges().stream().map(Edge::getForeignKey).toList();
+  }
+
+  /** A key that is not public yet does nothing to rows, and the commit waits if it guards one. */
+  private static List<Action> listActions(List<Edge> edges) {
+    return edges.stream()
+        .filter(
+            edge ->
+                edge.getDeleteBehavior() != DeleteBehavior.IGNORE
+                    && edge.getDeleteBehavior() != DeleteBehavior.GUARD)
+        .map(
+            edge ->
+                new Action(
+                    edge.getForeignKey().id(),
+                    edge.getDeleteBehavior(),
+                    edge.getForeignKey().onUpdate()))
+        .toList();
+  }
+
+  /** Lists the actions of the foreign keys that lead to a buffered delete, at any distance. */
+  private static List<Action> listActionsBelowDeletes(Schema schema, WriteBuffer buffer) {
+    var tableIds = new HashSet<>(buffer.getTombstoneTableIds());
+    var queue = new ArrayDeque<>(buffer.getTombstoneTableIds());
+    var edges = new ArrayList<Edge>();
+    while (!queue.isEmpty()) {
+      for (Edge edge : schema.getTable(queue.remove()).getChildEdges()) {
+        edges.add(edge);
+        if (edge.getDeleteBehavior().changesChildren() && tableIds.add(edge.getChild().getId())) {
+          queue.add(edge.getChild().getId());
+        }
+      }
+    }
+    return listActions(edges);
+  }
+
+  private static SqlException createAlteredError(TableSchema table) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "table \"%s\" was altered during the transaction".formatted(table.getTable().name()));
+  }
+}
