@@ -1,10 +1,11 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.ExpectedFailure;
 import java.util.EnumMap;
 import java.util.Map;
 
 /** An error for the client, with PostgreSQL's SQLSTATE and optional error fields. */
-public class SqlException extends RuntimeException {
+public class SqlException extends RuntimeException implements ExpectedFailure {
   private static final long serialVersionUID = 1;
 
   /** The optional fields of PostgreSQL's ErrorResponse message. */

@@ -199,7 +199,8 @@ public final class PartitionHost implements StateMachine.Factory {
 
   private Promise<ReadBatch.Answers> handleBatch(int sourceNodeId, ReadBatch batch) {
     int loopCount = context.runtime().getEventLoops().size();
-    return BatchReader.answerBatch(sourceNodeId, batch, loopCount, this::findLeader);
+    return Promise.start(
+        () -> BatchReader.answerBatch(sourceNodeId, batch, loopCount, this::findLeader));
   }
 
   private Promise<MergedScan.Answer> handleMergedScan(int sourceNodeId, MergedScan request) {

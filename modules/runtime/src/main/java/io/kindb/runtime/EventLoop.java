@@ -41,6 +41,12 @@ public interface EventLoop {
 
   Messenger getMessenger();
 
+  /**
+   * Reports an exception that shows a defect, but after which the node can continue. A server logs
+   * it, and a simulation fails.
+   */
+  void reportDefect(String activity, RuntimeException defect);
+
   default long getMonotonicMillis() {
     return getMonotonicNanos() / 1_000_000;
   }

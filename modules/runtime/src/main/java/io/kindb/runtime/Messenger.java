@@ -16,7 +16,10 @@ public interface Messenger {
     void handleMessage(int sourceNodeId, int sourceShard, M message);
   }
 
-  /** Answers requests. If the promise fails, the caller gets an {@link UnreachableException}. */
+  /**
+   * Answers requests. If the promise fails with an {@link UnreachableException}, so does the call.
+   * After any other failure the caller gets a {@link HandlerException}, and a defect is reported.
+   */
   interface RequestHandler<Q, R> {
     Promise<R> handleRequest(int sourceNodeId, Q request);
   }

@@ -134,6 +134,20 @@ public sealed class Promise<T> {
     onComplete((_, _) -> consumer.accept(getValue()));
   }
 
+  /**
+   * Reports a failure that is not an {@link ExpectedFailure}. It precedes every callback that would
+   * otherwise discard any failure.
+   */
+  public Promise<T> reportDefect(EventLoop loop, String activity) {
+    onComplete(
+        (_, cause) -> {
+          if (cause != null && !(cause instanceof ExpectedFailure)) {
+            loop.reportDefect(activity, cause);
+          }
+        });
+    return this;
+  }
+
   /** Copies this promise's result to {@code target}. */
   public void forwardTo(Promise<T> target) {
     if (isDone()) {

@@ -3,6 +3,7 @@ package io.kindb.txn;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A loop may have <i>background</i> requests open at every node, so pings for them would congest
  * a large cluster. They detect a silent leader by their call timeout, and search less often.
+ *
+ * <p>A request whose handler fails is not repeated: it fails with {@link HandlerException}.
  */
 final class PartitionRoute {
   /** A request that a leader answers at once. */
@@ -199,7 +202,14 @@ final class PartitionRoute {
         nodeId,
         delivery.envelope,
         timeoutMillis,
-        (response, _) -> handleResponse(delivery, nodeId, response));
+        (response, failure) -> {
+          if (failure instanceof HandlerException) {
+            deliveries.remove(delivery);
+            delivery.result.fail(failure);
+          } else {
+            handleResponse(delivery, nodeId, response);
+          }
+        });
   }
 
   private void handleResponse(Delivery delivery, int nodeId, @Nullable PartitionResponse response) {
@@ -297,7 +307,7 @@ final class PartitionRoute {
         .call(PartitionRequest.SERVICE, nodeId, partitionId, envelope, timeoutMillis)
         .onComplete(
             (response, failure) -> {
-              if (response != null) {
+              if (!(failure instanceof UnreachableException)) {
                 activities.apply(nodeId).recordResponse(loop.getMonotonicMillis());
               }
               callback.accept(response, failure);

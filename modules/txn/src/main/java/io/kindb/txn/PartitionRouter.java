@@ -14,6 +14,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.UnreachableException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -201,7 +202,11 @@ public final class PartitionRouter {
 
   /** Converts the failure of a request that changed no data into the client's error. */
   public static SqlException createRefusal(RuntimeException failure) {
-    return new SqlException(SqlState.SERIALIZATION_FAILURE, String.valueOf(failure.getMessage()));
+    return new SqlException(
+        failure instanceof UnreachableException
+            ? SqlState.SERIALIZATION_FAILURE
+            : SqlState.INTERNAL_ERROR,
+        String.valueOf(failure.getMessage()));
   }
 
   /** Sends {@code request} once, to one node. */

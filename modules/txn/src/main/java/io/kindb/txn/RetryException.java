@@ -4,10 +4,11 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 
 /** Ends an attempt that changed nothing and may succeed if it is repeated. */
-public final class RetryException extends RuntimeException {
+public final class RetryException extends RuntimeException implements ExpectedFailure {
   private static final long serialVersionUID = 1;
 
   /** Why the attempt ended, with the time after which retries stop. */

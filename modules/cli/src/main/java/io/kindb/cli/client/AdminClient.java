@@ -2,6 +2,7 @@ package io.kindb.cli.client;
 
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
+import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.UnreachableException;
 import io.kindb.runtime.netty.PeerClient;
@@ -50,7 +51,7 @@ public final class AdminClient implements AutoCloseable {
   private AdminResponse callOnce(AdminRequest request, boolean retryIfUnreachable) {
     try {
       return client.call(AdminRequest.SERVICE, address, request, AdminRequest.TIMEOUT_MILLIS);
-    } catch (UnreachableException exception) {
+    } catch (UnreachableException | HandlerException exception) {
       if (retryIfUnreachable) {
         return new AdminResponse.Retry(exception.toString());
       }

@@ -103,8 +103,9 @@ record PartitionBroadcast(Leadership leadership, PartitionRouter router) {
                 () ->
                     router
                         .send(partitionId, request)
-                        .map(response -> requirement.test(partitionId, response))
-                        .recover(_ -> Promise.of(false))
+                        .handle(
+                            response -> Promise.of(requirement.test(partitionId, response)),
+                            _ -> Promise.of(false))
                         .then(
                             satisfied ->
                                 satisfied

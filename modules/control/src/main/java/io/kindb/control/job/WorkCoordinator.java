@@ -112,6 +112,7 @@ final class WorkCoordinator {
                 cursors.isEmpty() || isStopped()
                     ? Promise.of(false)
                     : runTask(worker, cursors, timeoutMillis))
+        .reportDefect(gateway.loop(), "the coordination of a schema change")
         .recover(
             _ ->
                 redistributeCursors(cursors, Math.min(2 * timeoutMillis, MAX_TASK_TIMEOUT_MILLIS)));

@@ -30,6 +30,7 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.UnreachableException;
 import io.kindb.txn.ClusterView;
 import io.kindb.txn.Gateway;
 import java.util.ArrayList;
@@ -234,7 +235,13 @@ public final class ControlNode {
     if (leader == null || !leader.isActive()) {
       return createRedirect();
     }
-    return leader.handleRequest(sourceNodeId, request).recover(_ -> createRedirect());
+    return leader
+        .handleRequest(sourceNodeId, request)
+        .recover(
+            failure ->
+                failure instanceof UnreachableException
+                    ? createRedirect()
+                    : Promise.failed(failure));
   }
 
   private Promise<MetadataResponse> createRedirect() {

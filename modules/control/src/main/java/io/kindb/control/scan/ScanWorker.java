@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.slf4j.LoggerFactory;
 
 /** Executes the {@link ScanTask}s that are sent to one event loop. */
 public final class ScanWorker {
@@ -68,6 +67,7 @@ public final class ScanWorker {
             remainingCursors ->
                 new ScanTask.Result(
                     remainingCursors, access.countForegroundRequests() > IDLE_REQUEST_COUNT, null))
+        .reportDefect(gateway.loop(), "a scan of a schema change")
         .recover(
             failure ->
                 failure instanceof UnreachableException
@@ -80,7 +80,6 @@ public final class ScanWorker {
     if (failure instanceof SqlException violation) {
       return JobError.of(violation);
     }
-    LoggerFactory.getLogger(ScanWorker.class).error("A schema change failed unexpectedly", failure);
     return JobError.of(new SqlException(SqlState.INTERNAL_ERROR, failure.toString()));
   }
 

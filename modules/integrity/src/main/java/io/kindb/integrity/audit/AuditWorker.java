@@ -83,6 +83,7 @@ public final class AuditWorker {
     var run = new Run();
     auditor
         .auditSlice(slice, run.cancellation)
+        .reportDefect(loop, "the audit of a slice")
         .onComplete(
             (result, failure) -> {
               run.status =

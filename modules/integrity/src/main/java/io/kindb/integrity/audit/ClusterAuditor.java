@@ -69,6 +69,7 @@ public final class ClusterAuditor {
                 failure instanceof UnreachableException
                     ? awaitSlice(gateway.network().getLocalNodeId(), assignment.slice())
                     : Promise.failed(failure))
+        .reportDefect(gateway.loop(), "the coordination of an audit")
         .recover(
             failure ->
                 Promise.failed(

@@ -108,6 +108,7 @@ final class ReplicaAudit {
                           return loop.sleep(POLL_INTERVAL_MILLIS)
                               .map(_ -> loop.getMonotonicMillis() < deadlineMillis);
                         }))
+        .reportDefect(loop, "the audit of a replica")
         .recover(
             _ -> {
               unreachableNodeIds.add(nodeId);

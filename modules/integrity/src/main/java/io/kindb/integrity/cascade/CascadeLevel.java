@@ -273,6 +273,7 @@ final class CascadeLevel {
 
   private void runTransaction(int partitionId, Step step, RangeProgress.Page page) {
     SetNullTransaction.clearReference(gateway, id.cascadeId, catalogVersion, partitionId, step)
+        .reportDefect(gateway.loop(), "a SET NULL transaction")
         .onComplete(
             (done, _) -> {
               if (Boolean.TRUE.equals(done)) {

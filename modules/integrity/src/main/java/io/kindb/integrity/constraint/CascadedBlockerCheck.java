@@ -120,6 +120,7 @@ final class CascadedBlockerCheck {
         .load()
         .map(
             unit -> {
+              scope.keys().throwIfCancelled();
               for (int index = 0; index < references.size(); index++) {
                 checkReference(references.get(index), parents.get(index));
               }

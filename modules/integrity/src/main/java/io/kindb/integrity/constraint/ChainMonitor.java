@@ -54,6 +54,7 @@ public final class ChainMonitor {
     EventLoop loop = gateway.loop();
     new DoomCheck(WriteScope.createReadOnly(gateway, schema, null, errors, new Cancellation()))
         .isDoomed(table, row)
+        .reportDefect(loop, "the sample of a self-referencing insert")
         .onComplete(
             (doomed, _) -> {
               if (Boolean.TRUE.equals(doomed) && strictTableIds.add(table.getId())) {

@@ -90,6 +90,7 @@ final class OutcomeSweeper {
         .context
         .resolver()
         .deliverOutcome(id, outcomes.getCommitTimestamp(index), participantIds)
+        .reportDefect(leadership.context.loop(), "the delivery of an outcome")
         .onComplete(
             (_, failure) -> deliveriesById.compute(id, (_, _) -> failure == null ? true : null));
     return false;

@@ -160,6 +160,7 @@ final class Participant {
             .context
             .resolver()
             .recoverTransaction(attempt.id, attempt.participantIds)
+            .reportDefect(leadership.context.loop(), "the recovery of a transaction")
             .onComplete((_, _) -> scheduleRecovery(attempt));
       }
     }

@@ -112,7 +112,8 @@ public final class PartitionLeader {
 
   private Promise<PartitionResponse> dispatchRequest(int sourceNodeId, PartitionRequest request) {
     return switch (request) {
-      case PartitionRequest.Read read -> reads.read(read);
+      // A read changes no state, so the node survives its failure.
+      case PartitionRequest.Read read -> Promise.start(() -> reads.read(read));
       case PartitionRequest.Prepare prepare -> participant.prepare(sourceNodeId, prepare);
       case PartitionRequest.Resolve resolve -> participant.resolve(resolve);
       case PartitionRequest.RecoverVote(TransactionId id) -> participant.recoverVote(id);

@@ -11,9 +11,9 @@ import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.store.GroupJournal;
 import io.kindb.replication.wal.WriteAheadLog;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.runtime.UnreachableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,7 +68,7 @@ final class EntrySender {
         .then(_ -> sendLoads(destination, loads))
         .onComplete(
             (_, failure) -> {
-              if (failure != null && !(failure instanceof UnreachableException)) {
+              if (failure != null && !(failure instanceof ExpectedFailure)) {
                 node.reportFailure(failure);
               }
               loads.forEach(load -> load.finish(/* isDelivered= */ failure == null));

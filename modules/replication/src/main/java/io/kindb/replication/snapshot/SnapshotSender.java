@@ -9,8 +9,8 @@ import io.kindb.replication.snapshot.SnapshotRequest.Chunk;
 import io.kindb.replication.snapshot.SnapshotRequest.Finish;
 import io.kindb.replication.snapshot.SnapshotRequest.Offer;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.UnreachableException;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayDeque;
@@ -69,7 +69,7 @@ public final class SnapshotSender {
   }
 
   private void finishTransfer(Transfer transfer, @Nullable RuntimeException failure) {
-    if (failure instanceof UnreachableException) {
+    if (failure instanceof ExpectedFailure) {
       LOGGER.debug("snapshot of groupId={}: {}", transfer.source.getGroupId(), failure.toString());
     } else if (failure != null) {
       throw failure;

@@ -19,6 +19,7 @@ public abstract class AbstractEventLoop implements EventLoop {
   private final int index;
   private final RandomGenerator random;
   private final LoopMessenger messenger;
+  private final DefectLog defectLog = new DefectLog();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> endOfTurnTasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> nextTurnTasks = new ArrayDeque<>();
@@ -47,6 +48,11 @@ public abstract class AbstractEventLoop implements EventLoop {
   @Override
   public Messenger getMessenger() {
     return messenger;
+  }
+
+  @Override
+  public void reportDefect(String activity, RuntimeException defect) {
+    defectLog.logDefect(activity, defect, getMonotonicMillis());
   }
 
   final LoopMessenger getLoopMessenger() {

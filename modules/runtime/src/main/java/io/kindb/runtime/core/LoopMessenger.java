@@ -1,8 +1,10 @@
 package io.kindb.runtime.core;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
@@ -28,7 +30,7 @@ public final class LoopMessenger implements Messenger {
 
   private record Server<Q, R>(Service<Q, R> service, RequestHandler<Q, R> handler) {}
 
-  private static final Codec<String> REASON_CODEC = RecordCodec.create(String.class);
+  private static final Codec<CallFailure> FAILURE_CODEC = RecordCodec.create(CallFailure.class);
   private static final String NOT_SERVED = "the destination does not serve it";
 
   private final AbstractEventLoop loop;
@@ -93,9 +95,11 @@ public final class LoopMessenger implements Messenger {
     long callId = pendingCalls.addCall(service, response, null, timeoutMillis);
     LoopMessenger target = context.getMessenger(shard);
     Promise.Callback<R> responder =
-        (value, failure) ->
-            target.handOffQueue.addTask(
-                loop, () -> finishLocalCall(callId, response, value, failure));
+        (value, failure) -> {
+          target.reportDefect(service, failure);
+          target.handOffQueue.addTask(
+              loop, () -> finishLocalCall(callId, response, value, failure));
+        };
     handOffQueue.addTask(
         target.loop,
         () -> target.handleLocalRequest(service, nodeId, request).onComplete(responder));
@@ -159,7 +163,8 @@ public final class LoopMessenger implements Messenger {
     long callId = pendingCalls.addCall(service, response, connection, timeoutMillis);
     if (!connection.append(
         Kind.REQUEST, service.id(), shard, callId, service.requestCodec(), request)) {
-      loop.executeNextTurn(() -> pendingCalls.failCall(callId, "the send buffer is full"));
+      loop.executeNextTurn(
+          () -> pendingCalls.failCall(callId, CallFailure.inTransport("the send buffer is full")));
     }
     return response;
   }
@@ -167,7 +172,8 @@ public final class LoopMessenger implements Messenger {
   private <R> void finishRemoteCall(
       PendingCalls.Call<R> call, Connection connection, Envelope envelope) {
     if (envelope.kind() == Kind.FAILURE) {
-      call.fail(String.valueOf(decodePayload(REASON_CODEC, connection, envelope)));
+      CallFailure failure = decodePayload(FAILURE_CODEC, connection, envelope);
+      call.fail(failure != null ? failure : CallFailure.inTransport("the failure is malformed"));
       return;
     }
     R value = decodePayload(call.service().responseCodec(), connection, envelope);
@@ -180,10 +186,10 @@ public final class LoopMessenger implements Messenger {
 
   private <R> void finishLocalCall(
       long callId, Promise<R> response, @Nullable R value, @Nullable RuntimeException failure) {
-    if (value == null) {
-      pendingCalls.failCall(callId, String.valueOf(failure));
+    if (failure != null) {
+      pendingCalls.failCall(callId, CallFailure.fromHandler(failure));
     } else if (pendingCalls.removeCall(callId) != null) {
-      response.complete(value);
+      response.complete(requireNonNull(value));
     }
   }
 
@@ -215,7 +221,7 @@ public final class LoopMessenger implements Messenger {
     } else {
       Server<?, ?> server = serversById.get(envelope.id());
       if (server == null) {
-        sendReply(origin, connection, Kind.FAILURE, envelope.replyTag(), REASON_CODEC, NOT_SERVED);
+        sendFailure(origin, connection, envelope.replyTag(), CallFailure.inTransport(NOT_SERVED));
       } else {
         handleRemoteRequest(server, origin, connection, envelope);
       }
@@ -237,20 +243,36 @@ public final class LoopMessenger implements Messenger {
     long callId = envelope.replyTag();
     Q request = decodePayload(server.service().requestCodec(), connection, envelope);
     if (request == null) {
-      sendReply(origin, connection, Kind.FAILURE, callId, REASON_CODEC, "the request is malformed");
+      sendFailure(origin, connection, callId, CallFailure.inTransport("the request is malformed"));
       return;
     }
     Promise<R> response = server.handler().handleRequest(connection.getPeerNodeId(), request);
     response.onComplete(
         (value, failure) -> {
-          if (value == null) {
-            sendReply(
-                origin, connection, Kind.FAILURE, callId, REASON_CODEC, String.valueOf(failure));
+          if (failure != null) {
+            reportDefect(server.service(), failure);
+            sendFailure(origin, connection, callId, CallFailure.fromHandler(failure));
           } else {
             sendReply(
-                origin, connection, Kind.RESPONSE, callId, server.service().responseCodec(), value);
+                origin,
+                connection,
+                Kind.RESPONSE,
+                callId,
+                server.service().responseCodec(),
+                requireNonNull(value));
           }
         });
+  }
+
+  private void reportDefect(Service<?, ?> service, @Nullable RuntimeException failure) {
+    if (failure != null && !(failure instanceof ExpectedFailure)) {
+      loop.reportDefect("the handler of serviceId=" + service.id(), failure);
+    }
+  }
+
+  private void sendFailure(
+      LoopMessenger origin, Connection connection, long callId, CallFailure failure) {
+    sendReply(origin, connection, Kind.FAILURE, callId, FAILURE_CODEC, failure);
   }
 
   private <T> void sendReply(

@@ -3,7 +3,6 @@ package io.kindb.runtime.core;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
-import io.kindb.runtime.UnreachableException;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -23,8 +22,11 @@ final class PendingCalls {
       @Nullable Connection connection,
       long deadlineMillis) {
     void fail(String reason) {
-      response.fail(
-          new UnreachableException("call to serviceId=" + service.id() + " failed: " + reason));
+      fail(CallFailure.inTransport(reason));
+    }
+
+    void fail(CallFailure failure) {
+      response.fail(failure.createException(service.id()));
     }
   }
 
@@ -60,10 +62,10 @@ final class PendingCalls {
     return callsById.remove(callId);
   }
 
-  void failCall(long callId, String reason) {
+  void failCall(long callId, CallFailure failure) {
     Call<?> call = removeCall(callId);
     if (call != null) {
-      call.fail(reason);
+      call.fail(failure);
     }
   }
 

@@ -61,6 +61,11 @@ final class SimulatedLoop extends AbstractEventLoop {
   }
 
   @Override
+  public void reportDefect(String activity, RuntimeException defect) {
+    simulation.getDefectListener().accept(activity, defect);
+  }
+
+  @Override
   public long getMonotonicNanos() {
     return simulation.getNowNanos();
   }

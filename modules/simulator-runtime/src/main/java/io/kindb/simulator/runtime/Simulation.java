@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +29,7 @@ public final class Simulation {
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private CallObserver callObserver = (_, _, _, _) -> {};
+  private BiConsumer<String, RuntimeException> defectListener = Simulation::throwDefect;
   private long nowNanos;
   private long scheduledEventCount;
   private long traceHash;
@@ -55,6 +57,11 @@ public final class Simulation {
 
   public void setCallObserver(CallObserver observer) {
     callObserver = observer;
+  }
+
+  /** Replaces the failure of the simulation at {@link EventLoop#reportDefect}. */
+  public void setDefectListener(BiConsumer<String, RuntimeException> listener) {
+    defectListener = listener;
   }
 
   public long getSeed() {
@@ -129,6 +136,14 @@ public final class Simulation {
   public <T> T await(Promise<T> promise) {
     runUntil(promise::isDone);
     return promise.getValue();
+  }
+
+  BiConsumer<String, RuntimeException> getDefectListener() {
+    return defectListener;
+  }
+
+  private static void throwDefect(String activity, RuntimeException defect) {
+    throw new AssertionError("defect in %s: %s".formatted(activity, defect), defect);
   }
 
   CallObserver getCallObserver() {

@@ -1,0 +1,100 @@
+package io.kindb.integrity;
+
+import static io.kindb.integrity.Statements.insertRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowProjection;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.HandlerException;
+import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A read whose projection names a column that does not exist, so that its leader throws. */
+class HandlerFailureTest extends IntegrityTestBase {
+  private final List<RuntimeException> defects = new ArrayList<>();
+
+  @BeforeEach
+  void start() {
+    startTracker();
+  }
+
+  @Test
+  void exceptionOnALeaderFailsTheSimulation() {
+    assertThatThrownBy(() -> await(sendDefectiveRead(11)))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("defect in the handler")
+        .hasCauseInstanceOf(IndexOutOfBoundsException.class);
+
+    // The error has interrupted a turn, so the final audit needs another cluster.
+    startTracker();
+  }
+
+  @Test
+  void requestIsNotRepeatedAndItsClientGetsAnInternalError() {
+    cluster.simulation.setDefectListener((_, defect) -> defects.add(defect));
+
+    assertThatThrownBy(() -> await(sendDefectiveRead(11)))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.INTERNAL_ERROR))
+        .hasMessageContaining("IndexOutOfBounds");
+
+    assertThat(defects).hasSize(1);
+    assertThat(selectAll("projects")).hasSize(2);
+  }
+
+  @Test
+  void exceptionInAContinuationIsReported() {
+    cluster.simulation.setDefectListener((_, defect) -> defects.add(defect));
+    otherClient.gate.holdRequests(PartitionRequest.Resolve.class::isInstance);
+    otherClient.execute(insertRow("projects", 12, 1));
+    assertThat(otherClient.gate.hasHeldRequests()).isTrue();
+
+    PartitionRequest.ProjectRows read = createDefectiveRead(12);
+    Promise<PartitionResponse> response = client.gateway.router().send(getPartitionId(read), read);
+    cluster.simulation.runFor(50);
+    assertThat(response.isDone()).as("done before the prepared insert is resolved").isFalse();
+    otherClient.gate.releaseRequests();
+
+    assertThatThrownBy(() -> await(response)).isInstanceOf(HandlerException.class);
+    assertThat(defects).singleElement().isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
+  private Promise<PartitionResponse> sendDefectiveRead(long projectId) {
+    PartitionRequest.ProjectRows read = createDefectiveRead(projectId);
+    return client.gateway.router().sendOrRefuse(getPartitionId(read), read);
+  }
+
+  private PartitionRequest.ProjectRows createDefectiveRead(long projectId) {
+    Schema schema = client.gateway.getLatestSchema();
+    TableSchema table = schema.findTable("projects");
+    byte[] key = table.getPrimaryKeyCodec().encodePrefix(new Object[] {projectId});
+    var scan =
+        new PartitionRequest.ScanRows(
+            FenceTag.forTransaction(schema.getVersion()),
+            ReadTime.LATEST,
+            key,
+            Bytes.computePrefixEnd(key),
+            false,
+            1);
+    return new PartitionRequest.ProjectRows(
+        scan, new RowProjection(table.getTable().columns(), new int[] {99}, List.of()));
+  }
+
+  private static int getPartitionId(PartitionRequest.ProjectRows read) {
+    return Keys.getPartitionId(read.scan().startKey());
+  }
+}
