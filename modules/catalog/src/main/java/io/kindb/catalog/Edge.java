@@ -120,7 +120,7 @@ public final class Edge {
 
   private DeleteBehavior computeDeleteBehavior() {
     if (!isPublic()) {
-      return foreignKey.state() == ForeignKey.State.GUARDED
+      return foreignKey.state().compareTo(ForeignKey.State.GUARDED) >= 0
           ? DeleteBehavior.GUARD
           : DeleteBehavior.IGNORE;
     }

@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,10 @@ public record ForeignKey(
     /** As before, and a delete that would need the edge waits. */
     @Tag(2)
     GUARDED,
+    /** As before, but statements can name the key: it is public, and its table is being copied. */
+    @Tag(5)
+    @Since(2)
+    SUSPENDED,
     /** Deletes apply the action; writers still treat the edge as blocking. */
     @Tag(3)
     PUBLIC_STRICT,

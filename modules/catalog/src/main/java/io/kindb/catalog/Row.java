@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,11 @@ public record Row(
   /** Returns a new stamp. */
   public static long generateStamp(RandomGenerator random) {
     return random.nextLong() | 1;
+  }
+
+  /** Returns the stamp of the copy that a table rewrite makes of the row at {@code sourceKey}. */
+  public static long deriveStamp(byte[] sourceKey) {
+    return Hashing.xxh3_64().hashBytesToLong(sourceKey) | 1;
   }
 
   long getColumnStamp(int columnId) {

@@ -1,7 +1,9 @@
 package io.kindb.control;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.RowConversion;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The effect of one DDL statement. The intermediate catalog versions, backfills and validations are
@@ -16,9 +18,18 @@ import java.util.List;
  *       indexes are created, shared, named and removed as needed.
  *   <li>A constraint is validated if it is {@code validated} here and was absent or not validated.
  *   <li>Dropping a foreign key and adding one with the same columns and parent changes its action.
- *   <li>Changing {@code primaryKeyColumnIds} rewrites a table whose key was the hidden column.
+ *   <li>Changing {@code primaryKeyColumnIds} rewrites a table.
  * </ul>
  *
  * @param truncatedTableIds the tables to empty, including all tables that reference them
+ * @param conversionsByTableId the new column values of the tables that are rewritten for them
  */
-public record SchemaChange(Catalog target, List<Integer> truncatedTableIds) {}
+public record SchemaChange(
+    Catalog target,
+    List<Integer> truncatedTableIds,
+    Map<Integer, RowConversion> conversionsByTableId) {
+  /** Creates a change that gives no column new values. */
+  public SchemaChange(Catalog target, List<Integer> truncatedTableIds) {
+    this(target, truncatedTableIds, Map.of());
+  }
+}

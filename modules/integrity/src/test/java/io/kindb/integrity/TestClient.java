@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -20,6 +21,7 @@ import io.kindb.txn.Gateway;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 
 /** One session. Between {@link #begin} and {@link #commit}, statements run in that transaction. */
 final class TestClient {
@@ -33,6 +35,15 @@ final class TestClient {
         @Override
         public Object applyModifier(ColumnType type, Object value) {
           return value;
+        }
+
+        @Override
+        public RowFunction compileAssignment(
+            RowConversion conversion,
+            RowConversion.Assignment assignment,
+            Table target,
+            RandomGenerator random) {
+          throw new UnsupportedOperationException("test changes have no conversions");
         }
 
         @Override

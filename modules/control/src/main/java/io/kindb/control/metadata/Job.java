@@ -45,7 +45,7 @@ public record Job(
     List<Step> newSteps = isRollbackPending() ? getStep().createRollbackSteps() : steps;
     int newIndex = isRollbackPending() ? 0 : stepIndex + 1;
     var droppedIds = new ArrayList<>(droppedRelationIds);
-    droppedIds.addAll(newSteps.get(newIndex).delta().listDroppedRelationIds(catalog));
+    droppedIds.addAll(newSteps.get(newIndex).listAbandonedRelationIds(catalog));
     return new Job(
         header, newSteps, newIndex, WorkProgress.INITIAL, error, error != null, droppedIds);
   }

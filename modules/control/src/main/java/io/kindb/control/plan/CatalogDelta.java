@@ -1,6 +1,7 @@
 package io.kindb.control.plan;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Column;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
@@ -11,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * The difference between two catalogs. Its size depends on the change, not on the catalog.
@@ -58,6 +60,7 @@ public record CatalogDelta(
       boolean removed = removedIds.contains(table.id());
       if (removed) {
         droppedIds.add(table.id());
+        droppedIds.addAll(listUnpublishedSequenceIds(table, source));
       }
       if (removed || changedTables.containsKey(table.id())) {
         table.indexes().forEach(index -> droppedIds.add(index.id()));
@@ -69,6 +72,18 @@ public record CatalogDelta(
         .filter(removedIds::contains)
         .forEach(droppedIds::add);
     return List.copyOf(droppedIds);
+  }
+
+  /** The copy of a rewrite that is rolled back may have drawn from the sequence of a new column. */
+  private List<Integer> listUnpublishedSequenceIds(Table table, Catalog source) {
+    return table.columns().stream()
+        .map(Column::sequenceId)
+        .filter(id -> id != 0)
+        .filter(
+            id ->
+                Stream.concat(source.sequences().stream(), sequences.stream())
+                    .noneMatch(sequence -> sequence.id() == id))
+        .toList();
   }
 
   private static <T> List<T> findChanges(

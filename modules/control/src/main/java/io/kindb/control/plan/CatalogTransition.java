@@ -10,9 +10,9 @@ import io.kindb.catalog.Index;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -58,10 +58,6 @@ final class CatalogTransition {
         .forEach(this::addDroppedKey);
   }
 
-  Collection<TableTransition> getAlteredTables() {
-    return alteredTables.values();
-  }
-
   Catalog computeCatalog(Phase phase) {
     if (phase == Phase.COMPLETE) {
       return target;
@@ -99,6 +95,13 @@ final class CatalogTransition {
     if (phase == Phase.ADD_WRITE_ONLY) {
       addRowValidations(works);
       alteredTables.values().forEach(table -> addIndexBuilds(table, works));
+    } else if (phase == Phase.ADD_DEPENDENT_WRITE_ONLY) {
+      for (TableTransition table : alteredTables.values()) {
+        List<ForeignKey> keys = listMatchFullKeys(table, true);
+        if (!keys.isEmpty()) {
+          works.add(new Work.ValidateRows(table.base().id(), List.of(), List.of(), keys));
+        }
+      }
     } else if (phase == Phase.ADD_GUARDED) {
       alteredKeys.values().stream()
           .map(ForeignKeyTransition::findReferenceValidation)
@@ -128,15 +131,26 @@ final class CatalogTransition {
       twin = null; // Writers must enforce the stricter rule while existing rows are validated.
     }
     alteredTables.putIfAbsent(child.id(), new TableTransition(child, child));
-    alteredKeys.put(key.id(), new ForeignKeyTransition(baseKey, key, twin));
+    alteredKeys.put(
+        key.id(), new ForeignKeyTransition(baseKey, key, twin, lacksParentIndex(baseTables, key)));
   }
 
   private void addDroppedKey(ForeignKey key) {
     if (targetTables.containsKey(key.childTableId())) {
-      alteredKeys.put(key.id(), new ForeignKeyTransition(key, null, findTwin(target, key)));
+      alteredKeys.put(
+          key.id(),
+          new ForeignKeyTransition(
+              key, null, findTwin(target, key), lacksParentIndex(targetTables, key)));
     } else {
       keysOfDroppedTables.add(key);
     }
+  }
+
+  private static boolean lacksParentIndex(Map<Integer, Table> tables, ForeignKey key) {
+    Table parent = tables.get(key.parentTableId());
+    return parent != null
+        && !key.referencesPrimaryKey()
+        && parent.indexes().stream().noneMatch(index -> index.id() == key.parentIndexId());
   }
 
   private static @Nullable ForeignKey findTwin(Catalog catalog, ForeignKey key) {
@@ -171,18 +185,22 @@ final class CatalogTransition {
 
   private void addRowValidations(List<Work> works) {
     for (TableTransition table : alteredTables.values()) {
-      List<ForeignKey> matchFullKeys =
-          alteredKeys.values().stream()
-              .filter(ForeignKeyTransition::needsMatchFullValidation)
-              .map(key -> requireNonNull(key.target()))
-              .filter(key -> key.childTableId() == table.base().id())
-              .toList();
+      List<ForeignKey> matchFullKeys = listMatchFullKeys(table, false);
       List<Integer> columnIds = table.listColumnIdsToValidate();
       List<CheckConstraint> checks = table.listChecksToValidate();
       if (!columnIds.isEmpty() || !checks.isEmpty() || !matchFullKeys.isEmpty()) {
         works.add(new Work.ValidateRows(table.base().id(), columnIds, checks, matchFullKeys));
       }
     }
+  }
+
+  /** Rows are validated once writers enforce the key, which is later for a dependent one. */
+  private List<ForeignKey> listMatchFullKeys(TableTransition table, boolean dependent) {
+    return alteredKeys.values().stream()
+        .filter(key -> key.needsMatchFullValidation() && key.dependent() == dependent)
+        .map(key -> requireNonNull(key.target()))
+        .filter(key -> key.childTableId() == table.base().id())
+        .toList();
   }
 
   private static void addIndexBuilds(TableTransition table, List<Work> works) {

@@ -116,9 +116,14 @@ final class Elements {
 
   /** Replaces each table and index id of {@code key} that is a key of {@code newIds}. */
   static ForeignKey replaceRelationIds(ForeignKey key, Map<Integer, Integer> newIds) {
+    return replaceIds(key, key.id(), newIds);
+  }
+
+  /** As {@link #replaceRelationIds}, and gives the key the id {@code keyId}. */
+  static ForeignKey replaceIds(ForeignKey key, int keyId, Map<Integer, Integer> newIds) {
     UnaryOperator<Integer> replacement = id -> newIds.getOrDefault(id, id);
     return new ForeignKey(
-        key.id(),
+        keyId,
         key.name(),
         replacement.apply(key.childTableId()),
         key.childColumnIds(),

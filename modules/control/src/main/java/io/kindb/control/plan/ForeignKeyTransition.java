@@ -11,9 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param twin for an added key, a twin in the base; for a dropped key, a twin in the target. The
  *     twin keeps the edge enforced and indexed, so the key appears or disappears in one version.
+ * @param dependent whether the change also adds or drops the index that the key references. Writers
+ *     may look up parents in that index only while it is complete.
  */
 record ForeignKeyTransition(
-    @Nullable ForeignKey base, @Nullable ForeignKey target, @Nullable ForeignKey twin) {
+    @Nullable ForeignKey base,
+    @Nullable ForeignKey target,
+    @Nullable ForeignKey twin,
+    boolean dependent) {
   /** Returns the key in {@code phase}, or null if it is absent. */
   @Nullable ForeignKey computeKey(Phase phase) {
     if (twin == null && base == null) {
@@ -49,22 +54,28 @@ record ForeignKeyTransition(
     return base != null ? base : twin;
   }
 
-  private static ForeignKey computeAddedKey(ForeignKey key, Phase phase) {
+  private ForeignKey computeAddedKey(ForeignKey key, Phase phase) {
     return switch (phase) {
       case ADD_DELETE_ONLY -> key.withState(State.DELETE_ONLY).withValidated(false);
-      case ADD_WRITE_ONLY -> key.withState(State.WRITE_ONLY).withValidated(false);
+      case ADD_WRITE_ONLY ->
+          key.withState(dependent ? State.DELETE_ONLY : State.WRITE_ONLY).withValidated(false);
+      case ADD_DEPENDENT_WRITE_ONLY -> key.withState(State.WRITE_ONLY).withValidated(false);
       case ADD_GUARDED, SWITCH_STORAGE -> key.withState(State.GUARDED).withValidated(false);
       case PUBLISH -> key.withState(State.PUBLIC_STRICT);
-      case DROP_GUARDED, DROP_WRITE_ONLY, DROP_DELETE_ONLY, COMPLETE -> key;
+      case DROP_GUARDED, DROP_WRITE_ONLY, DROP_DEPENDENT_DELETE_ONLY, DROP_DELETE_ONLY, COMPLETE ->
+          key;
     };
   }
 
-  private static @Nullable ForeignKey computeDroppedKey(ForeignKey key, Phase phase) {
+  private @Nullable ForeignKey computeDroppedKey(ForeignKey key, Phase phase) {
     return switch (phase) {
-      case ADD_DELETE_ONLY, ADD_WRITE_ONLY, ADD_GUARDED, SWITCH_STORAGE -> key;
+      case ADD_DELETE_ONLY, ADD_WRITE_ONLY, ADD_DEPENDENT_WRITE_ONLY, ADD_GUARDED, SWITCH_STORAGE ->
+          key;
       case PUBLISH -> key.withState(State.PUBLIC_STRICT);
       case DROP_GUARDED -> key.withState(State.GUARDED);
       case DROP_WRITE_ONLY -> key.withState(State.WRITE_ONLY);
+      case DROP_DEPENDENT_DELETE_ONLY ->
+          key.withState(dependent ? State.DELETE_ONLY : State.WRITE_ONLY);
       case DROP_DELETE_ONLY -> key.withState(State.DELETE_ONLY);
       case COMPLETE -> null;
     };

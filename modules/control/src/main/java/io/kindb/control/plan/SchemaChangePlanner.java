@@ -16,24 +16,15 @@ public final class SchemaChangePlanner {
 
   private SchemaChangePlanner() {}
 
-  /**
-   * Returns the steps from {@code base} to the change's target; none if nothing changes.
-   *
-   * @throws SqlException if the change is not supported
-   */
+  /** Returns the steps from {@code base} to the change's target; none if nothing changes. */
   public static List<Step> planChange(Catalog base, SchemaChange change) {
     Catalog target = ReverseIndexAllocator.allocateIndexes(base, change.target());
-    var transition = new CatalogTransition(base, target);
-    var replacement = new StorageReplacement(base, target, transition, change.truncatedTableIds());
-    Catalog rolledBack = transition.computeRolledBackCatalog();
+    var replacement = new StorageReplacement(base, target, change);
     var returnPath = new ArrayDeque<Catalog>();
-    returnPath.push(
-        Elements.withContents(
-            rolledBack, replacement.getNextId(), rolledBack.tables(), rolledBack.foreignKeys()));
-
+    returnPath.push(replacement.computeRolledBackCatalog());
     var steps = new ArrayList<Step>();
     Catalog previous = base;
-    for (Stage stage : computeStages(base, transition, replacement)) {
+    for (Stage stage : computeStages(base, replacement)) {
       List<CatalogDelta> deltas = computeDeltas(previous, List.of(stage.catalog()));
       deltas
           .subList(0, deltas.size() - 1)
@@ -47,14 +38,12 @@ public final class SchemaChangePlanner {
     return steps;
   }
 
-  private static List<Stage> computeStages(
-      Catalog base, CatalogTransition transition, StorageReplacement replacement) {
+  private static List<Stage> computeStages(Catalog base, StorageReplacement replacement) {
     var stages = new ArrayList<Stage>();
     Catalog previous = base;
     for (Phase phase : Phase.values()) {
-      Catalog catalog = replacement.applyTo(transition.computeCatalog(phase), phase);
-      var works = new ArrayList<>(transition.listWorks(phase));
-      works.addAll(replacement.listWorks(catalog, phase));
+      Catalog catalog = replacement.computeCatalog(phase);
+      var works = new ArrayList<>(replacement.listWorks(phase));
       if (!CatalogDelta.compute(previous, catalog).isEmpty()
           || (stages.isEmpty() && !works.isEmpty())) {
         stages.add(new Stage(catalog, works, phase.isReversible()));

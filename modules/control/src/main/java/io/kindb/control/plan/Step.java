@@ -1,5 +1,7 @@
 package io.kindb.control.plan;
 
+import io.kindb.catalog.Catalog;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -11,6 +13,17 @@ import java.util.List;
  *     return
  */
 public record Step(CatalogDelta delta, List<Work> works, List<CatalogDelta> rollback) {
+  /** Returns the relations whose data nothing needs after this step; {@code source} precedes it. */
+  public List<Integer> listAbandonedRelationIds(Catalog source) {
+    var relationIds = new ArrayList<>(delta.listDroppedRelationIds(source));
+    for (Work work : works) {
+      if (work instanceof Work.CopyRows copy && copy.scratchRelationId() != 0) {
+        relationIds.add(copy.scratchRelationId());
+      }
+    }
+    return relationIds;
+  }
+
   /** Returns the steps that undo the change from this version on. */
   public List<Step> createRollbackSteps() {
     return rollback.stream().map(undo -> new Step(undo, List.of(), List.of())).toList();

@@ -6,143 +6,209 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
-import io.kindb.catalog.SqlException;
+import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Table;
+import io.kindb.control.SchemaChange;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /**
- * Gives truncated and rewritten tables new storage, by giving them and their indexes new ids.
+ * The catalog in each {@link Phase} of a change that may truncate or rewrite tables. Such a table
+ * gets new storage: it and its indexes get new ids. It switches from its base definition to its
+ * target definition in one version, with the foreign keys at both its ends. All other elements
+ * follow a {@link CatalogTransition}.
  *
- * <p>Such a table is read-only from before the switch until every version that reads the old
- * storage has drained, so no acknowledged write is lost or missed. While a table is copied, its
- * foreign keys are guarded, so that no cascade changes it either.
+ * <p>The table is read-only from the first version until every version that reads the old storage
+ * has drained, so no acknowledged write is lost or missed. From before a copy until after the
+ * switch its foreign keys are suspended, so that no cascade changes it either. A foreign key that
+ * the copy may violate is validated through a guarded <em>shadow key</em> on the copy.
  */
 final class StorageReplacement {
-  private final NavigableSet<Integer> replacedTableIds = new TreeSet<>();
-  private final NavigableMap<Integer, Table> rewriteTargets = new TreeMap<>();
+  private final Catalog base;
+  private final Catalog target;
+  private final CatalogTransition transition;
+
+  /** The target definitions of the truncated and rewritten tables. */
+  private final NavigableMap<Integer, Table> replacedTables = new TreeMap<>();
+
+  private final NavigableMap<Integer, TableRewrite> rewrites = new TreeMap<>();
   private final Map<Integer, Integer> newIds = new TreeMap<>();
+
+  /** The keys of the target that are validated on a copy, by the id of their shadow key. */
+  private final NavigableMap<Integer, ForeignKey> keysToValidate = new TreeMap<>();
+
   private int nextId;
 
-  StorageReplacement(
-      Catalog base, Catalog target, CatalogTransition transition, List<Integer> truncatedTableIds) {
+  /** {@code target} is that of {@code change}, completed with its reverse indexes. */
+  StorageReplacement(Catalog base, Catalog target, SchemaChange change) {
+    this.base = base;
+    this.target = target;
     nextId = target.nextId();
-    replacedTableIds.addAll(truncatedTableIds);
-    for (TableTransition table : transition.getAlteredTables()) {
-      if (table.changesPrimaryKey()) {
-        checkRewriteSupported(table, target);
-        rewriteTargets.put(table.base().id(), table.target());
-        replacedTableIds.add(table.base().id());
+    NavigableMap<Integer, Table> baseTables = Elements.mapById(base.tables(), Table::id);
+    for (Table table : target.tables()) {
+      Table baseTable = baseTables.get(table.id());
+      if (baseTable != null) {
+        addTable(baseTable, table, change);
       }
     }
-    Stream.concat(base.tables().stream(), target.tables().stream())
-        .filter(table -> replacedTableIds.contains(table.id()))
-        .forEach(this::allocateIds);
-  }
-
-  int getNextId() {
-    return nextId;
-  }
-
-  /** Returns {@code catalog}, which is that of {@code phase}, with the replacement's states. */
-  Catalog applyTo(Catalog catalog, Phase phase) {
-    if (replacedTableIds.isEmpty()) {
-      return catalog;
-    }
-    var tables = new ArrayList<Table>();
-    for (Table table : catalog.tables()) {
-      tables.addAll(
-          replacedTableIds.contains(table.id()) ? computeTables(table, phase) : List.of(table));
-    }
-    tables.sort(Comparator.comparingInt(Table::id));
-    List<ForeignKey> keys =
-        catalog.foreignKeys().stream().map(key -> computeKey(key, phase)).toList();
-    return Elements.withContents(catalog, nextId, tables, keys);
-  }
-
-  /** Returns the work of {@code phase}, whose catalog is {@code catalog}. */
-  List<Work> listWorks(Catalog catalog, Phase phase) {
-    var works = new ArrayList<Work>();
-    for (Table table : catalog.tables()) {
-      if (phase == Phase.ADD_GUARDED && rewriteTargets.containsKey(table.id())) {
-        int copyId = getNewId(table.id());
-        works.add(new Work.CopyRows(table.id(), copyId));
-        if (!table.indexes().isEmpty()) {
-          works.add(
-              new Work.Backfill(
-                  copyId, table.indexes().stream().map(index -> getNewId(index.id())).toList()));
-        }
+    for (ForeignKey key : target.foreignKeys()) {
+      if (isReplaced(key) && needsValidation(key)) {
+        keysToValidate.put(nextId++, key);
       }
+    }
+    transition = new CatalogTransition(base, createUnreplacedTarget(baseTables));
+  }
+
+  /** Returns the ids of the new storage, by the target's ids of the tables and indexes. */
+  Map<Integer, Integer> getNewIds() {
+    return Collections.unmodifiableMap(newIds);
+  }
+
+  Catalog computeCatalog(Phase phase) {
+    if (replacedTables.isEmpty()) {
+      return transition.computeCatalog(phase);
+    }
+    // The new definition may use the target's sequences, which appear with its other elements.
+    Catalog catalog =
+        transition.computeCatalog(phase == Phase.SWITCH_STORAGE ? Phase.PUBLISH : phase);
+    NavigableMap<Integer, Table> tables = Elements.mapById(catalog.tables(), Table::id);
+    NavigableMap<Integer, ForeignKey> keys =
+        Elements.mapById(catalog.foreignKeys(), ForeignKey::id);
+    if (phase.isReversible()) {
+      prepareSwitch(phase, tables, keys);
+    } else {
+      applySwitch(phase, tables, keys);
+    }
+    return Elements.withContents(catalog, nextId, tables.values(), keys.values());
+  }
+
+  /** Returns the base, but with the ids that the change has used still reserved. */
+  Catalog computeRolledBackCatalog() {
+    Catalog catalog = transition.computeRolledBackCatalog();
+    return Elements.withContents(catalog, nextId, catalog.tables(), catalog.foreignKeys());
+  }
+
+  List<Work> listWorks(Phase phase) {
+    var works = new ArrayList<>(transition.listWorks(phase));
+    if (phase == Phase.ADD_WRITE_ONLY) {
+      List<ForeignKey> keys = List.copyOf(keysToValidate.values());
+      rewrites.values().forEach(rewrite -> works.addAll(rewrite.listWorks(this::getNewId, keys)));
+    } else if (phase == Phase.ADD_GUARDED) {
+      keysToValidate.forEach((id, key) -> works.add(new Work.ValidateReferences(id, key.name())));
     }
     return works;
   }
 
-  private static void checkRewriteSupported(TableTransition table, Catalog target) {
-    Table base = table.base();
-    if (!base.columns().get(base.primaryKeyColumnIds().getFirst()).hidden()) {
-      throw SqlException.createUnsupported("changing or dropping a primary key");
+  private void addTable(Table baseTable, Table table, SchemaChange change) {
+    RowConversion declaredConversion = change.conversionsByTableId().get(table.id());
+    boolean truncated = change.truncatedTableIds().contains(table.id());
+    if (!truncated
+        && declaredConversion == null
+        && baseTable.primaryKeyColumnIds().equals(table.primaryKeyColumnIds())) {
+      return;
     }
-    if (target.foreignKeys().stream().anyMatch(key -> key.parentIndexId() == base.id())) {
-      throw SqlException.createUnsupported(
-          "adding a primary key and a reference to it in one statement");
+    replacedTables.put(table.id(), table);
+    newIds.put(table.id(), nextId++);
+    table.indexes().forEach(index -> newIds.put(index.id(), nextId++));
+    if (!truncated) {
+      RowConversion conversion =
+          Objects.requireNonNullElse(declaredConversion, RowConversion.createIdentity(baseTable));
+      int scratchId = conversion.isRepeatable(table.primaryKeyColumnIds()) ? 0 : nextId++;
+      rewrites.put(table.id(), new TableRewrite(baseTable, table, conversion, scratchId));
     }
   }
 
-  private void allocateIds(Table table) {
-    newIds.computeIfAbsent(table.id(), _ -> nextId++);
-    table.indexes().forEach(index -> newIds.computeIfAbsent(index.id(), _ -> nextId++));
+  private boolean needsValidation(ForeignKey key) {
+    return key.validated()
+        && (rewrites.values().stream().anyMatch(rewrite -> rewrite.changesValues(key))
+            || base.foreignKeys().stream()
+                .noneMatch(old -> old.id() == key.id() && old.validated()));
   }
 
-  private int getNewId(int relationId) {
-    return requireNonNull(newIds.get(relationId));
+  /** Returns the target, but with the replaced tables and their keys as they are in the base. */
+  private Catalog createUnreplacedTarget(Map<Integer, Table> baseTables) {
+    if (replacedTables.isEmpty()) {
+      return target;
+    }
+    NavigableMap<Integer, Table> tables = Elements.mapById(target.tables(), Table::id);
+    replacedTables.keySet().forEach(id -> tables.put(id, baseTables.get(id)));
+    NavigableMap<Integer, ForeignKey> keys = Elements.mapById(target.foreignKeys(), ForeignKey::id);
+    keys.values().removeIf(this::isReplaced);
+    base.foreignKeys().stream().filter(this::isReplaced).forEach(key -> keys.put(key.id(), key));
+    return Elements.withContents(target, target.nextId(), tables.values(), keys.values());
   }
 
-  private List<Table> computeTables(Table table, Phase phase) {
-    Table readOnlyTable = Elements.withState(table, ElementState.READ_ONLY);
-    return switch (phase) {
-      case ADD_DELETE_ONLY -> List.of(table);
-      case ADD_WRITE_ONLY -> List.of(readOnlyTable);
-      case ADD_GUARDED ->
-          rewriteTargets.containsKey(table.id())
-              ? List.of(readOnlyTable, createReplacement(table, ElementState.DELETE_ONLY))
-              : List.of(readOnlyTable);
-      case SWITCH_STORAGE, PUBLISH -> List.of(createReplacement(table, ElementState.READ_ONLY));
-      case DROP_GUARDED, DROP_WRITE_ONLY, DROP_DELETE_ONLY, COMPLETE ->
-          List.of(createReplacement(table, ElementState.PUBLIC));
-    };
+  /**
+   * Writers stop one version before the keys are suspended, because a delete that ignores a key
+   * needs all its writers to treat it as blocking. For the same reason a shadow key follows the
+   * backfill.
+   */
+  private void prepareSwitch(
+      Phase phase, Map<Integer, Table> tables, Map<Integer, ForeignKey> keys) {
+    for (int id : replacedTables.keySet()) {
+      tables.put(id, Elements.withState(requireNonNull(tables.get(id)), ElementState.READ_ONLY));
+    }
+    if (phase == Phase.ADD_DELETE_ONLY) {
+      return;
+    }
+    keys.replaceAll((_, key) -> suspendIfCopied(key));
+    for (TableRewrite rewrite : rewrites.values()) {
+      Table copy = createReplacement(rewrite.target(), ElementState.DELETE_ONLY);
+      tables.put(copy.id(), copy);
+    }
+    if (phase == Phase.ADD_GUARDED) {
+      keysToValidate.forEach((id, key) -> keys.put(id, createShadowKey(id, key)));
+    }
+  }
+
+  private void applySwitch(Phase phase, Map<Integer, Table> tables, Map<Integer, ForeignKey> keys) {
+    ElementState state =
+        Phase.PUBLISH.isBefore(phase) ? ElementState.PUBLIC : ElementState.READ_ONLY;
+    for (Table table : replacedTables.values()) {
+      tables.remove(table.id());
+      tables.put(getNewId(table.id()), createReplacement(table, state));
+    }
+    keys.values().removeIf(this::isReplaced);
+    for (ForeignKey key : target.foreignKeys()) {
+      if (isReplaced(key)) {
+        ForeignKey current = phase == Phase.SWITCH_STORAGE ? suspendIfCopied(key) : key;
+        keys.put(key.id(), Elements.replaceRelationIds(current, newIds));
+      }
+    }
+  }
+
+  private boolean isReplaced(ForeignKey key) {
+    return replacedTables.containsKey(key.childTableId())
+        || replacedTables.containsKey(key.parentTableId());
+  }
+
+  private ForeignKey suspendIfCopied(ForeignKey key) {
+    return rewrites.containsKey(key.childTableId())
+        ? key.withState(ForeignKey.State.SUSPENDED)
+        : key;
+  }
+
+  private ForeignKey createShadowKey(int id, ForeignKey key) {
+    return Elements.replaceIds(key, id, newIds)
+        .withState(ForeignKey.State.GUARDED)
+        .withValidated(false);
   }
 
   private Table createReplacement(Table table, ElementState state) {
-    Table keySource = rewriteTargets.getOrDefault(table.id(), table);
     List<Index> indexes =
         table.indexes().stream()
             .map(index -> Elements.withIdAndState(index, getNewId(index.id()), index.state()))
             .toList();
-    return new Table(
-        getNewId(table.id()),
-        table.name(),
-        table.columns(),
-        keySource.primaryKeyName(),
-        keySource.primaryKeyColumnIds(),
-        indexes,
-        table.checks(),
-        state);
+    return Elements.withIdAndState(
+        Elements.withIndexes(table, indexes), getNewId(table.id()), state);
   }
 
-  private ForeignKey computeKey(ForeignKey key, Phase phase) {
-    boolean guarded =
-        rewriteTargets.containsKey(key.childTableId())
-            && (phase == Phase.ADD_GUARDED || phase == Phase.SWITCH_STORAGE);
-    ForeignKey guardedKey = guarded ? key.withState(ForeignKey.State.GUARDED) : key;
-    return phase.isBefore(Phase.SWITCH_STORAGE)
-        ? guardedKey
-        : Elements.replaceRelationIds(guardedKey, newIds);
+  private int getNewId(int relationId) {
+    return requireNonNull(newIds.get(relationId));
   }
 }

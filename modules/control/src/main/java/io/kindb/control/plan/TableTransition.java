@@ -11,13 +11,9 @@ import java.util.NavigableMap;
 
 /**
  * The states of a table that exists before and after a change, with its columns, indexes and CHECK
- * constraints. The table keeps the base's primary key here; {@link StorageReplacement} changes it.
+ * constraints. The table keeps its storage; {@link StorageReplacement} handles one that does not.
  */
 record TableTransition(Table base, Table target) {
-  boolean changesPrimaryKey() {
-    return !base.primaryKeyColumnIds().equals(target.primaryKeyColumnIds());
-  }
-
   Table computeTable(Phase phase) {
     return Elements.withContents(
         phase.isBefore(Phase.PUBLISH) ? base : target,
@@ -102,7 +98,7 @@ record TableTransition(Table base, Table target) {
       return List.copyOf(indexes.values());
     }
     switch (phase) {
-      case DROP_WRITE_ONLY ->
+      case DROP_WRITE_ONLY, DROP_DEPENDENT_DELETE_ONLY ->
           indexes.replaceAll((_, index) -> Elements.withState(index, ElementState.WRITE_ONLY));
       case DROP_DELETE_ONLY ->
           indexes.replaceAll((_, index) -> Elements.withState(index, ElementState.DELETE_ONLY));

@@ -2,8 +2,11 @@ package io.kindb.control.plan;
 
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.RowConversion;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pass over all partitions, which runs once every transaction of earlier versions has drained.
@@ -33,9 +36,20 @@ public sealed interface Work {
   @Tag(4)
   record ValidateReferences(int foreignKeyId, String constraintName) implements Work {}
 
-  /** Copies a read-only table's rows to a table with another primary key. */
+  /**
+   * Converts the rows of a table that nothing changes, and inserts them into another.
+   *
+   * @param conversion null in a job that format version 1 planned, which keeps all values
+   * @param scratchRelationId if the new primary key is not repeatable, an id that no catalog uses
+   *     and whose data is reclaimed with the job; otherwise 0
+   */
   @Tag(5)
-  record CopyRows(int sourceTableId, int targetTableId) implements Work {}
+  record CopyRows(
+      int sourceTableId,
+      int targetTableId,
+      @Since(2) @Nullable RowConversion conversion,
+      @Since(2) int scratchRelationId)
+      implements Work {}
 
   /** Removes the entries that an interrupted backfill added for rows that changed meanwhile. */
   @Tag(6)

@@ -1,11 +1,14 @@
 package io.kindb.control.scan;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.Page;
@@ -25,6 +28,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -158,6 +162,57 @@ final class PartitionAccess {
         1,
         writes.size(),
         () -> gateway.committer().commit(request, age).map(PartitionAccess::interpretOutcome));
+  }
+
+  /**
+   * Inserts those of {@code rows} whose keys are absent, and passes each other one to {@code
+   * conflictHandler} with the value that is stored. The rows are in one partition.
+   */
+  Promise<Unit> insertAbsentRows(
+      List<Write.PutRow> rows, BiConsumer<Write.PutRow, byte[]> conflictHandler) {
+    if (rows.isEmpty()) {
+      return Promise.done();
+    }
+    List<Condition> conditions =
+        rows.stream()
+            .<Condition>map(row -> new Condition.RowAbsent(row.key(), LockMode.EXCLUSIVE))
+            .toList();
+    return commitWrites(conditions, List.copyOf(rows))
+        .then(
+            committed ->
+                committed
+                    ? Promise.done()
+                    : findAbsentRows(rows, conflictHandler)
+                        .then(absentRows -> insertAbsentRows(absentRows, conflictHandler)));
+  }
+
+  /**
+   * Fails with {@code failure}, but so that the task is repeated if a partition was unavailable.
+   */
+  static <T> Promise<T> convertRefusal(RuntimeException failure) {
+    return Promise.failed(
+        failure instanceof SqlException error
+                && error.getSqlState() == SqlState.SERIALIZATION_FAILURE
+            ? new UnreachableException(String.valueOf(error.getMessage()))
+            : failure);
+  }
+
+  private Promise<List<Write.PutRow>> findAbsentRows(
+      List<Write.PutRow> rows, BiConsumer<Write.PutRow, byte[]> conflictHandler) {
+    return getRows(rows.stream().map(Write.PutRow::key).toList())
+        .map(
+            response -> {
+              var absentRows = new ArrayList<Write.PutRow>();
+              for (int index = 0; index < rows.size(); index++) {
+                byte[] storedValue = response.values().get(index);
+                if (storedValue != null) {
+                  conflictHandler.accept(rows.get(index), storedValue);
+                } else {
+                  absentRows.add(rows.get(index));
+                }
+              }
+              return absentRows;
+            });
   }
 
   private static Optional<Boolean> interpretOutcome(CommitOutcome outcome) {

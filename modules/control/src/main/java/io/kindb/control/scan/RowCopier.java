@@ -3,46 +3,78 @@ package io.kindb.control.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.RowCodec;
+import io.kindb.catalog.RowConversion;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
+import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask.Cursor;
+import io.kindb.integrity.RowConverter;
 import io.kindb.integrity.RowEvaluator;
-import io.kindb.partition.protocol.Condition;
-import io.kindb.partition.protocol.LockMode;
-import io.kindb.partition.protocol.Write;
+import io.kindb.partition.protocol.PartitionResponse.Page;
+import io.kindb.partition.protocol.Write.PutRow;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.txn.Gateway;
+import io.kindb.txn.sequence.SequenceCache;
+import io.kindb.txn.sequence.SequenceGenerator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a table that nothing changes to one with another primary key. The copy keeps the hidden
- * key column, which tells a row that an earlier attempt copied from a duplicate key.
+ * Converts the rows of a table that nothing changes, and inserts them into its replacement.
+ *
+ * <p>Invariant: each row is copied once, however often its task is repeated. A copy's stamp is
+ * derived from its source's key, which tells an earlier attempt's copy from a duplicate key. If the
+ * new key is not repeatable, the first conversion of each row is stored in a scratch relation
+ * beside that row, and every attempt copies that one.
  */
 final class RowCopier implements PageProcessor {
-  /** Decoded rows are many small objects, and are sorted in one turn of the event loop. */
+  /** The buffer is sorted in one turn of the event loop. */
   private static final int MAX_BUFFER_BYTES = 4 << 20;
 
+  /** A page is cut short if its rows grow beyond this size in the conversion. */
+  private static final int MAX_CONVERTED_PAGE_BYTES = 2 << 20;
+
   private final PartitionAccess access;
+  private final Work.CopyRows work;
   private final TableSchema source;
   private final TableSchema target;
+  private final RowConverter converter;
+  private final SequenceGenerator sequences;
   private final Violations violations;
-  private final NavigableMap<byte[], Row> rowsByKey = new TreeMap<>(Bytes.ORDER);
+  private final NavigableMap<byte[], PutRow> copiesByKey = new TreeMap<>(Bytes.ORDER);
   private long bufferedBytes;
 
   RowCopier(
-      PartitionAccess access, TableSchema source, TableSchema target, RowEvaluator evaluator) {
+      Gateway gateway,
+      PartitionAccess access,
+      Schema schema,
+      Work.CopyRows work,
+      RowEvaluator evaluator) {
     this.access = access;
-    this.source = source;
-    this.target = target;
+    this.work = work;
+    source = schema.getTable(work.sourceTableId());
+    target = schema.getTable(work.targetTableId());
+    converter =
+        new RowConverter(
+            Objects.requireNonNullElse(
+                work.conversion(), RowConversion.createIdentity(source.getTable())),
+            target.getTable(),
+            evaluator,
+            gateway.loop().getRandom());
+    sequences = new SequenceGenerator(gateway, new SequenceCache());
     violations = new Violations(target.getTable(), evaluator);
   }
 
@@ -50,19 +82,19 @@ final class RowCopier implements PageProcessor {
   public Promise<Optional<Cursor>> processPage(Cursor cursor) {
     return access
         .scanRows(source.getId(), cursor)
-        .map(
-            page -> {
-              for (int index = 0; index < page.keys().size(); index++) {
-                byte[] storedValue = requireNonNull(page.values().get(index));
-                Row row = source.getRowCodec().decodeRow(page.keys().get(index), storedValue);
-                Row copy = target.createRow(row.values(), row.creationStamp());
-                if (rowsByKey.put(copy.key(), copy) != null) {
-                  throw createDuplicateError(copy);
-                }
-                bufferedBytes += storedValue.length + copy.key().length;
-              }
-              return PartitionAccess.findNextCursor(page);
-            });
+        .then(
+            page ->
+                drawSequenceValues(page.keys().size())
+                    .map(sequenceValues -> convertRows(page, sequenceValues))
+                    .then(copies -> selectFirstConversions(page, copies))
+                    .map(
+                        copies -> {
+                          copies.forEach(this::bufferCopy);
+                          return copies.size() == page.keys().size()
+                              ? PartitionAccess.findNextCursor(page)
+                              : Optional.of(
+                                  PartitionAccess.createCursor(page.keys().get(copies.size())));
+                        }));
   }
 
   @Override
@@ -72,51 +104,96 @@ final class RowCopier implements PageProcessor {
 
   @Override
   public Promise<Unit> flush() {
-    return access.runInBatches(rowsByKey.values(), Row::key, this::insertRows);
+    return access.runInBatches(
+        copiesByKey.values(),
+        PutRow::key,
+        batch -> access.insertAbsentRows(batch, this::checkSameSource));
   }
 
-  private Promise<Unit> insertRows(List<Row> rows) {
-    if (rows.isEmpty()) {
-      return Promise.done();
+  private Promise<List<List<Long>>> drawSequenceValues(int rowCount) {
+    var values = new ArrayList<Promise<List<Long>>>(rowCount);
+    for (int index = 0; index < rowCount; index++) {
+      values.add(converter.drawSequenceValues(sequences::getNextValue));
     }
-    List<Condition> conditions =
-        rows.stream()
-            .<Condition>map(row -> new Condition.RowAbsent(row.key(), LockMode.EXCLUSIVE))
-            .toList();
-    List<Write> writes =
-        rows.stream()
-            .<Write>map(row -> new Write.PutRow(row.key(), target.getRowCodec().encodePayload(row)))
-            .toList();
-    return access
-        .commitWrites(conditions, writes)
-        .then(
-            committed -> committed ? Promise.done() : findMissingRows(rows).then(this::insertRows));
+    return Promise.all(values).recover(PartitionAccess::convertRefusal);
   }
 
-  private Promise<List<Row>> findMissingRows(List<Row> rows) {
-    return access
-        .getRows(rows.stream().map(Row::key).toList())
-        .map(
-            response -> {
-              var missingRows = new ArrayList<Row>();
-              for (int index = 0; index < rows.size(); index++) {
-                Row row = rows.get(index);
-                byte[] storedValue = response.values().get(index);
-                if (storedValue == null) {
-                  missingRows.add(row);
-                } else if (!Arrays.equals(
-                    computeSourceKey(row),
-                    computeSourceKey(target.getRowCodec().decodeRow(row.key(), storedValue)))) {
-                  throw createDuplicateError(row);
-                }
-              }
-              return missingRows;
-            });
+  /** Returns the copies of the first rows of {@code page}. */
+  private List<PutRow> convertRows(Page page, List<List<Long>> sequenceValues) {
+    var copies = new ArrayList<PutRow>();
+    long sizeBytes = 0;
+    while (copies.size() < page.keys().size() && sizeBytes < MAX_CONVERTED_PAGE_BYTES) {
+      int index = copies.size();
+      byte[] key = page.keys().get(index);
+      Row row = source.getRowCodec().decodeRow(key, requireNonNull(page.values().get(index)));
+      copies.add(createCopy(key, converter.convertRow(row.values(), sequenceValues.get(index))));
+      sizeBytes += copies.getLast().payload().length;
+    }
+    return copies;
   }
 
-  private byte @Nullable [] computeSourceKey(Row row) {
-    KeyCodec keyCodec = source.getPrimaryKeyCodec();
-    return keyCodec.encodePrefix(keyCodec.extractValues(row.values()));
+  private PutRow createCopy(byte[] sourceKey, @Nullable Object[] values) {
+    for (int columnId : target.getTable().primaryKeyColumnIds()) {
+      if (values[columnId] == null) {
+        throw violations.createNullValueError(columnId, values);
+      }
+    }
+    Row row = target.createRow(values, Row.deriveStamp(sourceKey));
+    return new PutRow(row.key(), target.getRowCodec().encodePayload(row));
+  }
+
+  /** Replaces each copy with the one that an earlier attempt has stored, if there is one. */
+  private Promise<List<PutRow>> selectFirstConversions(Page page, List<PutRow> copies) {
+    if (work.scratchRelationId() == 0) {
+      return Promise.of(copies);
+    }
+    var scratchRows = new ArrayList<PutRow>();
+    var indexesByKey = new TreeMap<byte[], Integer>(Bytes.ORDER);
+    for (int index = 0; index < copies.size(); index++) {
+      byte[] scratchKey = Keys.replaceRelation(page.keys().get(index), work.scratchRelationId());
+      scratchRows.add(new PutRow(scratchKey, copies.get(index).payload()));
+      indexesByKey.put(scratchKey, index);
+    }
+    return access
+        .insertAbsentRows(
+            scratchRows,
+            (scratchRow, storedValue) -> {
+              int index = requireNonNull(indexesByKey.get(scratchRow.key()));
+              Row first = target.getRowCodec().decodeRow(scratchRow.key(), storedValue);
+              copies.set(index, createCopy(page.keys().get(index), first.values()));
+            })
+        .map(_ -> copies);
+  }
+
+  private void bufferCopy(PutRow copy) {
+    if (copiesByKey.put(copy.key(), copy) != null) {
+      throw createDuplicateError(decodeCopy(copy));
+    }
+    bufferedBytes += copy.key().length + copy.payload().length;
+  }
+
+  /**
+   * A job that format version 1 planned has no conversion. Its earlier copies have their sources'
+   * stamps, and keep their hidden keys.
+   */
+  private void checkSameSource(PutRow copy, byte[] storedValue) {
+    Row row = decodeCopy(copy);
+    Row storedRow = target.getRowCodec().decodeRow(copy.key(), storedValue);
+    KeyCodec sourceKey = source.getPrimaryKeyCodec();
+    boolean sameSource =
+        work.conversion() != null
+            ? row.creationStamp() == storedRow.creationStamp()
+            : Arrays.equals(
+                sourceKey.extractValues(row.values()), sourceKey.extractValues(storedRow.values()));
+    if (!sameSource) {
+      throw createDuplicateError(row);
+    }
+  }
+
+  private Row decodeCopy(PutRow copy) {
+    return target
+        .getRowCodec()
+        .decodeRow(copy.key(), RowCodec.createStoredValue(0, copy.payload()));
   }
 
   private SqlException createDuplicateError(Row row) {

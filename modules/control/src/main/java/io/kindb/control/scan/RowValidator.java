@@ -54,7 +54,7 @@ final class RowValidator implements PageProcessor {
   private void validateRow(Row row) {
     for (int columnId : work.notNullColumnIds()) {
       if (row.values()[columnId] == null) {
-        throw violations.createNullValueError(columnId, row);
+        throw violations.createNullValueError(columnId, row.values());
       }
     }
     for (int index = 0; index < checkPredicates.size(); index++) {

@@ -133,12 +133,7 @@ public final class ScanWorker {
       case Work.ValidateReferences work ->
           new ReferenceValidator(
               access, schema.getEdge(work.foreignKeyId()), work.constraintName(), evaluator);
-      case Work.CopyRows work ->
-          new RowCopier(
-              access,
-              schema.getTable(work.sourceTableId()),
-              schema.getTable(work.targetTableId()),
-              evaluator);
+      case Work.CopyRows work -> new RowCopier(gateway, access, schema, work, evaluator);
       case Work.RemoveStaleEntries work ->
           new StaleEntryRemover(
               new EntryConfirmer(access, schema.getTable(work.tableId())), work.indexId());

@@ -9,15 +9,16 @@ import io.kindb.catalog.Table;
 import io.kindb.integrity.RowErrors;
 import io.kindb.integrity.RowEvaluator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's errors for existing rows of one table that violate a new constraint. */
 record Violations(Table table, RowEvaluator evaluator) {
 
-  SqlException createNullValueError(int columnId, Row row) {
+  SqlException createNullValueError(int columnId, @Nullable Object[] values) {
     String columnName = table.columns().get(columnId).name();
     String message =
         "column \"%s\" of relation \"%s\" contains null values".formatted(columnName, table.name());
-    return createRowErrors(row)
+    return new RowErrors(table, values, evaluator::formatValue)
         .createViolation(SqlState.NOT_NULL_VIOLATION, message)
         .withField(Field.COLUMN, columnName);
   }

@@ -4,6 +4,7 @@ import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 
 /** One run of a simulated node with every layer up to the control plane. */
 final class TestNode {
@@ -59,6 +61,15 @@ final class TestNode {
         @Override
         public Object applyModifier(ColumnType type, Object value) {
           return value;
+        }
+
+        @Override
+        public RowFunction compileAssignment(
+            RowConversion conversion,
+            RowConversion.Assignment assignment,
+            Table target,
+            RandomGenerator random) {
+          throw new UnsupportedOperationException("test changes have no conversions");
         }
 
         @Override

@@ -191,9 +191,9 @@ class SchemaChangePlannerTest {
             editor.createTable("t", "rowid", "a", "b").addForeignKey("k", "t.a", "p.id", CASCADE));
     assertThat(applyChange(editor -> editor.addPrimaryKey("t", "b")))
         .containsExactly(
-            "t READ_ONLY, b NOT NULL NOT VALID, REVERSE, k CASCADE, ValidateRows",
-            "t READ_ONLY, b NOT NULL NOT VALID, REVERSE, k GUARD GUARDED, CopyRows, Backfill",
-            "t READ_ONLY, b NOT NULL NOT VALID, REVERSE, k GUARD GUARDED",
+            "t READ_ONLY, REVERSE, k CASCADE",
+            "t READ_ONLY, REVERSE, k GUARD SUSPENDED, CopyRows, Backfill",
+            "t READ_ONLY, rowid DROPPED, b NOT NULL, REVERSE, k GUARD SUSPENDED",
             "t READ_ONLY, rowid DROPPED, b NOT NULL, REVERSE, k CASCADE",
             "rowid DROPPED, b NOT NULL, REVERSE, k CASCADE");
     assertThat(catalog.tables())
@@ -201,6 +201,26 @@ class SchemaChangePlannerTest {
         .last()
         .extracting(Table::primaryKeyColumnIds)
         .isEqualTo(List.of(2));
+  }
+
+  @Test
+  void keyIsEnforcedOnlyWhileItsReferencedIndexIsComplete() {
+    assertThat(
+            applyChange(
+                editor ->
+                    editor
+                        .addIndex("t", "u", Index.Kind.UNIQUE, "b")
+                        .addForeignKey("k", "t.a", "t.b", CASCADE)))
+        .startsWith(
+            "UNIQUE u DELETE_ONLY, REVERSE DELETE_ONLY, k IGNORE DELETE_ONLY NOT VALID",
+            "UNIQUE u WRITE_ONLY, REVERSE WRITE_ONLY, k IGNORE DELETE_ONLY NOT VALID, Backfill, ValidateUnique",
+            "UNIQUE u WRITE_ONLY, REVERSE WRITE_ONLY, k IGNORE WRITE_ONLY NOT VALID");
+    assertThat(applyChange(editor -> editor.dropForeignKey("k").dropIndex("t", "u")))
+        .endsWith(
+            "UNIQUE u WRITE_ONLY, REVERSE WRITE_ONLY, k IGNORE WRITE_ONLY",
+            "UNIQUE u WRITE_ONLY, REVERSE WRITE_ONLY, k IGNORE DELETE_ONLY",
+            "UNIQUE u DELETE_ONLY, REVERSE DELETE_ONLY, k IGNORE DELETE_ONLY",
+            "");
   }
 
   @Test

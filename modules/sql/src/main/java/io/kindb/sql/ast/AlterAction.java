@@ -18,7 +18,8 @@ public sealed interface AlterAction {
   /** SET DEFAULT, or DROP DEFAULT if {@code expression} is null. */
   record SetDefault(String columnName, @Nullable Expression expression) implements AlterAction {}
 
-  record SetType(String columnName, TypeName type) implements AlterAction {}
+  record SetType(String columnName, TypeName type, @Nullable Expression using)
+      implements AlterAction {}
 
   record AddIdentity(String columnName, ColumnDefinition.Identity identity)
       implements AlterAction {}

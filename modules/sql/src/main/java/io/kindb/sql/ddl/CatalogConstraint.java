@@ -66,8 +66,7 @@ public sealed interface CatalogConstraint {
       Table parent = tablesById.get(key.parentTableId());
       if (child != null
           && parent != null
-          && (key.state() == ForeignKey.State.PUBLIC
-              || key.state() == ForeignKey.State.PUBLIC_STRICT)) {
+          && key.state().compareTo(ForeignKey.State.SUSPENDED) >= 0) {
         constraints.add(new OfForeignKey(child, key, parent));
       }
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -34,6 +35,7 @@ final class CatalogDraft {
   private final SortedMap<Integer, ForeignKey> foreignKeys = new TreeMap<>();
   private final SortedMap<Integer, Sequence> sequences = new TreeMap<>();
   private final SortedSet<Integer> truncatedTableIds = new TreeSet<>();
+  private final SortedMap<Integer, RowConversion> conversionsByTableId = new TreeMap<>();
   private int nextId;
 
   CatalogDraft(Catalog base, Consumer<SqlException> noticeConsumer) {
@@ -60,7 +62,8 @@ final class CatalogDraft {
   }
 
   SchemaChange buildChange() {
-    return new SchemaChange(getCatalog(), List.copyOf(truncatedTableIds));
+    return new SchemaChange(
+        getCatalog(), List.copyOf(truncatedTableIds), new TreeMap<>(conversionsByTableId));
   }
 
   int allocateId() {
@@ -94,6 +97,10 @@ final class CatalogDraft {
   /** Marks the table for truncation, and returns false if it was marked already. */
   boolean truncateTable(int tableId) {
     return truncatedTableIds.add(tableId);
+  }
+
+  void putConversion(int tableId, RowConversion conversion) {
+    conversionsByTableId.put(tableId, conversion);
   }
 
   List<ForeignKey> getForeignKeys() {
@@ -135,6 +142,14 @@ final class CatalogDraft {
 
   Table resolveTable(QualifiedName name) {
     return requireTable(requireNonNull(resolveRelation(name, false)));
+  }
+
+  Sequence resolveSequence(QualifiedName name) {
+    CatalogRelation relation = requireNonNull(resolveRelation(name, false));
+    if (relation instanceof CatalogRelation.OfSequence(Sequence sequence)) {
+      return sequence;
+    }
+    throw createWrongKindError(relation, RelationKind.SEQUENCE);
   }
 
   /** Returns whether a relation can be created as {@code name}, or throws unless IF NOT EXISTS. */

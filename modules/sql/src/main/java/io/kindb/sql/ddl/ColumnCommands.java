@@ -10,12 +10,10 @@ import io.kindb.catalog.Table;
 import io.kindb.sql.ast.AlterAction.AddIdentity;
 import io.kindb.sql.ast.AlterAction.SetDefault;
 import io.kindb.sql.ast.AlterAction.SetNotNull;
-import io.kindb.sql.ast.AlterAction.SetType;
 import io.kindb.sql.ast.ColumnDefinition;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Literal;
 import io.kindb.sql.ast.SequenceOptions;
-import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +89,8 @@ final class ColumnCommands {
   }
 
   /** Appends a column to an existing table, and returns false if IF NOT EXISTS skipped it. */
-  boolean addColumn(ColumnDefinition definition, boolean ifNotExists) {
+  boolean addColumn(
+      ColumnDefinition definition, boolean ifNotExists, ConversionBuilder conversion) {
     if (getTable().findColumn(definition.name()) != null) {
       draft.skipOrThrow(
           ifNotExists, TableColumn.createDuplicateError(getTable(), definition.name()));
@@ -99,13 +98,17 @@ final class ColumnCommands {
     }
     defineColumn(definition);
     Column column = getTable().columns().getLast();
-    byte[] missingValue = expressions.encodeMissingValue(column);
-    draft.editColumn(tableId, column.id(), builder -> builder.missingValue = missingValue);
+    if (expressions.hasVolatileDefault(column)) {
+      conversion.assignDefault(column);
+    } else {
+      byte[] missingValue = expressions.encodeMissingValue(column);
+      draft.editColumn(tableId, column.id(), builder -> builder.missingValue = missingValue);
+    }
     return true;
   }
 
   /** Gives a table without a primary key a random one, which spreads its rows over partitions. */
-  void addHiddenKey() {
+  Column addHiddenKey() {
     var column =
         new Column(
             getTable().columns().size(),
@@ -124,6 +127,7 @@ final class ColumnCommands {
           table.columns.add(column);
           table.primaryKeyColumnIds = List.of(column.id());
         });
+    return column;
   }
 
   void setNotNull(SetNotNull action) {
@@ -143,16 +147,6 @@ final class ColumnCommands {
     Column column = resolveColumn(getTable(), action.columnName());
     refuseIdentityColumn(column);
     storeDefault(column, action.expression());
-  }
-
-  void setType(SetType action) {
-    Column column = resolveColumn(getTable(), action.columnName());
-    ColumnType newType = ColumnTypes.resolveType(action.type());
-    ColumnTypes.checkWidening(column, newType);
-    draft.editColumn(tableId, column.id(), builder -> builder.type = newType);
-    if (column.identity() != Column.Identity.NONE) {
-      new SequenceCommands(draft).widenSequence(column.sequenceId(), newType.dataType());
-    }
   }
 
   void addIdentity(AddIdentity action) {
@@ -175,11 +169,7 @@ final class ColumnCommands {
   }
 
   private void attachIdentity(Column column, ColumnDefinition.Identity identity) {
-    if (!SqlType.of(column.type().dataType()).isInteger()) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "identity column type must be smallint, integer, or bigint");
-    }
+    ColumnTypes.checkIdentityType(column.type());
     if (identity.options().type() != null) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
     }

@@ -3,9 +3,12 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.DataType;
+import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
 import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.expression.TypeCoercer;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import org.jspecify.annotations.Nullable;
@@ -36,17 +39,31 @@ final class ColumnTypes {
     };
   }
 
-  /** Throws 0A000 unless each stored value of the column is, unchanged, one of {@code newType}. */
-  static void checkWidening(Column column, ColumnType newType) {
-    ModifiedType source = ModifiedType.of(column.type());
-    ModifiedType target = ModifiedType.of(newType);
-    if (!source.equals(target) && !isWidening(source, target)) {
-      throw SqlException.createUnsupported(
-              "changing a column's type from %s to %s"
-                  .formatted(source.formatName(), target.formatName()))
-          .withField(
-              SqlException.Field.HINT,
-              "Only widening needs no rewrite. Add a column, fill it, and drop the old one.");
+  /** Returns whether each value of {@code oldType} is, unchanged, one of {@code newType}. */
+  static boolean keepsValues(ColumnType oldType, ColumnType newType) {
+    return oldType.equals(newType)
+        || isWidening(ModifiedType.of(oldType), ModifiedType.of(newType));
+  }
+
+  static boolean isAssignable(SqlType source, ColumnType target) {
+    return TypeCoercer.isAssignable(source, SqlType.of(target.dataType()));
+  }
+
+  static void checkIdentityType(ColumnType type) {
+    if (!SqlType.of(type.dataType()).isInteger()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "identity column type must be smallint, integer, or bigint");
+    }
+  }
+
+  /** Applies {@link #checkReference} to each pair of columns of {@code key}. */
+  static void checkReferences(ForeignKey key, Table child, Table parent) {
+    for (int index = 0; index < key.childColumnIds().size(); index++) {
+      checkReference(
+          key.name(),
+          child.columns().get(key.childColumnIds().get(index)),
+          parent.columns().get(key.parentColumnIds().get(index)));
     }
   }
 

@@ -83,6 +83,7 @@ class DetachedContext implements EvaluationContext {
   }
 
   private static SqlException createError(String state) {
-    return SqlException.createUnsupported("validating a CHECK constraint that uses " + state);
+    return SqlException.createUnsupported(
+        "a schema change that evaluates " + state + " for stored rows");
   }
 }

@@ -86,12 +86,12 @@ final class DropCommands {
         builder -> {
           builder.indexes.removeIf(index -> index.columnIds().contains(column.id()));
           builder.checks.removeIf(check -> check.columnIds().contains(column.id()));
+          if (builder.primaryKeyColumnIds.contains(column.id())) {
+            builder.removePrimaryKey();
+          }
         });
     dropOwnedSequence(column);
     reportDependents(description);
-    if (table.primaryKeyColumnIds().contains(column.id())) {
-      throw SqlException.createUnsupported("dropping a column of a primary key");
-    }
   }
 
   void dropConstraint(int tableId, DropConstraint action) {
@@ -106,7 +106,7 @@ final class DropCommands {
         dropIndex(key);
         reportDependents(describeConstraint(key.getName(), key.table()));
         if (key.isPrimaryKey()) {
-          throw SqlException.createUnsupported("dropping a primary key");
+          draft.editTable(tableId, TableBuilder::removePrimaryKey);
         }
       }
     }

@@ -2,6 +2,7 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Table;
 import io.kindb.integrity.RowEvaluator;
 import io.kindb.sql.expression.BoundExpression;
@@ -13,9 +14,10 @@ import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneOffset;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates CHECK constraints for work that belongs to no session, such as a validation. */
+/** Evaluates stored expressions for work that belongs to no session, such as a validation. */
 public final class SqlRowEvaluator implements RowEvaluator {
   private final FunctionRegistry functions;
   private final LongSupplier wallClockMicros;
@@ -37,6 +39,24 @@ public final class SqlRowEvaluator implements RowEvaluator {
   @Override
   public Object applyModifier(ColumnType type, Object value) {
     return ModifiedType.of(type).applyModifier(value, false);
+  }
+
+  @Override
+  public RowFunction compileAssignment(
+      RowConversion conversion,
+      RowConversion.Assignment assignment,
+      Table target,
+      RandomGenerator random) {
+    BoundExpression value =
+        new ConversionBinder(functions, target.name(), conversion.sourceColumns())
+            .bindAssignment(
+                target.columns().get(assignment.columnId()),
+                SqlParser.parseExpression(assignment.expression()));
+    var context = new ConversionContext(wallClockMicros, conversion.session(), random);
+    return (sourceValues, sequenceValues) -> {
+      context.setSequenceValues(sequenceValues);
+      return value.evaluate(sourceValues, context);
+    };
   }
 
   @Override

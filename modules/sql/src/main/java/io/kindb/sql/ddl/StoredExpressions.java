@@ -1,14 +1,11 @@
 package io.kindb.sql.ddl;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteWriter;
-import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.ColumnReference;
 import io.kindb.sql.ast.QualifiedName;
@@ -71,7 +68,10 @@ final class StoredExpressions {
   private static BoundExpression bindCheck(
       FunctionRegistry functions, Table table, Expression condition, ParameterTypes parameters) {
     BindingScope scope =
-        node -> node instanceof ColumnReference reference ? bindColumn(table, reference) : null;
+        node ->
+            node instanceof ColumnReference reference
+                ? bindColumn(table.name(), table.columns(), reference)
+                : null;
     return new ExpressionBinder(functions, parameters, scope).bindCondition(condition, "CHECK");
   }
 
@@ -100,21 +100,27 @@ final class StoredExpressions {
         SequenceReferences::normalizeCall);
   }
 
+  ConversionBuilder createConversionBuilder(Table source) {
+    return new ConversionBuilder(draft, functions, context, source);
+  }
+
+  /** Returns the type that a default has before it is converted to that of its column. */
+  SqlType resolveDefaultType(Expression expression) {
+    return new ExpressionBinder(functions, ParameterTypes.createEmpty(), this::bindDefaultNode)
+        .bind(expression)
+        .type();
+  }
+
+  /** Returns whether the column's default may give each row another value. */
+  boolean hasVolatileDefault(Column column) {
+    BoundExpression bound = bindStoredDefault(column);
+    return bound != null && (bound.isVolatile() || bound.containsMatch(NEXT_VALUE::equals));
+  }
+
   /** Evaluates a new column's default once, for all existing rows. Returns null for NULL. */
   byte @Nullable [] encodeMissingValue(Column column) {
-    String text = column.defaultExpression();
-    if (text == null) {
-      return null;
-    }
-    BoundExpression bound =
-        bindDefault(column, SqlParser.parseExpression(text), ParameterTypes.createEmpty());
-    if (bound.isVolatile() || bound.containsMatch(NEXT_VALUE::equals)) {
-      throw SqlException.createUnsupported("adding a column with a volatile default")
-          .withField(
-              SqlException.Field.HINT,
-              "Add the column without a default, then set the default and update the existing rows.");
-    }
-    Object value = evaluateConstant(bound);
+    BoundExpression bound = bindStoredDefault(column);
+    Object value = bound == null ? null : bound.evaluate(new Object[0], context);
     if (value == null) {
       return null;
     }
@@ -123,8 +129,11 @@ final class StoredExpressions {
     return writer.toByteArray();
   }
 
-  private @Nullable Object evaluateConstant(BoundExpression expression) {
-    return expression.evaluate(new Object[0], context);
+  private @Nullable BoundExpression bindStoredDefault(Column column) {
+    String text = column.defaultExpression();
+    return text == null
+        ? null
+        : bindDefault(column, SqlParser.parseExpression(text), ParameterTypes.createEmpty());
   }
 
   private BoundExpression bindDefault(
@@ -142,23 +151,21 @@ final class StoredExpressions {
     if (sequenceName == null) {
       return SequenceReferences.isNextValueCall(node) ? NEXT_VALUE : null;
     }
-    CatalogRelation relation = requireNonNull(draft.resolveRelation(sequenceName, false));
-    if (relation.getKind() != RelationKind.SEQUENCE) {
-      throw CatalogDraft.createWrongKindError(relation, RelationKind.SEQUENCE);
-    }
+    draft.resolveSequence(sequenceName);
     return NEXT_VALUE;
   }
 
   /** Also finds a column that is not public yet, because its CHECK is validated before it is. */
-  private static BoundExpression bindColumn(Table table, ColumnReference reference) {
+  static BoundExpression bindColumn(
+      String tableName, List<Column> columns, ColumnReference reference) {
     QualifiedName qualifier = reference.table();
-    if (qualifier != null && !qualifier.name().equals(table.name())) {
+    if (qualifier != null && !qualifier.name().equals(tableName)) {
       throw new SqlException(
           SqlState.UNDEFINED_TABLE,
           "missing FROM-clause entry for table \"%s\"".formatted(qualifier.name()));
     }
     Column column =
-        table.columns().reversed().stream()
+        columns.reversed().stream()
             .filter(
                 candidate ->
                     candidate.name().equals(reference.name())
@@ -175,7 +182,7 @@ final class StoredExpressions {
   }
 
   /** Parses the text once, because its parentheses can exceed a limit that the original did not. */
-  private static String formatText(Expression expression, UnaryOperator<Expression> substitution) {
+  static String formatText(Expression expression, UnaryOperator<Expression> substitution) {
     String text = SqlFormatter.formatExpression(expression, substitution);
     SqlParser.parseExpression(text);
     return text;

@@ -37,6 +37,12 @@ final class TableBuilder {
             check.id(), newName, expression, check.columnIds(), validated, check.state()));
   }
 
+  /** The statement must go on to add a primary key or the hidden key. */
+  void removePrimaryKey() {
+    primaryKeyName = "";
+    primaryKeyColumnIds = List.of();
+  }
+
   Table buildTable() {
     return new Table(
         original.id(),

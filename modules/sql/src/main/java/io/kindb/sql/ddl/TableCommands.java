@@ -82,23 +82,33 @@ final class TableCommands {
     if (relation == null) {
       return;
     }
-    int tableId = CatalogDraft.requireTable(relation).id();
+    Table table = CatalogDraft.requireTable(relation);
+    int tableId = table.id();
+    ConversionBuilder conversion = expressions.createConversionBuilder(table);
     List<AlterAction> actions = new ArrayList<>(command.actions());
     for (Pass pass : Pass.values()) {
       for (AlterAction action : List.copyOf(actions)) {
         if (getPass(action) == pass) {
-          applyAction(tableId, action, actions::add);
+          applyAction(tableId, action, conversion, actions::add);
         }
       }
     }
+    if (draft.getTable(tableId).primaryKeyColumnIds().isEmpty()) {
+      conversion.assignDefault(new ColumnCommands(draft, expressions, tableId).addHiddenKey());
+    }
+    conversion.completeConversion();
   }
 
   /** Applies {@code action}. The constraints of a new column become actions of later passes. */
-  private void applyAction(int tableId, AlterAction action, Consumer<AlterAction> laterActions) {
+  private void applyAction(
+      int tableId,
+      AlterAction action,
+      ConversionBuilder conversion,
+      Consumer<AlterAction> laterActions) {
     var columns = new ColumnCommands(draft, expressions, tableId);
     switch (action) {
       case AddColumn add -> {
-        if (columns.addColumn(add.column(), add.ifNotExists())) {
+        if (columns.addColumn(add.column(), add.ifNotExists(), conversion)) {
           mergeEqualKeys(add.constraints())
               .forEach(constraint -> laterActions.accept(new AddConstraint(constraint)));
         }
@@ -107,7 +117,8 @@ final class TableCommands {
       case RenameColumn rename -> new RenameCommands(draft).renameColumn(tableId, rename);
       case SetNotNull change -> columns.setNotNull(change);
       case SetDefault change -> columns.setDefault(change);
-      case SetType change -> columns.setType(change);
+      case SetType change ->
+          new TypeChangeCommand(draft, expressions, conversion).changeType(change);
       case AddIdentity add -> columns.addIdentity(add);
       case AddConstraint add ->
           new ConstraintCommands(draft, expressions, tableId).addConstraint(add.constraint());

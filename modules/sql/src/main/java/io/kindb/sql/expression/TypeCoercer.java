@@ -48,6 +48,12 @@ public final class TypeCoercer {
     return applyModifier(converted, target, context == CastContext.EXPLICIT);
   }
 
+  /** Returns whether a value of type {@code source} can be assigned to a {@code target} column. */
+  public static boolean isAssignable(SqlType source, SqlType target) {
+    Cast cast = Casts.findCast(source, target);
+    return source == target || (cast != null && CastContext.ASSIGNMENT.permits(cast.context()));
+  }
+
   /** Converts a value that is assigned to {@code column}. */
   public BoundExpression coerceToColumn(BoundExpression expression, Column column) {
     ModifiedType target = ModifiedType.of(column.type());

@@ -66,9 +66,6 @@ import io.kindb.sql.ast.DdlCommand.Rename;
 import io.kindb.sql.ast.DdlCommand.SetOwner;
 import io.kindb.sql.ast.DdlCommand.SetSequenceCache;
 import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
-import io.kindb.sql.ast.Expression;
-import io.kindb.sql.ast.Expression.Cast;
-import io.kindb.sql.ast.Expression.ColumnReference;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TableConstraint;
 import io.kindb.sql.ast.TypeName;
@@ -280,16 +277,8 @@ final class AlterConverter {
         });
   }
 
-  /** Accepts a USING clause only if it states the default conversion. */
   private static AlterAction readSetType(SyntaxNode node, String columnName) {
     TypeName type = TypeConverter.readType(node);
-    Expression conversion = ExpressionConverter.readClause(node, USING);
-    var column = new ColumnReference(null, columnName);
-    if (conversion != null
-        && !conversion.equals(column)
-        && !conversion.equals(new Cast(column, type))) {
-      throw node.createUnsupportedError("a USING expression in a type change");
-    }
-    return new SetType(columnName, type);
+    return new SetType(columnName, type, ExpressionConverter.readClause(node, USING));
   }
 }

@@ -44,7 +44,7 @@ record AttributeEntry(
   }
 
   boolean isNotNull() {
-    return tableColumn != null && tableColumn.notNull();
+    return tableColumn != null && tableColumn.notNull() && !tableColumn.validatingNotNull();
   }
 
   Column.Identity getIdentity() {

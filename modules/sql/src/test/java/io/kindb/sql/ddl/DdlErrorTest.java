@@ -98,12 +98,7 @@ class DdlErrorTest {
       ALTER TABLE children ADD UNIQUE (code), ADD d text REFERENCES children (code) => a column that a foreign key references
       ALTER TABLE children ADD FOREIGN KEY (a, parent_id) REFERENCES parents (a, b) ON DELETE SET NULL => a different foreign key
       ALTER TABLE children ADD FOREIGN KEY (a, c) REFERENCES parents (a, b) MATCH FULL ON DELETE SET NULL (a) => part of a MATCH FULL
-      ALTER TABLE children ALTER parent_id TYPE int => from bigint to integer
-      ALTER TABLE children ALTER code TYPE varchar(5) => from character varying(10) to character varying(5)
-      ALTER TABLE children ADD d uuid DEFAULT gen_random_uuid() => volatile default
-      ALTER TABLE children ADD d serial => volatile default
       ALTER TABLE children ADD CHECK (a > random()) => volatile function
-      ALTER TABLE parents DROP id CASCADE => a column of a primary key
       CREATE TABLE t (a int[]) => a column of type integer[]
       CREATE TABLE t (a char(3) REFERENCES parents (code)) => character to text
       CREATE UNIQUE INDEX ON parents (a) WITH (local) => a local UNIQUE index

@@ -1,0 +1,78 @@
+package io.kindb.sql.ddl;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Expression.ColumnReference;
+import io.kindb.sql.ast.Expression.FunctionCall;
+import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds one expression of a table rewrite over the old row's values, indexed by column id. Each
+ * call of {@code nextval} becomes a slot.
+ */
+final class ConversionBinder {
+  private final ExpressionBinder binder;
+  private final String tableName;
+  private final List<Column> sourceColumns;
+  private final List<QualifiedName> sequenceNames = new ArrayList<>();
+
+  ConversionBinder(FunctionRegistry functions, String tableName, List<Column> sourceColumns) {
+    this.tableName = tableName;
+    this.sourceColumns = sourceColumns;
+    binder = new ExpressionBinder(functions, ParameterTypes.createEmpty(), this::bindNode);
+  }
+
+  /** Returns the value that {@code column} stores for {@code expression}. */
+  BoundExpression bindAssignment(Column column, Expression expression) {
+    BoundExpression bound = binder.bind(expression);
+    if (!ColumnTypes.isAssignable(bound.type(), column.type())) {
+      throw createCastError(column, expression);
+    }
+    return binder.getCoercer().coerceToColumn(bound, column);
+  }
+
+  /** Returns the sequence of each slot. */
+  List<QualifiedName> getSequenceNames() {
+    return sequenceNames;
+  }
+
+  private @Nullable BoundExpression bindNode(Expression node) {
+    if (node instanceof ColumnReference reference) {
+      return StoredExpressions.bindColumn(tableName, sourceColumns, reference);
+    }
+    QualifiedName name = SequenceReferences.findSequenceName(node);
+    if (name != null) {
+      sequenceNames.add(name);
+      return new BoundSlot(sequenceNames.size() - 1, SqlType.BIGINT, -1);
+    }
+    if (node instanceof FunctionCall call && call.name().name().equals("nextval")) {
+      throw SqlException.createUnsupported("a computed sequence name in a table rewrite");
+    }
+    return null;
+  }
+
+  private static SqlException createCastError(Column column, Expression expression) {
+    String typeName = column.type().dataType().getSqlName();
+    boolean hasUsing = !expression.equals(new ColumnReference(null, column.name()));
+    String message =
+        "%scolumn \"%s\" cannot be cast automatically to type %s"
+            .formatted(hasUsing ? "result of USING clause for " : "", column.name(), typeName);
+    return new SqlException(SqlState.DATATYPE_MISMATCH, message)
+        .withField(
+            SqlException.Field.HINT,
+            hasUsing
+                ? "You might need to add an explicit cast."
+                : "You might need to specify \"USING %s::%s\".".formatted(column.name(), typeName));
+  }
+}

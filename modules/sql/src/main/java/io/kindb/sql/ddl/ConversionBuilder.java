@@ -1,0 +1,99 @@
+package io.kindb.sql.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.RowConversion;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Expression.ColumnReference;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.parser.SqlParser;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects the new column values for which one ALTER TABLE must rewrite its table. */
+final class ConversionBuilder {
+  private final CatalogDraft draft;
+  private final FunctionRegistry functions;
+  private final EvaluationContext context;
+  private final Table source;
+  private final List<RowConversion.Assignment> assignments = new ArrayList<>();
+
+  /** {@code source} is the table before the statement, which is what every expression reads. */
+  ConversionBuilder(
+      CatalogDraft draft, FunctionRegistry functions, EvaluationContext context, Table source) {
+    this.draft = draft;
+    this.functions = functions;
+    this.context = context;
+    this.source = source;
+  }
+
+  Table getSource() {
+    return source;
+  }
+
+  /** Gives {@code column} the value of {@code expression}, in place of any earlier assignment. */
+  void assignColumn(Column column, Expression expression) {
+    var binder = new ConversionBinder(functions, source.name(), source.columns());
+    BoundExpression bound = binder.bindAssignment(column, expression);
+    List<Sequence> sequences =
+        binder.getSequenceNames().stream().map(draft::resolveSequence).toList();
+    String text =
+        StoredExpressions.formatText(
+            expression,
+            node ->
+                node instanceof ColumnReference reference
+                    ? new ColumnReference(null, reference.name())
+                    : node);
+    assignments.removeIf(assignment -> assignment.columnId() == column.id());
+    assignments.add(
+        new RowConversion.Assignment(
+            column.id(), text, sequences, sequences.isEmpty() && !bound.isVolatile()));
+  }
+
+  /** Evaluates the default of the new {@code column} for each row. */
+  void assignDefault(Column column) {
+    assignColumn(column, SqlParser.parseExpression(requireNonNull(column.defaultExpression())));
+  }
+
+  /**
+   * Checks the constraints on the converted columns against their new types, and adds the
+   * conversion to the draft.
+   *
+   * @throws SqlException if a constraint does not fit the new type
+   */
+  void completeConversion() {
+    if (assignments.isEmpty()) {
+      return;
+    }
+    var conversion =
+        new RowConversion(
+            source.columns(),
+            List.copyOf(assignments),
+            new RowConversion.SessionValues(
+                context.getTimeZone().getId(),
+                context.getTransactionStartMicros(),
+                context.getStatementStartMicros(),
+                context.getUserName(),
+                context.getDatabaseName()));
+    Table table = draft.getTable(source.id());
+    table.checks().stream()
+        .filter(check -> conversion.assignsAny(check.columnIds()))
+        .forEach(
+            check ->
+                StoredExpressions.bindCheck(
+                    functions, table, SqlParser.parseExpression(check.expression())));
+    draft.getForeignKeys().stream()
+        .filter(key -> key.childTableId() == table.id() || key.parentTableId() == table.id())
+        .forEach(
+            key ->
+                ColumnTypes.checkReferences(
+                    key, draft.getTable(key.childTableId()), draft.getTable(key.parentTableId())));
+    draft.putConversion(source.id(), conversion);
+  }
+}
