@@ -13,6 +13,8 @@ import picocli.CommandLine.Command;
       GiantCommand.class,
       GiantSeriesCommand.class,
       HistoryCommand.class,
-      DifferentialCommand.class
+      ContentionCommand.class,
+      DifferentialCommand.class,
+      InterleavingsCommand.class
     })
 public final class BenchCommand {}

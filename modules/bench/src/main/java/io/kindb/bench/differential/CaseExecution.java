@@ -1,5 +1,7 @@
 package io.kindb.bench.differential;
 
+import io.kindb.bench.comparison.Outcome;
+import io.kindb.bench.comparison.TestConnection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,12 +34,13 @@ final class CaseExecution implements AutoCloseable {
     this.schema = schema;
     this.readsInsideTransactions = readsInsideTransactions;
     for (TestConnection connection : List.of(connections.reference(), connections.subject())) {
-      connection.dropSchema(schema);
+      connection.endTransaction();
+      connection.executeSql(schema.formatDrop());
       for (String sql : schema.formatCreate()) {
         connection.executeSql(sql);
       }
     }
-    contents = connections.reference().readContents(schema);
+    contents = Contents.readFrom(connections.reference(), schema);
   }
 
   /** Returns whether the systems' states differ, so that no further statement can be compared. */
@@ -52,8 +55,8 @@ final class CaseExecution implements AutoCloseable {
 
   void runStatement(TestStatement statement) throws SQLException {
     script.add(statement);
-    Outcome expected = connections.reference().runStatement(statement);
-    Outcome actual = connections.subject().runStatement(statement);
+    Outcome expected = statement.executeOn(connections.reference());
+    Outcome actual = statement.executeOn(connections.subject());
     // A wrong change by a statement without an effect shows at the next comparison.
     boolean hasEffect =
         !(expected instanceof Outcome.Failure || expected.equals(new Outcome.RowCount(0)));
@@ -88,7 +91,7 @@ final class CaseExecution implements AutoCloseable {
           case OPEN -> readsInTransaction;
           case FAILED -> false;
         };
-    return readable ? connection.readContents(schema) : null;
+    return readable ? Contents.readFrom(connection, schema) : null;
   }
 
   private void classifyDifference(Difference difference) throws SQLException {
@@ -116,7 +119,9 @@ final class CaseExecution implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
-    connections.reference().dropSchema(schema);
-    connections.subject().dropSchema(schema);
+    for (TestConnection connection : List.of(connections.reference(), connections.subject())) {
+      connection.endTransaction();
+      connection.executeSql(schema.formatDrop());
+    }
   }
 }

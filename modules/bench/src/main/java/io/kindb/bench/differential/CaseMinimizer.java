@@ -2,12 +2,14 @@ package io.kindb.bench.differential;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.bench.comparison.ChunkRemover;
+import io.kindb.bench.comparison.ResultRow;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Removes statements and constraints from a case while it shows the same kind of difference. */
-final class CaseMinimizer {
+final class CaseMinimizer implements ChunkRemover.Reduction<TestStatement> {
   private final CaseRunner runner;
   private final String signature;
   private CaseResult smallest;
@@ -24,11 +26,7 @@ final class CaseMinimizer {
       throws SQLException {
     var minimizer = new CaseMinimizer(runner, result, maxReplayCount);
     minimizer.replaceHistoryWithRows();
-    for (int chunkSize = Integer.highestOneBit(minimizer.smallest.script().size());
-        chunkSize > 0;
-        chunkSize /= 2) {
-      minimizer.removeChunks(chunkSize);
-    }
+    ChunkRemover.removeChunks(minimizer);
     minimizer.removeConstraints();
     return minimizer.smallest;
   }
@@ -39,7 +37,7 @@ final class CaseMinimizer {
     var script = new ArrayList<TestStatement>();
     for (TableSpec table : smallest.schema().tables()) {
       for (ResultRow row : difference.contentsBefore().getRows(table.name())) {
-        script.add(row.createInsert(table));
+        script.add(table.createInsert(row));
       }
     }
     script.add(difference.statement());
@@ -48,15 +46,14 @@ final class CaseMinimizer {
     }
   }
 
-  /** Goes backwards, so that a row's dependants are removed before the row is tried. */
-  private void removeChunks(int chunkSize) throws SQLException {
-    for (int end = smallest.script().size() - 1;
-        end > 0;
-        end = Math.min(end - chunkSize, smallest.script().size() - 1)) {
-      var script = new ArrayList<>(smallest.script());
-      script.subList(Math.max(0, end - chunkSize), end).clear();
-      tryCandidate(smallest.schema(), script);
-    }
+  @Override
+  public List<TestStatement> getScript() {
+    return smallest.script();
+  }
+
+  @Override
+  public void tryScript(List<TestStatement> candidate) throws SQLException {
+    tryCandidate(smallest.schema(), candidate);
   }
 
   private void removeConstraints() throws SQLException {

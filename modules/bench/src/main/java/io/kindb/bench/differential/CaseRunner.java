@@ -1,5 +1,7 @@
 package io.kindb.bench.differential;
 
+import io.kindb.bench.comparison.Choices;
+import io.kindb.bench.comparison.TestConnection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.SplittableRandom;

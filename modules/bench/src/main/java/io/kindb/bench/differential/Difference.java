@@ -1,5 +1,6 @@
 package io.kindb.bench.differential;
 
+import io.kindb.bench.comparison.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ record Difference(
 
     /** Returns the SQLSTATE, or "ok". */
     String getStatus() {
-      return outcome instanceof Outcome.Failure failure ? failure.sqlState() : "ok";
+      return outcome.getStatus();
     }
   }
 

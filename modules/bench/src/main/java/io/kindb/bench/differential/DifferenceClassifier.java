@@ -1,5 +1,8 @@
 package io.kindb.bench.differential;
 
+import io.kindb.bench.comparison.Outcome;
+import io.kindb.bench.comparison.ResultRow;
+import io.kindb.bench.comparison.TestConnection;
 import io.kindb.bench.jdbc.FailureKind;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -142,10 +145,7 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
 
   private static String formatKeyCondition(TableSpec table, ResultRow row) {
     List<ColumnSpec> key = table.getPrimaryKey();
-    return "("
-        + ColumnSpec.joinNames(key)
-        + ") = "
-        + row.projectColumns(table, key).formatTuple(key);
+    return "(" + ColumnSpec.joinNames(key) + ") = " + table.formatTuple(row, key);
   }
 
   private boolean isCascadeBeforeRestrict(Experiment experiment, Difference.Effect reference)
@@ -181,14 +181,14 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
     removedKeys.removeAll(listParentKeys(key, after));
     return difference.contentsBefore().getRows(key.table()).stream()
         .filter(row -> !targetRows.contains(row))
-        .map(row -> row.projectColumns(schema.getTable(key.table()), key.columns()))
+        .map(row -> schema.getTable(key.table()).projectRow(row, key.columns()))
         .anyMatch(
             reference -> !reference.values().contains(null) && removedKeys.contains(reference));
   }
 
   private Set<ResultRow> listParentKeys(ForeignKeySpec key, Contents contents) {
     return contents.getRows(key.parentTable()).stream()
-        .map(row -> row.projectColumns(schema.getTable(key.parentTable()), key.parentColumns()))
+        .map(row -> schema.getTable(key.parentTable()).projectRow(row, key.parentColumns()))
         .collect(Collectors.toCollection(HashSet::new));
   }
 }

@@ -2,7 +2,9 @@ package io.kindb.bench.differential;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.bench.jdbc.Database;
+import io.kindb.bench.comparison.ComparisonSettings;
+import io.kindb.bench.comparison.Finding;
+import io.kindb.bench.comparison.TestConnection;
 import io.kindb.bench.jdbc.ParallelTasks;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -15,19 +17,6 @@ import java.util.function.Consumer;
 /** Runs the cases of consecutive seeds in parallel and collects their results. */
 public final class DifferentialTester {
   /**
-   * @param maxReplayCount the replays that the minimization of one difference may take
-   */
-  public record Settings(
-      long firstSeed, int caseCount, int statementsPerCase, int workerCount, int maxReplayCount) {}
-
-  /**
-   * An unexplained difference, or a case that could not be run.
-   *
-   * @param script SQL that reproduces it, with both responses in comments
-   */
-  public record Finding(long seed, String signature, String script) {}
-
-  /**
    * @param refusedStatementCount how many of the statements the reference refused
    */
   public record Summary(
@@ -36,19 +25,15 @@ public final class DifferentialTester {
       SortedMap<Explanation, Integer> explainedCounts,
       List<Finding> findings) {}
 
-  private final Database subject;
-  private final Database reference;
-  private final Settings settings;
+  private final ComparisonSettings settings;
   private final Consumer<Finding> findingListener;
   private final SortedMap<Explanation, Integer> explainedCounts = new TreeMap<>();
   private final List<Finding> findings = new ArrayList<>();
   private long statementCount;
   private long refusedStatementCount;
 
-  public DifferentialTester(
-      Database subject, Database reference, Settings settings, Consumer<Finding> findingListener) {
-    this.subject = subject;
-    this.reference = reference;
+  public DifferentialTester(ComparisonSettings settings, Consumer<Finding> findingListener) {
+
     this.settings = settings;
     this.findingListener = findingListener;
   }
@@ -69,9 +54,9 @@ public final class DifferentialTester {
 
   private void runCase(int caseIndex) throws SQLException {
     long seed = settings.firstSeed() + caseIndex;
-    try (var referenceConnection = new TestConnection(reference, 0);
-        var subjectConnection = new TestConnection(subject, caseIndex);
-        var experimentConnection = new TestConnection(reference, 0)) {
+    try (var referenceConnection = new TestConnection(settings.reference(), 0);
+        var subjectConnection = new TestConnection(settings.subject(), caseIndex);
+        var experimentConnection = new TestConnection(settings.reference(), 0)) {
       var runner =
           new CaseRunner(
               new CaseRunner.Connections(
@@ -87,9 +72,7 @@ public final class DifferentialTester {
               new Finding(seed, difference.getSignature(), minimal.formatScript(seed, difference)));
         }
       } catch (SQLException e) {
-        String message = String.valueOf(e.getMessage()).replace('\n', ' ');
-        recordFinding(
-            new Finding(seed, "setup or scan failed", "-- Seed " + seed + ". " + message + "\n"));
+        recordFinding(Finding.createFrom(seed, e));
       }
     }
   }

@@ -1,5 +1,8 @@
 package io.kindb.bench.differential;
 
+import io.kindb.bench.comparison.Outcome;
+import io.kindb.bench.comparison.ResultRow;
+import io.kindb.bench.comparison.TestConnection;
 import io.kindb.bench.jdbc.FailureKind;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -40,7 +43,7 @@ final class Experiment implements AutoCloseable {
       List<ResultRow> rows = shuffleList(difference.contentsBefore().getRows(table.name()), random);
       sortByKey(table, rows, orderIndex);
       for (ResultRow row : rows) {
-        script.add(row.createInsert(table).sql());
+        script.add(table.createInsert(row).sql());
       }
     }
     // NOT VALID, because inside a transaction the rows may violate a deferred constraint.
@@ -58,7 +61,7 @@ final class Experiment implements AutoCloseable {
           Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
       rows.sort(
           Comparator.comparing(
-              row -> row.projectColumns(table, column).toString(),
+              row -> table.projectRow(row, column).toString(),
               orderIndex % 2 == 0 ? numericOrder : numericOrder.reversed()));
     }
   }
@@ -82,16 +85,17 @@ final class Experiment implements AutoCloseable {
     difference.transaction().stream()
         .skip(1)
         .filter(TestStatement.Control.class::isInstance)
-        .forEach(connection::runStatement);
+        .forEach(control -> control.executeOn(connection));
     String deferredNames = String.join(", ", deferredConstraints);
     setConstraints(deferredNames, "DEFERRED");
-    Outcome outcome = connection.runStatement(statement);
+    Outcome outcome = statement.executeOn(connection);
     String checkedNames = difference.transaction().isEmpty() ? "ALL" : deferredNames;
     if (!(outcome instanceof Outcome.Failure)
         && setConstraints(checkedNames, "IMMEDIATE") instanceof Outcome.Failure failure) {
       outcome = failure;
     }
-    Contents contents = outcome instanceof Outcome.Failure ? null : connection.readContents(schema);
+    Contents contents =
+        outcome instanceof Outcome.Failure ? null : Contents.readFrom(connection, schema);
     connection.executeSql("ROLLBACK");
     return new Difference.Effect(outcome, contents);
   }
@@ -99,8 +103,7 @@ final class Experiment implements AutoCloseable {
   private Outcome setConstraints(String names, String mode) {
     return names.isEmpty()
         ? new Outcome.RowCount(0)
-        : connection.runStatement(
-            new TestStatement.Control("SET CONSTRAINTS " + names + " " + mode));
+        : connection.runStatement("SET CONSTRAINTS " + names + " " + mode);
   }
 
   /**
@@ -137,7 +140,7 @@ final class Experiment implements AutoCloseable {
           default ->
               "ALTER TABLE %s DROP CONSTRAINT %s".formatted(failure.table(), failure.constraint());
         };
-    return !(connection.runStatement(new TestStatement.Control(sql)) instanceof Outcome.Failure);
+    return !(connection.runStatement(sql) instanceof Outcome.Failure);
   }
 
   List<ResultRow> selectRows(String table, String condition) throws SQLException {

@@ -1,5 +1,6 @@
 package io.kindb.bench.differential;
 
+import io.kindb.bench.comparison.Choices;
 import java.util.StringJoiner;
 
 /** Generates queries. One with a LIMIT always has a total order, so its result is determined. */

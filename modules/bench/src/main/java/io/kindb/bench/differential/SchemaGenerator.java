@@ -5,6 +5,7 @@ import static io.kindb.bench.differential.ForeignKeySpec.NO_ACTION;
 import static io.kindb.bench.differential.ForeignKeySpec.RESTRICT;
 import static io.kindb.bench.differential.ForeignKeySpec.SET_NULL;
 
+import io.kindb.bench.comparison.Choices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

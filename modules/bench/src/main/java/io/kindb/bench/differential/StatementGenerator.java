@@ -1,5 +1,6 @@
 package io.kindb.bench.differential;
 
+import io.kindb.bench.comparison.Choices;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.TransactionState;

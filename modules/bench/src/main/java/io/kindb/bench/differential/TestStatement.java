@@ -1,10 +1,16 @@
 package io.kindb.bench.differential;
 
+import io.kindb.bench.comparison.Outcome;
+import io.kindb.bench.comparison.TestConnection;
 import java.util.List;
 
 /** A generated statement, with what the comparison must know about it. */
 sealed interface TestStatement {
   String sql();
+
+  default Outcome executeOn(TestConnection connection) {
+    return connection.runStatement(sql(), this instanceof Query query && query.ordered());
+  }
 
   default boolean isWrite() {
     return !(this instanceof Query || this instanceof Control);

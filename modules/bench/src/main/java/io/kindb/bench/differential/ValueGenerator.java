@@ -1,5 +1,7 @@
 package io.kindb.bench.differential;
 
+import io.kindb.bench.comparison.Choices;
+import io.kindb.bench.comparison.ResultRow;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -29,7 +31,7 @@ record ValueGenerator(Choices choices, SchemaSpec schema, Contents contents) {
     if (rows.isEmpty() || choices.drawPercent(4)) {
       return columns.stream().map(this::generateLiteral).toList();
     }
-    return choices.drawElement(rows).projectColumns(table, columns).formatLiterals(columns);
+    return table.formatLiterals(choices.drawElement(rows), columns);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.kindb.bench.differential;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.bench.comparison.Choices;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -6,6 +6,9 @@ import static io.kindb.bench.differential.ForeignKeySpec.RESTRICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.bench.BenchPostgres;
+import io.kindb.bench.comparison.Outcome;
+import io.kindb.bench.comparison.ResultRow;
+import io.kindb.bench.comparison.TestConnection;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -166,12 +169,12 @@ class DifferenceClassifierTest {
       throws Exception {
     var schema = new SchemaSpec(TABLES, foreignKeys, List.of());
     try (var connection = new TestConnection(POSTGRES.getDatabase(), 0)) {
-      connection.dropSchema(schema);
+      connection.executeSql(schema.formatDrop());
       connection.executeSql(String.join("; ", schema.formatCreate()) + "; " + rowsSql);
-      Contents before = connection.readContents(schema);
+      Contents before = Contents.readFrom(connection, schema);
       var reference =
           new Difference.Effect(
-              connection.runStatement(statement), connection.readContents(schema));
+              statement.executeOn(connection), Contents.readFrom(connection, schema));
       assertThat(reference.matchesEffect(subject)).isFalse();
       var difference = new Difference(statement, List.of(), before, reference, subject);
       return new DifferenceClassifier(connection, schema, difference).findExplanation();

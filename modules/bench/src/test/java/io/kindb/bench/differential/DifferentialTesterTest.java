@@ -3,6 +3,7 @@ package io.kindb.bench.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.bench.BenchPostgres;
+import io.kindb.bench.comparison.ComparisonSettings;
 import io.kindb.bench.jdbc.Database;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,8 @@ class DifferentialTesterTest {
 
   private static DifferentialTester.Summary runCases(Database subject, int caseCount)
       throws Exception {
-    var settings = new DifferentialTester.Settings(1, caseCount, 200, 2, 100);
-    return new DifferentialTester(subject, POSTGRES.getDatabase(), settings, _ -> {}).runCases();
+    var settings =
+        new ComparisonSettings(subject, POSTGRES.getDatabase(), 1, caseCount, 200, 2, 100);
+    return new DifferentialTester(settings, _ -> {}).runCases();
   }
 }

@@ -2,10 +2,12 @@ package io.kindb.bench.history.check;
 
 import io.kindb.bench.history.HistoryEntry;
 import io.kindb.bench.history.HistoryEntry.LoadEnd;
+import io.kindb.bench.history.HistoryEntry.MutexUse;
 import io.kindb.bench.history.HistoryEntry.Round;
 import io.kindb.bench.history.HistoryEntry.RuleChange;
 import io.kindb.bench.history.HistoryEntry.RuleProbe;
 import io.kindb.bench.history.HistoryEntry.RuleProposal;
+import io.kindb.bench.history.model.CriticalSection;
 import io.kindb.bench.history.model.Exchange;
 import io.kindb.bench.history.model.Family;
 import io.kindb.bench.history.model.Guarantee;
@@ -27,6 +29,7 @@ public final class HistoryChecker {
   private final Map<Family, FamilyChecker> familyCheckers = new HashMap<>();
   private final SortedMap<String, SortedMap<String, Long>> responseCounts = new TreeMap<>();
   private final SortedMap<Guarantee, Long> violationCounts = new TreeMap<>();
+  private final SortedMap<Integer, MutexChecker> mutexCheckers = new TreeMap<>();
   private final ViolationLog violations = new ViolationLog();
   private final Histogram narrowCascadeMicros = new Histogram(3);
   private final Histogram wideCascadeMicros = new Histogram(3);
@@ -45,14 +48,20 @@ public final class HistoryChecker {
         }
       }
       case RuleProbe probe -> checkProbe(probe);
+      case MutexUse use -> recordMutexUse(use);
       case LoadEnd(long timeMicros) -> loadEndMicros = timeMicros;
     }
   }
 
   /**
-   * Returns the report for the entries so far; {@code isFileComplete} says whether they are all.
+   * Ends the check and returns its report; {@code isFileComplete} says whether it has seen all
+   * entries.
    */
   public HistoryReport createReport(boolean isFileComplete) {
+    mutexCheckers.values().stream()
+        .flatMap(checker -> checker.findViolations().stream())
+        .forEach(description -> recordViolation(Guarantee.MUTUAL_EXCLUSION, description));
+    mutexCheckers.clear();
     return new HistoryReport(
         isFileComplete && loadEndMicros != Long.MAX_VALUE,
         familyCheckers.size(),
@@ -91,6 +100,20 @@ public final class HistoryChecker {
       recordViolation(
           Guarantee.CURRENT_RULES,
           entry + " expected SQLSTATE " + entry.probe().getExpectedSqlState());
+    }
+  }
+
+  private void recordMutexUse(MutexUse use) {
+    Response response = use.response();
+    countResponse("Mutex", response);
+    if (!response.hasSucceeded() && !response.wasRefused() && !response.hasUnknownOutcome()) {
+      recordViolation(Guarantee.CORRECT_ERRORS, use + " has an error that is not retryable");
+    }
+    CriticalSection section = use.section();
+    if (section != null) {
+      mutexCheckers
+          .computeIfAbsent(section.mutexId(), _ -> new MutexChecker())
+          .recordSection(section, response);
     }
   }
 

@@ -33,6 +33,9 @@ final class HistorySchema {
       for (Rule rule : Rule.values()) {
         session.executeStatement(rule.formatChange(0));
       }
+      for (String sql : MutexClient.formatSetup()) {
+        session.executeStatement(sql);
+      }
     }
   }
 

@@ -18,8 +18,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Starts families at a fixed rate beside schema changes, reads finished families again at random,
- * and reads all of them after the load. At most one round of a family runs at a time.
+ * Starts families at a fixed rate beside schema changes and users of mutexes, reads finished
+ * families again at random, and reads all of them after the load. At most one round of a family
+ * runs at a time.
  */
 public final class HistoryWorkload {
   /**
@@ -29,6 +30,7 @@ public final class HistoryWorkload {
   public record Settings(Duration duration, int familyRate, int width, int connectionCount) {}
 
   private static final int MAX_RUNNING_ROUND_COUNT = 256;
+  private static final int MUTEX_CLIENT_COUNT = 3 * MutexClient.MUTEX_COUNT;
   private static final int WIDE_LAYOUT_CHOICE_INTERVAL = 5;
   private static final long RULE_CHANGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long FINAL_READ_TIMEOUT_MICROS = TimeUnit.MINUTES.toMicros(10);
@@ -51,10 +53,14 @@ public final class HistoryWorkload {
 
   public void runWorkload() throws SQLException {
     HistorySchema.recreateTables(database);
-    try (var clients = new ClientPool(database, settings.connectionCount(), this::getClockMicros)) {
+    try (var clients = new ClientPool(database, settings.connectionCount(), this::getClockMicros);
+        var mutexClients = new ClientPool(database, MUTEX_CLIENT_COUNT, this::getClockMicros)) {
       long endMicros = getClockMicros() + TimeUnit.MICROSECONDS.convert(settings.duration());
       try (var tasks = new TaskGroup()) {
         tasks.startTask(() -> changeRules(clients, endMicros));
+        for (int count = 0; count < MUTEX_CLIENT_COUNT; count++) {
+          tasks.startTask(() -> useMutexes(mutexClients, endMicros));
+        }
         startFamilies(clients, tasks, endMicros);
       }
       history.accept(new HistoryEntry.LoadEnd(getClockMicros()));
@@ -91,6 +97,13 @@ public final class HistoryWorkload {
     for (int index = 0; getClockMicros() < endMicros; index++) {
       changer.changeRule(Rule.values()[index % Rule.values().length]);
       LockSupport.parkNanos(RULE_CHANGE_DELAY_NANOS);
+    }
+  }
+
+  private void useMutexes(ClientPool clients, long endMicros) {
+    var client = new MutexClient(clients, this::getClockMicros);
+    while (getClockMicros() < endMicros) {
+      history.accept(client.useMutex());
     }
   }
 

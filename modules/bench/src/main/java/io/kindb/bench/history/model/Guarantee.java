@@ -20,6 +20,8 @@ public enum Guarantee {
   REFUSAL_CHANGES_NOTHING,
   /** A statement or transaction takes effect once and as a whole, or not at all. */
   ATOMICITY,
+  /** Two transactions that hold conflicting row locks at the same time never both commit. */
+  MUTUAL_EXCLUSION,
   /** An error is retryable, reports an unknown outcome, or is true of the data. */
   CORRECT_ERRORS
 }

@@ -1,4 +1,4 @@
-package io.kindb.bench.differential;
+package io.kindb.bench.comparison;
 
 import java.sql.SQLException;
 import java.util.List;
@@ -7,13 +7,18 @@ import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /** The response to one statement. */
-sealed interface Outcome {
+public sealed interface Outcome {
   /** Returns whether a client would see the same result, apart from the wording of an error. */
   default boolean matchesOutcome(Outcome other) {
     if (this instanceof Failure failure && other instanceof Failure otherFailure) {
       return failure.sqlState().equals(otherFailure.sqlState());
     }
     return equals(other);
+  }
+
+  /** Returns the SQLSTATE, or "ok". */
+  default String getStatus() {
+    return this instanceof Failure failure ? failure.sqlState() : "ok";
   }
 
   record Rows(List<String> columnTypes, List<ResultRow> rows) implements Outcome {}

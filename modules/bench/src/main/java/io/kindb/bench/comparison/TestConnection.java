@@ -1,4 +1,4 @@
-package io.kindb.bench.differential;
+package io.kindb.bench.comparison;
 
 import io.kindb.bench.jdbc.Database;
 import java.sql.Connection;
@@ -11,23 +11,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 
 /** A connection to one of the two systems. Statements of a case are never retried. */
-final class TestConnection implements AutoCloseable {
+public final class TestConnection implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(90);
   private static final String UNDEFINED_OBJECT = "42704";
 
   private final Connection connection;
 
   /** Connects, and has KinDB finish each cascade before it acknowledges the delete. */
-  TestConnection(Database database, int hostIndex) throws SQLException {
+  public TestConnection(Database database, int hostIndex) throws SQLException {
     connection = database.connect(hostIndex, READ_TIMEOUT);
-    if (runStatement(new TestStatement.Control("SET cascade_wait = '60s'"))
-            instanceof Outcome.Failure failure
+    if (runStatement("SET cascade_wait = '60s'") instanceof Outcome.Failure failure
         && !failure.sqlState().equals(UNDEFINED_OBJECT)) {
       connection.close();
       throw new SQLException(failure.message(), failure.sqlState());
@@ -35,17 +33,25 @@ final class TestConnection implements AutoCloseable {
   }
 
   /** Returns the status that the server last reported: idle, in a transaction, or failed. */
-  TransactionState getTransactionState() throws SQLException {
+  public TransactionState getTransactionState() throws SQLException {
     return connection.unwrap(BaseConnection.class).getTransactionState();
   }
 
-  Outcome runStatement(TestStatement test) {
+  /** Runs a statement, and sorts any rows of its result. */
+  public Outcome runStatement(String sql) {
+    return runStatement(sql, false);
+  }
+
+  /**
+   * @param ordered whether the order of the result's rows is significant
+   */
+  public Outcome runStatement(String sql, boolean ordered) {
     try (Statement statement = connection.createStatement()) {
-      if (!statement.execute(test.sql())) {
+      if (!statement.execute(sql)) {
         return new Outcome.RowCount(statement.getUpdateCount());
       }
       try (ResultSet result = statement.getResultSet()) {
-        return readRows(result, test instanceof TestStatement.Query query && query.ordered());
+        return readRows(result, ordered);
       }
     } catch (SQLException e) {
       return Outcome.Failure.createFrom(e);
@@ -53,35 +59,31 @@ final class TestConnection implements AutoCloseable {
   }
 
   /** Runs a statement that must succeed. */
-  void executeSql(String sql) throws SQLException {
-    if (runStatement(new TestStatement.Control(sql)) instanceof Outcome.Failure failure) {
+  public void executeSql(String sql) throws SQLException {
+    if (runStatement(sql) instanceof Outcome.Failure failure) {
       throw new SQLException(sql + " failed: " + failure, failure.sqlState());
     }
   }
 
   /** Runs a query that must succeed, and returns its sorted rows. */
-  List<ResultRow> queryRows(String sql) throws SQLException {
-    Outcome outcome = runStatement(new TestStatement.Query(sql, false));
+  public List<ResultRow> queryRows(String sql) throws SQLException {
+    Outcome outcome = runStatement(sql);
     if (outcome instanceof Outcome.Rows(_, List<ResultRow> rows)) {
       return rows;
     }
     throw new SQLException(sql + " failed: " + outcome);
   }
 
-  Contents readContents(SchemaSpec schema) throws SQLException {
-    var rowsByTable = new TreeMap<String, List<ResultRow>>();
-    for (TableSpec table : schema.tables()) {
-      rowsByTable.put(table.name(), queryRows("SELECT * FROM " + table.name()));
-    }
-    return new Contents(rowsByTable);
-  }
-
-  /** Ends any transaction and drops the tables of {@code schema}. */
-  void dropSchema(SchemaSpec schema) throws SQLException {
+  /** Rolls back the transaction, if there is one. */
+  public void endTransaction() throws SQLException {
     if (getTransactionState() != TransactionState.IDLE) {
       executeSql("ROLLBACK");
     }
-    executeSql(schema.formatDrop());
+  }
+
+  /** Cancels the statement that another thread is running. */
+  public void cancelStatement() throws SQLException {
+    connection.unwrap(BaseConnection.class).cancelQuery();
   }
 
   private static Outcome readRows(ResultSet result, boolean ordered) throws SQLException {

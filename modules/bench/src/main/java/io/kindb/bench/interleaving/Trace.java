@@ -1,0 +1,67 @@
+package io.kindb.bench.interleaving;
+
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.StringJoiner;
+
+/**
+ * The steps that a case ran, up to its first difference. Unless a step differs, the last one reads
+ * the final rows.
+ */
+record Trace(TablePair tables, KeyRange keys, List<Entry> entries) {
+  /**
+   * @param inTransaction whether the step's session had begun a transaction block
+   */
+  record Entry(Step step, boolean inTransaction, Observation reference, Observation subject) {}
+
+  boolean hasDifference() {
+    return !entries.isEmpty()
+        && !entries.getLast().reference().matchesObservation(entries.getLast().subject());
+  }
+
+  List<Step> listSteps() {
+    return entries.stream().map(Entry::step).toList();
+  }
+
+  /** Returns the index of the last step of {@code session} that is not after {@code maxIndex}. */
+  int findLastStepIndex(int session, int maxIndex) {
+    int index = maxIndex;
+    while (entries.get(index).step().session() != session) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Returns a short text that is equal for differences of the same kind. */
+  String getSignature() {
+    Entry last = entries.getLast();
+    OptionalInt differingSession = last.reference().findDifferingSession(last.subject());
+    if (differingSession.isEmpty()) {
+      return "deadlock without a victim";
+    }
+    int session = differingSession.getAsInt();
+    String sql = entries.get(findLastStepIndex(session, entries.size() - 1)).step().sql();
+    return "%s%s: reference %s, subject %s"
+        .formatted(
+            sql.split(" ", 2)[0],
+            session == last.step().session() ? "" : " after a wait",
+            last.reference().getStatus(session),
+            last.subject().getStatus(session));
+  }
+
+  /** Returns the statements, each marked with its session, and the responses in comments. */
+  String formatScript() {
+    var lines = new StringJoiner("\n", "", "\n");
+    lines.add("-- Seed " + keys.seed() + ". " + getSignature());
+    tables.formatCreate().forEach(sql -> lines.add(sql + ";"));
+    tables.formatInitialRows(keys).forEach(sql -> lines.add(sql + ";"));
+    for (Entry entry : entries.subList(0, entries.size() - 1)) {
+      lines.add(entry.step() + "  -- " + entry.reference());
+    }
+    Entry last = entries.getLast();
+    lines.add(last.step().toString());
+    lines.add("-- reference: " + last.reference());
+    lines.add("-- subject:   " + last.subject());
+    return lines.toString();
+  }
+}
