@@ -62,16 +62,25 @@ public final class RowCodec {
     return value;
   }
 
+  /** Throws SQLSTATE 54000 if the payload exceeds {@link #MAX_PAYLOAD_LENGTH}. */
   public byte[] encodePayload(Row row) {
+    byte[] payload = encodePayloadWithoutLimit(row);
+    if (payload.length > MAX_PAYLOAD_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "row is too big: size %d, maximum size %d".formatted(payload.length, MAX_PAYLOAD_LENGTH));
+    }
+    return payload;
+  }
+
+  /**
+   * For a cascade step, which must not fail (I9). It adds stamps to the row, and the defaults of
+   * columns that were added since the row was stored.
+   */
+  public byte[] encodePayloadWithoutLimit(Row row) {
     var writer = new ByteWriter(160);
     writeStamps(writer, row);
     writeValues(writer, row.values());
-    if (writer.getSize() > MAX_PAYLOAD_LENGTH) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "row is too big: size %d, maximum size %d"
-              .formatted(writer.getSize(), MAX_PAYLOAD_LENGTH));
-    }
     return writer.toByteArray();
   }
 

@@ -126,6 +126,15 @@ public final class TableSchema {
    * differs from that of {@code row} exactly if the update conflicts with key-share locks.
    */
   public Row updateRow(Row row, @Nullable Object[] values, long stamp) {
+    Row updated = updateRowWithoutLimits(row, values, stamp);
+    if (!Arrays.equals(updated.columnStamps(), row.columnStamps())) {
+      checkIndexSizes(values);
+    }
+    return updated;
+  }
+
+  /** As {@link #updateRow}, for a cascade step, which must not fail (I9). */
+  public Row updateRowWithoutLimits(Row row, @Nullable Object[] values, long stamp) {
     long[] stamps = row.columnStamps();
     long keyStamp = row.keyStamp();
     boolean indexedColumnChanged = false;
@@ -140,9 +149,6 @@ public final class TableSchema {
         stamps[id] = stamp;
         keyStamp = keyColumnIds.get(id) ? stamp : keyStamp;
       }
-    }
-    if (indexedColumnChanged) {
-      checkIndexSizes(values);
     }
     return new Row(row.key(), 0, keyStamp, row.creationStamp(), stamps, values);
   }

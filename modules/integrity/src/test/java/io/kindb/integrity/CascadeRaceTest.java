@@ -190,8 +190,7 @@ class CascadeRaceTest extends IntegrityTestBase {
     request.steps().decodeSteps().forEach(steps::addStep);
     request.steps().decodeSteps().forEach(steps::addStep);
     var doubledRequest =
-        new ApplySteps(
-            request.catalogVersion(), request.cascadeId(), request.depth(), steps.build());
+        new ApplySteps(request.catalogVersion(), request.cascade(), request.depth(), steps.build());
     var results =
         (PartitionResponse.StepResults)
             await(otherClient.gateway.router().send(envelope.partitionId(), doubledRequest));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.Row;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -26,13 +27,9 @@ class CascadeStepTest extends PartitionTestBase {
 
   @Test
   void lateStepSparesRecreatedRow() {
-    assertThat(applyStep(1))
-        .isEqualTo(
-            new PartitionResponse.StepResults(List.of(PartitionResponse.StepStatus.DONE), 1));
+    assertThat(applyStep(1)).isEqualTo(createDoneResult(1));
     commit(insertChild(ALONE, createRow(TestPartition.CHILDREN, 5, 1)));
-    assertThat(applyStep(1))
-        .isEqualTo(
-            new PartitionResponse.StepResults(List.of(PartitionResponse.StepStatus.DONE), 0));
+    assertThat(applyStep(1)).isEqualTo(createDoneResult(0));
     assertThat(readValue(child.key(), ReadTime.LATEST)).isEqualTo(1L);
   }
 
@@ -76,10 +73,13 @@ class CascadeStepTest extends PartitionTestBase {
 
   @Test
   void stepOfADroppedForeignKeyChangesNothing() {
-    assertThat(applyStep(1, TestPartition.FOREIGN_KEY + 1))
-        .isEqualTo(
-            new PartitionResponse.StepResults(List.of(PartitionResponse.StepStatus.DONE), 0));
+    assertThat(applyStep(1, TestPartition.FOREIGN_KEY + 1)).isEqualTo(createDoneResult(0));
     assertThat(readValue(child.key(), ReadTime.LATEST)).isEqualTo(1L);
+  }
+
+  private static PartitionResponse createDoneResult(long rowCount) {
+    return new PartitionResponse.StepResults(
+        List.of(PartitionResponse.StepStatus.DONE), rowCount, List.of(), null);
   }
 
   private PartitionResponse applyStep(long catalogVersion) {
@@ -90,6 +90,10 @@ class CascadeStepTest extends PartitionTestBase {
     var steps = new StepList.Builder();
     steps.addStep(Step.forEntry(foreignKeyId, getEntryKey(child)));
     return partition.call(
-        new PartitionRequest.ApplySteps(catalogVersion, partition.createId(), 1, steps.build()));
+        new PartitionRequest.ApplySteps(
+            catalogVersion,
+            new CascadeAddress(partition.createId(), CascadeAddress.ANY_PARTITION),
+            1,
+            steps.build()));
   }
 }

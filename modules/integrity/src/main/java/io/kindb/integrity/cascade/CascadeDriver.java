@@ -55,7 +55,7 @@ public final class CascadeDriver implements CascadeExecutor {
 
     var levelId =
         new CascadeLevel.Id(
-            tombstone.cascadeId(), tombstone.catalogVersion(), tombstone.depth() + 1);
+            tombstone.getCascade(), tombstone.catalogVersion(), tombstone.depth() + 1);
     levelsById
         .computeIfAbsent(levelId, id -> new CascadeLevel(gateway, id, () -> levelsById.remove(id)))
         .addTombstone(handle);

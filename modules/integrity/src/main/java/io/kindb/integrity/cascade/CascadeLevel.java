@@ -1,14 +1,17 @@
 package io.kindb.integrity.cascade;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Keys;
 import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.StepList;
-import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.UnreachableException;
 import io.kindb.txn.Gateway;
 import io.kindb.txn.PartitionRouter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -28,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CascadeLevel {
   /** {@code depth} is that of the rows that the steps change. */
-  record Id(TransactionId cascadeId, long catalogVersion, int depth) {}
+  record Id(CascadeAddress cascade, long catalogVersion, int depth) {}
 
   /** The steps of one request, and the page of each. */
   private static final class Outbox {
@@ -55,6 +58,7 @@ final class CascadeLevel {
   private static final int MIN_STEPS_PER_REQUEST = 64;
   private static final long MIN_READ_LINGER_MILLIS = 50;
   private static final long RETRY_DELAY_MILLIS = 20;
+  private static final long FAILURE_RETRY_DELAY_MILLIS = 5_000;
 
   /**
    * With this many steps in flight, new ones wait until they are as many, but for no longer than a
@@ -71,6 +75,7 @@ final class CascadeLevel {
 
   private final Gateway gateway;
   private final Id id;
+  private final CascadeOverlaps overlaps;
   private final Runnable onIdle;
   private final int windowWeight;
   private long catalogVersion;
@@ -88,6 +93,7 @@ final class CascadeLevel {
   CascadeLevel(Gateway gateway, Id id, Runnable onIdle) {
     this.gateway = gateway;
     this.id = id;
+    overlaps = new CascadeOverlaps(gateway, id.cascade);
     catalogVersion = id.catalogVersion;
     this.onIdle = onIdle;
     windowWeight =
@@ -163,7 +169,7 @@ final class CascadeLevel {
   }
 
   private long computeAgeMillis() {
-    return id.cascadeId.computeAgeMillis(gateway.clock().nextTimestamp());
+    return id.cascade.id().computeAgeMillis(gateway.clock().nextTimestamp());
   }
 
   private boolean shouldLinger() {
@@ -215,6 +221,23 @@ final class CascadeLevel {
     }
   }
 
+  /** Completes the tombstone of {@code handle}, whose steps are done. */
+  void finishTombstone(TombstoneHandle handle) {
+    List<CascadeAddress> rootOverlaps = handle.finishSteps();
+    if (rootOverlaps.isEmpty()) {
+      handle.finishTombstone();
+      return;
+    }
+    overlaps
+        .awaitOverlaps(rootOverlaps, handle::isActive)
+        .onValue(
+            _ -> {
+              if (handle.isActive()) {
+                handle.finishTombstone();
+              }
+            });
+  }
+
   /** Returns the catalog version that tags the level's requests. */
   long getCatalogVersion() {
     return catalogVersion;
@@ -234,35 +257,61 @@ final class CascadeLevel {
     List<RangeProgress.Page> pages = outbox.pages;
     unsentCount -= pages.size();
     inFlightCount += pages.size();
-    var request = new PartitionRequest.ApplySteps(catalogVersion, id.cascadeId, id.depth, steps);
+    var request = new PartitionRequest.ApplySteps(catalogVersion, id.cascade, id.depth, steps);
     PartitionRouter router = gateway.router();
     (background ? router.sendInBackground(partitionId, request) : router.send(partitionId, request))
-        .onComplete((response, _) -> handleResponse(partitionId, steps, pages, response));
+        .then(this::recordOverlaps)
+        .reportDefect(gateway.loop(), "a request for cascade steps")
+        .onComplete(
+            (response, failure) ->
+                handleResults(
+                    partitionId, steps, pages, convertResponse(response, failure, pages.size())));
   }
 
-  private void handleResponse(
+  /** A step that has met an overlap is not done before that is durable. */
+  private Promise<PartitionResponse> recordOverlaps(PartitionResponse response) {
+    return response instanceof PartitionResponse.StepResults results
+            && !results.overlaps().isEmpty()
+        ? overlaps.recordOverlaps(results.overlaps()).map(_ -> response)
+        : Promise.of(response);
+  }
+
+  private PartitionResponse.StepResults convertResponse(
+      @Nullable PartitionResponse response, @Nullable RuntimeException failure, int stepCount) {
+    if (response instanceof PartitionResponse.StepResults results) {
+      return results;
+    }
+    if (response instanceof PartitionResponse.SenderBehind refusal) {
+      advanceCatalogVersion(refusal);
+    }
+    String description = describeDefect(failure);
+    PartitionResponse.StepStatus status =
+        description == null
+            ? PartitionResponse.StepStatus.PENDING
+            : PartitionResponse.StepStatus.FAILED;
+    return new PartitionResponse.StepResults(
+        Collections.nCopies(stepCount, status), 0, List.of(), description);
+  }
+
+  private static @Nullable String describeDefect(@Nullable RuntimeException failure) {
+    return failure == null || failure instanceof UnreachableException ? null : failure.toString();
+  }
+
+  private void handleResults(
       int partitionId,
       StepList steps,
       List<RangeProgress.Page> pages,
-      @Nullable PartitionResponse response) {
+      PartitionResponse.StepResults results) {
     inFlightCount -= pages.size();
-    List<PartitionResponse.StepStatus> statuses;
-    if (response instanceof PartitionResponse.StepResults results) {
-      pages.getFirst().range.task.handle.addRowCount(results.rowCount());
-      statuses = results.statuses();
-    } else {
-      if (response instanceof PartitionResponse.SenderBehind refusal) {
-        advanceCatalogVersion(refusal);
-      }
-      statuses = Collections.nCopies(pages.size(), PartitionResponse.StepStatus.PENDING);
-    }
+    pages.getFirst().range.task.handle.addRowCount(results.rowCount());
     int index = 0;
     for (Step step : steps.decodeSteps()) {
       RangeProgress.Page page = pages.get(index);
-      switch (statuses.get(index++)) {
+      switch (results.statuses().get(index++)) {
         case DONE -> finishStep(page);
         case PENDING -> retryStep(partitionId, step, page);
         case NEEDS_TRANSACTION -> runTransaction(partitionId, step, page);
+        case FAILED -> retryFailedStep(partitionId, step, page, requireNonNull(results.failure()));
       }
     }
     if (lingering && !scanning && !shouldLinger()) {
@@ -272,15 +321,31 @@ final class CascadeLevel {
   }
 
   private void runTransaction(int partitionId, Step step, RangeProgress.Page page) {
-    SetNullTransaction.clearReference(gateway, id.cascadeId, catalogVersion, partitionId, step)
+    SetNullTransaction.clearReference(gateway, id.cascade.id(), catalogVersion, partitionId, step)
         .reportDefect(gateway.loop(), "a SET NULL transaction")
         .onComplete(
-            (done, _) -> {
+            (done, failure) -> {
+              String description = describeDefect(failure);
               if (Boolean.TRUE.equals(done)) {
                 finishStep(page);
+              } else if (description != null) {
+                retryFailedStep(partitionId, step, page, description);
               } else {
                 retryStep(partitionId, step, page);
               }
+              refillWindow();
+            });
+  }
+
+  private void retryFailedStep(
+      int partitionId, Step step, RangeProgress.Page page, String failure) {
+    page.range.task.handle.setFailure(failure);
+    gateway
+        .loop()
+        .schedule(
+            FAILURE_RETRY_DELAY_MILLIS,
+            () -> {
+              retryStep(partitionId, step, page);
               refillWindow();
             });
   }

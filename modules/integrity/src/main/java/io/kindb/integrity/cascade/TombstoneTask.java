@@ -75,7 +75,7 @@ final class TombstoneTask {
 
   void finishRange() {
     if (--unfinishedRangeCount == 0) {
-      handle.finishTombstone();
+      level.finishTombstone(handle);
     }
   }
 

@@ -17,6 +17,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Parallel;
+import io.kindb.txn.RetryException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -251,8 +252,21 @@ public final class WriteApplier {
     TableSchema table = action.edge.getChild();
     IndexSchema index = action.edge.getReverseIndex();
     return action.expanded
-        ? scope.createRowReader().matchPrefix(table, index, action.prefix).map(KeyMatches::getRows)
+        ? scope
+            .createRowReader()
+            .matchPrefix(table, index, action.prefix)
+            .map(matches -> listExpandedChildren(action, matches))
         : Promise.of(buffer.findChildren(action.edge, action.prefix));
+  }
+
+  /** An expanded delete has no tombstone that could await the descendants of a deleted child. */
+  private static Collection<Row> listExpandedChildren(Action action, KeyMatches matches) {
+    if (action.newParent == null
+        && action.edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+        && matches.getTombstoneKey() != null) {
+      throw new RetryException(RetryException.Reason.CASCADE_RUNNING, matches.getTombstoneKey());
+    }
+    return matches.getRows();
   }
 
   private Unit addOutcomes(Action action, Collection<Row> children, Map<byte[], Outcome> outcomes) {

@@ -22,6 +22,7 @@ final class CascadeWrites {
   private final Leadership leadership;
   private final PendingMutation pending;
   private final List<Write> writes;
+  private final int initialWriteCount;
 
   /** The rows and the entries of this partition that the mutation removes. Never iterated. */
   private final Set<byte[]> removedKeys = KeyMap.createLookupSet();
@@ -33,6 +34,7 @@ final class CascadeWrites {
     this.leadership = leadership;
     this.pending = pending;
     writes = pending.getMutation().writes();
+    initialWriteCount = writes.size();
   }
 
   /**
@@ -63,9 +65,21 @@ final class CascadeWrites {
   }
 
   void removeEntry(byte[] entryKey) {
-    if (!leadership.isLocal(entryKey) || removedKeys.add(entryKey)) {
-      writes.add(new Write.RemoveEntry(entryKey));
+    if (hideEntry(entryKey)) {
+      removeHiddenEntry(entryKey);
     }
+  }
+
+  /**
+   * Makes an entry count as removed, without a write. Returns false if it already did. The caller
+   * removes it with {@link #removeHiddenEntry}, or leaves that to a tombstone.
+   */
+  boolean hideEntry(byte[] entryKey) {
+    return !leadership.isLocal(entryKey) || removedKeys.add(entryKey);
+  }
+
+  void removeHiddenEntry(byte[] entryKey) {
+    writes.add(new Write.RemoveEntry(entryKey));
   }
 
   void addTombstone(Tombstone tombstone) {
@@ -87,6 +101,12 @@ final class CascadeWrites {
     }
     return !leadership.isClosed(row.key())
         && setNullWritesByRowKey.putIfAbsent(row.key(), setNullWrites) == null;
+  }
+
+  /** Restores the mutation after a failure, in place of {@link #finishMutation}. */
+  void discardWrites() {
+    writes.subList(initialWriteCount, writes.size()).clear();
+    pending.getMutation().tombstones().clear();
   }
 
   /** Completes the mutation, and gives it the locks of its local steps. */

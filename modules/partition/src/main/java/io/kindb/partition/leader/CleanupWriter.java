@@ -36,7 +36,7 @@ final class CleanupWriter {
 
   void addTombstone(Tombstone tombstone) {
     batch.tombstoneKeys().add(tombstone.rowKey());
-    addEntries(tombstone.uniqueEntryKeys());
+    addEntries(tombstone.keptEntryKeys());
   }
 
   /** Completes when what was added has been applied, after others have had a moment to add more. */

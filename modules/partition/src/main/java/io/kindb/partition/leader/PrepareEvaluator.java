@@ -8,6 +8,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -166,14 +167,42 @@ final class PrepareEvaluator {
       List<byte[]> deletedKeys,
       Schema schema,
       PendingMutation pending) {
+    RowDeleter.RangeAccess rangeAccess = selectRangeAccess(request);
     var writes = new CascadeWrites(leadership, pending);
-    var deleter =
-        new RowDeleter(
-            leadership, schema.getVersion(), request.id(), selectRangeAccess(request), writes);
+    try {
+      deleteRows(request, deletedKeys, schema, rangeAccess, writes);
+    } catch (RuntimeException exception) {
+      if (rangeAccess != RowDeleter.RangeAccess.LOCAL_STEPS) {
+        throw exception;
+      }
+      // The driver repeats the local steps, and reports the one that fails.
+      leadership.context.loop().reportDefect("a local cascade step", exception);
+      writes.discardWrites();
+      deleteRows(
+          request,
+          deletedKeys,
+          schema,
+          RowDeleter.RangeAccess.READ,
+          new CascadeWrites(leadership, pending));
+    }
+  }
+
+  private void deleteRows(
+      PartitionRequest.Prepare request,
+      List<byte[]> deletedKeys,
+      Schema schema,
+      RowDeleter.RangeAccess rangeAccess,
+      CascadeWrites writes) {
+    int rootPartitionId =
+        request.participantIds().length == 1
+            ? leadership.getPartitionId()
+            : CascadeAddress.ANY_PARTITION;
+    var cascade = new CascadeAddress(request.id(), rootPartitionId);
+    var deleter = new RowDeleter(leadership, schema.getVersion(), cascade, rangeAccess, writes);
     for (byte[] key : deletedKeys) {
       TableSchema table = schema.getTable(Keys.getRelationId(key));
       byte[] storedValue =
-          requireNonNull(pending.readRow(key), "DeleteRow without a RowLive condition");
+          requireNonNull(writes.readRow(key), "DeleteRow without a RowLive condition");
       deleter.deleteRow(
           table, table.getRowCodec().decodeRow(key, storedValue), RowDeleter.NO_CREATOR, 0);
     }

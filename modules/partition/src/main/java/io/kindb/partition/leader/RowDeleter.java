@@ -10,8 +10,8 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.ValueCodec;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Tombstone;
-import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ final class RowDeleter {
 
   private final Leadership leadership;
   private final long catalogVersion;
-  private final TransactionId cascadeId;
+  private final CascadeAddress cascade;
   private final RangeAccess rangeAccess;
   private final CascadeWrites writes;
   private int localCost;
@@ -56,12 +56,12 @@ final class RowDeleter {
   RowDeleter(
       Leadership leadership,
       long catalogVersion,
-      TransactionId cascadeId,
+      CascadeAddress cascade,
       RangeAccess rangeAccess,
       CascadeWrites writes) {
     this.leadership = leadership;
     this.catalogVersion = catalogVersion;
-    this.cascadeId = cascadeId;
+    this.cascade = cascade;
     this.rangeAccess = rangeAccess;
     this.writes = writes;
   }
@@ -84,7 +84,7 @@ final class RowDeleter {
   List<EntryPage> deleteRow(TableSchema table, Row row, int creatorIndexId, int depth) {
     writes.removeRow(row.key());
     // The entries go first, so that a cycle of references ends at this row.
-    List<byte[]> uniqueEntryKeys = removeNonUniqueEntries(table, row, creatorIndexId);
+    List<byte[]> keptEntryKeys = removeEntries(table, row, creatorIndexId);
     var childRanges = new ArrayList<Tombstone.ChildRange>(0);
     var firstPages = new ArrayList<EntryPage>(0);
     for (Edge edge : table.getChildEdges()) {
@@ -101,37 +101,52 @@ final class RowDeleter {
       }
     }
     if (childRanges.isEmpty()) {
-      uniqueEntryKeys.forEach(writes::removeEntry);
+      keptEntryKeys.forEach(writes::removeHiddenEntry);
     } else {
       boolean isRoot = creatorIndexId == NO_CREATOR;
       writes.addTombstone(
           new Tombstone(
               row.key(),
               catalogVersion,
-              cascadeId,
+              cascade.id(),
               depth,
               isRoot
                   ? new byte[0]
                   : requireNonNull(table.getIndex(creatorIndexId).computeEntryKey(row)),
               isRoot ? encodePrimaryKey(table, row) : new byte[0],
               childRanges,
-              uniqueEntryKeys));
+              keptEntryKeys,
+              cascade.rootPartitionId(),
+              List.of()));
     }
     return firstPages;
   }
 
-  /** Returns the row's UNIQUE entries, which a tombstone keeps. */
-  private List<byte[]> removeNonUniqueEntries(TableSchema table, Row row, int creatorIndexId) {
-    var uniqueEntryKeys = new ArrayList<byte[]>(0);
+  /** Returns the entries that a tombstone would keep, which are only hidden so far. */
+  private List<byte[]> removeEntries(TableSchema table, Row row, int creatorIndexId) {
+    var keptEntryKeys = new ArrayList<byte[]>(0);
     for (IndexSchema index : table.getIndexes()) {
       byte[] entryKey = index.getIndex().id() == creatorIndexId ? null : index.computeEntryKey(row);
-      if (entryKey != null && index.isUnique()) {
-        uniqueEntryKeys.add(entryKey);
-      } else if (entryKey != null) {
-        writes.removeEntry(entryKey);
+      if (entryKey == null || !writes.hideEntry(entryKey)) {
+        continue;
+      }
+      if (index.isUnique() || carriesCascade(table, index)) {
+        keptEntryKeys.add(entryKey);
+      } else {
+        writes.removeHiddenEntry(entryKey);
       }
     }
-    return uniqueEntryKeys;
+    return keptEntryKeys;
+  }
+
+  private static boolean carriesCascade(TableSchema table, IndexSchema index) {
+    for (Edge edge : table.getParentEdges()) {
+      if (edge.getReverseIndex().equals(index)
+          && edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the first entries that are left to the driver. The row's lock excludes new entries. */

@@ -49,11 +49,40 @@ final class RowStep {
     return 1 + (deletesRow ? SEEK_COST * edge.getChild().getChildEdges().size() : 0);
   }
 
+  /**
+   * Two foreign keys can share a reverse index, so an entry alone does not identify a step. With
+   * the depth, a step waits only for a tombstone below its sender, and no wait forms a cycle.
+   */
   boolean isCreatorOf(Tombstone tombstone) {
-    byte[] entryKey = tombstone.creatorEntryKey();
+    return isInCascadeOf(tombstone)
+        && tombstone.depth() == run.request.depth()
+        && isStepOf(tombstone.creatorEntryKey());
+  }
+
+  /** Returns whether another cascade has deleted the row while it held this step's reference. */
+  boolean isOvertakenBy(Tombstone tombstone) {
+    return deletesRow()
+        && !isInCascadeOf(tombstone)
+        && (isStepOf(tombstone.creatorEntryKey())
+            || tombstone.keptEntryKeys().stream().anyMatch(this::isStepOf));
+  }
+
+  private boolean isInCascadeOf(Tombstone tombstone) {
+    return tombstone.cascadeId().equals(run.request.cascade().id());
+  }
+
+  private boolean isStepOf(byte[] entryKey) {
     return entryKey.length > 0
         && Keys.getRelationId(entryKey) == edge.getForeignKey().reverseIndexId()
         && Keys.getReferenceId(entryKey) == referenceId;
+  }
+
+  /** Forgets an evaluation whose writes were discarded. */
+  void resetResult() {
+    status = PartitionResponse.StepStatus.DONE;
+    changedRow = false;
+    localRowCount = 0;
+    firstPages = List.of();
   }
 
   void finish(long descendantCount) {

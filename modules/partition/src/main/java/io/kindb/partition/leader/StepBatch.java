@@ -16,11 +16,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Locks and evaluates steps of one cascade, from any senders, and replicates them in one log entry.
  * A step acts only on a row that still holds its reference, so it is idempotent and a late one is
  * harmless (I8).
+ *
+ * <p>A step that throws is durable work, and would stop each leader in turn. So it is reported as
+ * failed, and the batch is evaluated again without it.
  */
 final class StepBatch {
   /** A delete comes first among the steps of a row, since it makes the others unnecessary. */
@@ -29,6 +33,8 @@ final class StepBatch {
         int order = Arrays.compareUnsigned(first.rowKey, second.rowKey);
         return order != 0 ? order : Boolean.compare(second.deletesRow(), first.deletesRow());
       };
+
+  private record Failure(RowStep step, RuntimeException exception) {}
 
   private final Leadership leadership;
   private final FenceKeeper fence;
@@ -65,7 +71,7 @@ final class StepBatch {
       locks.add(new RowLock(rowKey, LockMode.EXCLUSIVE));
       blockers.addAll(leadership.locks.findConflicts(locks.getLast()));
     }
-    var owner = new LockOwner(firstRequest.cascadeId(), locks);
+    var owner = new LockOwner(firstRequest.cascade().id(), locks);
     leadership.locks.enqueue(owner, blockers);
     if (blockers.isEmpty()) {
       evaluateSteps(owner);
@@ -94,16 +100,29 @@ final class StepBatch {
       return;
     }
     pending.prefetchRows(rowKeys);
+    var remainingSteps = new ArrayList<>(steps);
+    if (tryEvaluateSteps(remainingSteps, pending, RowDeleter.RangeAccess.LOCAL_STEPS) != null) {
+      // Without local steps, a descendant's failure belongs to its own step.
+      for (Failure failure;
+          (failure = tryEvaluateSteps(remainingSteps, pending, RowDeleter.RangeAccess.READ))
+              != null; ) {
+        remainingSteps.remove(failure.step);
+        failure.step.status = PartitionResponse.StepStatus.FAILED;
+        failure.step.run.setFailure(failure.exception);
+      }
+    }
+    replicateMutation(owner, pending);
+  }
+
+  /** Fills {@code pending} and returns null, or leaves it empty and returns the first failure. */
+  private @Nullable Failure tryEvaluateSteps(
+      List<RowStep> evaluatedSteps, PendingMutation pending, RowDeleter.RangeAccess rangeAccess) {
     var writes = new CascadeWrites(leadership, pending);
     var deleter =
         new RowDeleter(
-            leadership,
-            firstRequest.catalogVersion(),
-            firstRequest.cascadeId(),
-            RowDeleter.RangeAccess.LOCAL_STEPS,
-            writes);
+            leadership, firstRequest.catalogVersion(), firstRequest.cascade(), rangeAccess, writes);
     RowStep writer = null;
-    for (RowStep step : steps) {
+    for (RowStep step : evaluatedSteps) {
       if (writer != null && Arrays.equals(writer.rowKey, step.rowKey)) {
         // A row is written once per log entry, so a SET NULL on another edge is sent again. A step
         // on the writer's edge is stale or repeated.
@@ -111,14 +130,22 @@ final class StepBatch {
             && step.edge.getForeignKey().id() != writer.edge.getForeignKey().id()) {
           step.status = PartitionResponse.StepStatus.PENDING;
         }
-      } else {
-        evaluateStep(step, writes, deleter);
-        writer = step.changedRow ? step : null;
+        continue;
       }
+      try {
+        evaluateStep(step, writes, deleter);
+      } catch (RuntimeException exception) {
+        String activity = "a cascade step of " + step.edge.getForeignKey().name();
+        leadership.context.loop().reportDefect(activity, exception);
+        writes.discardWrites();
+        evaluatedSteps.forEach(RowStep::resetResult);
+        return new Failure(step, exception);
+      }
+      writer = step.changedRow ? step : null;
     }
     writes.finishMutation();
     localCost = deleter.getLocalCost();
-    replicateMutation(owner, pending);
+    return null;
   }
 
   private void evaluateStep(RowStep step, CascadeWrites writes, RowDeleter deleter) {
@@ -169,6 +196,7 @@ final class StepBatch {
   private void reportSteps() {
     for (RowStep step : steps) {
       if (!tombstones.attachCreator(step)) {
+        tombstones.recordOverlap(step);
         step.finish(0);
       }
     }

@@ -52,7 +52,7 @@ final class StepHandler {
     var run = new StepRun(request, schema);
     EventLoop.Timer timer = leadership.context.loop().schedule(POLL_MILLIS, run::respond);
     if (!leadership.context.staleEntryCollector().isFull()) {
-      var id = new QueueId(request.cascadeId(), request.catalogVersion(), request.depth());
+      var id = new QueueId(request.cascade().id(), request.catalogVersion(), request.depth());
       ArrayDeque<StepRun> queue = queuesById.computeIfAbsent(id, _ -> new ArrayDeque<>(2));
       queue.add(run);
       if (queue.size() == 1) {

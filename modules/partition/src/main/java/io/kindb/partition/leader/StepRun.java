@@ -3,13 +3,16 @@ package io.kindb.partition.leader;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Step;
 import io.kindb.runtime.Promise;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One {@code ApplySteps} request, whose steps are taken in order into batches. */
@@ -20,6 +23,8 @@ final class StepRun {
 
   private final Iterator<Step> steps;
   private final PartitionResponse.StepStatus[] statuses;
+  private final Set<CascadeAddress> overlaps = new LinkedHashSet<>(0);
+  private @Nullable String failure;
   private int takenCount;
   private int unfinishedCount;
   private long rowCount;
@@ -61,9 +66,19 @@ final class StepRun {
     }
   }
 
+  void addOverlap(CascadeAddress cascade) {
+    overlaps.add(cascade);
+  }
+
+  void setFailure(RuntimeException exception) {
+    failure = exception.toString();
+  }
+
   void respond() {
     if (!response.isDone()) {
-      response.complete(new PartitionResponse.StepResults(List.of(statuses), rowCount));
+      response.complete(
+          new PartitionResponse.StepResults(
+              List.of(statuses), rowCount, List.copyOf(overlaps), failure));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.partition.leader;
 
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Promise;
 import java.util.List;
@@ -36,8 +37,15 @@ public interface TombstoneHandle {
    */
   void removeEntryRange(byte[] startKey, byte[] endKey);
 
+  /** Shows the exception of one of the tombstone's steps in the list of running cascades. */
+  void setFailure(String failure);
+
   /**
-   * Reports that all steps, and the cascades of their rows, are done, and removes the tombstone.
+   * Reports that all steps, and the tombstones that they created, are done. Returns the overlaps of
+   * a root, which must finish their steps too before {@link #finishTombstone}.
    */
+  List<CascadeAddress> finishSteps();
+
+  /** Reports that the cascade below the tombstone is complete, and removes the tombstone. */
   void finishTombstone();
 }

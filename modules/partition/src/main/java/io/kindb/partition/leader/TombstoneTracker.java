@@ -5,25 +5,33 @@ import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Hands the leader's tombstones to the cascade driver, and follows their progress. */
+/**
+ * Hands the leader's tombstones to the cascade driver, and answers the requests that wait for them.
+ *
+ * <p>A step waits only for the tombstone that it has created. If it finds one of another cascade,
+ * that cascade is an <i>overlap</i>, which the step's sender records at a root of its own cascade.
+ */
 final class TombstoneTracker {
   private final Leadership leadership;
   private final CleanupWriter cleanup;
   private final SubtreeRemover subtrees;
   private final Map<byte[], ActiveTombstone> tombstonesByRowKey = KeyMap.createMap();
-  private final Set<ActiveTombstone> runningRoots = new LinkedHashSet<>();
+
+  /** The incomplete roots, and the other incomplete tombstones that have had a failed step. */
+  private final Set<ActiveTombstone> listedTombstones = new LinkedHashSet<>();
 
   TombstoneTracker(Leadership leadership, CleanupWriter cleanup, SubtreeRemover subtrees) {
     this.subtrees = subtrees;
@@ -33,10 +41,11 @@ final class TombstoneTracker {
 
   /** Starts the work of a tombstone that has been applied. */
   void startTombstone(Tombstone tombstone) {
-    var active = new ActiveTombstone(tombstone);
+    var active = new ActiveTombstone(leadership, cleanup, tombstone, this::listUntilComplete);
     tombstonesByRowKey.put(tombstone.rowKey(), active);
+    active.removed.onValue(_ -> tombstonesByRowKey.remove(tombstone.rowKey()));
     if (tombstone.depth() == 0) {
-      runningRoots.add(active);
+      listUntilComplete(active);
     }
     subtrees
         .removeLargeSubtree(tombstone)
@@ -48,17 +57,50 @@ final class TombstoneTracker {
    * when the tombstone's children are.
    */
   boolean attachCreator(RowStep step) {
-    ActiveTombstone active =
-        tombstonesByRowKey.isEmpty() ? null : tombstonesByRowKey.get(step.rowKey);
-    if (active == null || !step.isCreatorOf(active.tombstone)) {
+    ActiveTombstone active = findTombstone(step.rowKey);
+    if (active == null || !step.isCreatorOf(active.getTombstone())) {
       return false;
     }
-    if (step.changedRow) {
-      active.firstPages = step.firstPages;
-      step.firstPages = List.of();
-    }
-    active.childrenDone.onValue(_ -> step.finish(active.rowCount));
+    active.attachCreator(step);
     return true;
+  }
+
+  /** Tells the sender of {@code step} if another cascade is deleting its row's descendants. */
+  void recordOverlap(RowStep step) {
+    ActiveTombstone active = findTombstone(step.rowKey);
+    if (active != null && !active.completed.isDone() && step.isOvertakenBy(active.getTombstone())) {
+      step.run.addOverlap(active.getTombstone().getCascade());
+    }
+  }
+
+  /** Any root with unfinished steps will do, since a cascade is awaited at all its roots. */
+  Promise<PartitionResponse> addOverlap(PartitionRequest.AddOverlap request) {
+    if (leadership.state.isPrepared(request.cascadeId())) {
+      return Promise.of(new PartitionResponse.TimedOut());
+    }
+    Promise<Unit> applied =
+        listRoots(request.cascadeId()).stream()
+            .filter(root -> !root.stepsDone.isDone())
+            .findFirst()
+            .map(root -> root.addOverlap(request.overlap()))
+            .orElse(Promise.done());
+    return confirmResponse(applied.map(_ -> PartitionResponse.DONE));
+  }
+
+  Promise<PartitionResponse> awaitSteps(PartitionRequest.AwaitSteps request) {
+    if (leadership.state.isPrepared(request.cascadeId())) {
+      return Promise.of(new PartitionResponse.TimedOut());
+    }
+    List<ActiveTombstone> roots = listRoots(request.cascadeId());
+    Promise<PartitionResponse> overlaps =
+        Promise.all(roots.stream().map(root -> root.stepsDone).toList())
+            .map(
+                _ ->
+                    new PartitionResponse.Overlaps(
+                        roots.stream()
+                            .flatMap(root -> root.getTombstone().overlaps().stream())
+                            .toList()));
+    return limitWait(confirmResponse(overlaps), request.timeoutMillis());
   }
 
   Promise<PartitionResponse> awaitRows(PartitionRequest.AwaitRows request) {
@@ -66,135 +108,65 @@ final class TombstoneTracker {
     for (byte[] key : request.keys()) {
       writers.addAll(leadership.locks.findConflicts(new RowLock(key, LockMode.UPDATE)));
     }
-    var response = new Promise<PartitionResponse>();
-    Leadership.awaitReleases(writers).then(_ -> awaitTombstones(request)).forwardTo(response);
-    EventLoop.Timer timer =
-        leadership
-            .context
-            .loop()
-            .schedule(
-                request.timeoutMillis(), () -> response.complete(new PartitionResponse.TimedOut()));
-    return response.andFinally(timer::cancel);
+    return limitWait(
+        Leadership.awaitReleases(writers).then(_ -> awaitTombstones(request)),
+        request.timeoutMillis());
   }
 
   Promise<PartitionResponse> listRunningRoots() {
     return leadership.confirmResponse(
         new PartitionResponse.Tombstones(
-            runningRoots.stream()
-                .map(
-                    active ->
-                        new PartitionResponse.TombstoneStatus(active.tombstone, active.rowCount))
-                .toList()));
+            listedTombstones.stream().map(ActiveTombstone::getStatus).toList()));
   }
 
   private Promise<PartitionResponse> awaitTombstones(PartitionRequest.AwaitRows request) {
     var conditions = new ArrayList<Promise<Unit>>();
     for (byte[] key : request.keys()) {
-      ActiveTombstone active = tombstonesByRowKey.get(key);
+      ActiveTombstone active = findTombstone(key);
       if (active != null) {
-        conditions.add(request.childrenOnly() ? active.childrenDone : active.awaitRemoval());
+        conditions.add(request.childrenOnly() ? active.completed : active.awaitRemoval());
       }
     }
-    // A deposed leader may never have seen the tombstones that it does not have.
-    boolean foundAll = conditions.size() == request.keys().size();
-    return Promise.all(conditions)
-        .then(
-            _ ->
-                foundAll
-                    ? Promise.of(PartitionResponse.DONE)
-                    : leadership.confirmResponse(PartitionResponse.DONE));
+    Promise<PartitionResponse> done = Promise.all(conditions).map(_ -> PartitionResponse.DONE);
+    return request.keys().isEmpty() ? done : confirmResponse(done);
   }
 
-  private final class ActiveTombstone implements TombstoneHandle {
-    private final Tombstone tombstone;
-    private final Promise<Unit> childrenDone = new Promise<>();
-    private final Promise<Unit> removed = new Promise<>();
-    private List<EntryPage> firstPages = List.of();
-    private long rowCount;
+  /**
+   * A deposed leader may lack a tombstone, or hold an earlier one of the same key. The confirmation
+   * runs during the wait for {@code response}, so it adds no latency.
+   */
+  private Promise<PartitionResponse> confirmResponse(Promise<PartitionResponse> response) {
+    return leadership
+        .confirmLeadership()
+        .then(confirmed -> confirmed ? response : Promise.of(leadership.createNotLeader()));
+  }
 
-    ActiveTombstone(Tombstone tombstone) {
-      this.tombstone = tombstone;
-    }
+  private Promise<PartitionResponse> limitWait(
+      Promise<PartitionResponse> result, long timeoutMillis) {
+    var response = new Promise<PartitionResponse>();
+    result.forwardTo(response);
+    EventLoop.Timer timer =
+        leadership
+            .context
+            .loop()
+            .schedule(timeoutMillis, () -> response.complete(new PartitionResponse.TimedOut()));
+    return response.andFinally(timer::cancel);
+  }
 
-    /** A statement that waits for the key does not wait for other removals to join it. */
-    Promise<Unit> awaitRemoval() {
-      childrenDone.onValue(_ -> cleanup.flushNow());
-      return removed;
-    }
+  private @Nullable ActiveTombstone findTombstone(byte[] rowKey) {
+    return tombstonesByRowKey.isEmpty() ? null : tombstonesByRowKey.get(rowKey);
+  }
 
-    @Override
-    public List<EntryPage> takeFirstPages() {
-      List<EntryPage> pages = firstPages;
-      firstPages = List.of();
-      return pages;
-    }
+  private List<ActiveTombstone> listRoots(TransactionId cascadeId) {
+    return listedTombstones.stream()
+        .filter(active -> active.getTombstone().depth() == 0)
+        .filter(active -> active.getTombstone().cascadeId().equals(cascadeId))
+        .toList();
+  }
 
-    @Override
-    public Tombstone getTombstone() {
-      return tombstone;
-    }
-
-    @Override
-    public CascadeThresholds getThresholds() {
-      return leadership.context.thresholds();
-    }
-
-    @Override
-    public boolean isActive() {
-      return leadership.isActive();
-    }
-
-    @Override
-    public EntryPage scanEntries(byte[] startKey, byte[] endKey, int limit) {
-      return EntryPage.read(leadership.storage, startKey, endKey, limit);
-    }
-
-    @Override
-    public Promise<EntryPage> scanEntriesInBackground(byte[] startKey, byte[] endKey, int limit) {
-      StorageSnapshot snapshot = leadership.storage.createSnapshot(leadership.getPartitionId());
-      return leadership
-          .context
-          .loop()
-          .executeBlocking(() -> EntryPage.read(snapshot, startKey, endKey, limit))
-          .andFinally(snapshot::close);
-    }
-
-    @Override
-    public Promise<Boolean> confirmLeadership() {
-      return leadership.confirmLeadership();
-    }
-
-    @Override
-    public void addRowCount(long addedCount) {
-      rowCount += addedCount;
-    }
-
-    @Override
-    public void removeEntries(List<byte[]> entryKeys) {
-      cleanup.addEntries(entryKeys);
-      cleanup.flushLater();
-    }
-
-    @Override
-    public void removeEntryRange(byte[] startKey, byte[] endKey) {
-      cleanup.addRange(startKey, endKey);
-      cleanup.flushLater();
-    }
-
-    @Override
-    public void finishTombstone() {
-      if (tombstone.depth() == 0) {
-        runningRoots.remove(this);
-      }
-      cleanup.addTombstone(tombstone);
-      // A client is likely to insert again only the key that it has deleted itself.
-      (tombstone.depth() == 0 ? cleanup.flushWithNextEntry() : cleanup.flushLater())
-          .onValue(
-              _ -> {
-                tombstonesByRowKey.remove(tombstone.rowKey());
-                removed.complete(Unit.VALUE);
-              });
-      childrenDone.complete(Unit.VALUE);
+  private void listUntilComplete(ActiveTombstone active) {
+    if (listedTombstones.add(active)) {
+      active.completed.onValue(_ -> listedTombstones.remove(active));
     }
   }
 }

@@ -202,8 +202,23 @@ public sealed interface PartitionRequest {
 
   /** Deletes or nulls each row that still holds its entry (I8). Yields {@code StepResults}. */
   @Tag(12)
-  record ApplySteps(long catalogVersion, TransactionId cascadeId, int depth, StepList steps)
+  record ApplySteps(long catalogVersion, CascadeAddress cascade, int depth, StepList steps)
       implements PartitionRequest {}
+
+  /**
+   * Records, at a root of {@code cascadeId} whose steps are unfinished, that its cascade is
+   * complete only when {@code overlap} is. Yields {@code Done}, or {@code TimedOut} if it is to be
+   * repeated.
+   */
+  @Tag(50)
+  record AddOverlap(TransactionId cascadeId, CascadeAddress overlap) implements PartitionRequest {}
+
+  /**
+   * Waits until the roots of {@code cascadeId} in this partition have finished their steps. Yields
+   * {@code Overlaps} or {@code TimedOut}.
+   */
+  @Tag(51)
+  record AwaitSteps(TransactionId cascadeId, long timeoutMillis) implements PartitionRequest {}
 
   /** Removes entries that their rows are known not to hold any more. Yields {@code Done}. */
   @Tag(13)
@@ -223,7 +238,7 @@ public sealed interface PartitionRequest {
   @Tag(15)
   record DropRelations(int[] relationIds) implements PartitionRequest {}
 
-  /** Lists the roots of the running cascades. Yields {@code Tombstones}. */
+  /** Lists the running roots, and the tombstones with failed steps. Yields {@code Tombstones}. */
   @Tag(16)
   record ListTombstones() implements PartitionRequest {}
 

@@ -96,9 +96,24 @@ public sealed interface PartitionResponse {
   @Tag(15)
   record TimedOut() implements PartitionResponse {}
 
-  /** {@code rowCount} counts the rows that the finished steps and their descendants changed. */
+  /**
+   * The results of steps, in their order.
+   *
+   * @param rowCount the rows that the finished steps and their descendants changed
+   * @param overlaps the running cascades that had already deleted the row of a step
+   * @param failure the exception of a step that is {@code FAILED}
+   */
   @Tag(16)
-  record StepResults(List<StepStatus> statuses, long rowCount) implements PartitionResponse {}
+  record StepResults(
+      List<StepStatus> statuses,
+      long rowCount,
+      List<CascadeAddress> overlaps,
+      @Nullable String failure)
+      implements PartitionResponse {}
+
+  /** The overlaps of the roots that {@code AwaitSteps} found. */
+  @Tag(50)
+  record Overlaps(List<CascadeAddress> overlaps) implements PartitionResponse {}
 
   @Tag(17)
   record FenceStatus(Fence fence, boolean drained) implements PartitionResponse {}
@@ -113,8 +128,8 @@ public sealed interface PartitionResponse {
   @Tag(40)
   record SequenceValues(SequenceCounter previous, long count) implements PartitionResponse {}
 
-  /** {@code rowCount} is the progress that the current leader has seen. */
-  record TombstoneStatus(Tombstone tombstone, long rowCount) {}
+  /** The progress, and the last failure of a step, that the current leader has seen. */
+  record TombstoneStatus(Tombstone tombstone, long rowCount, @Nullable String failure) {}
 
   /** The result of one cascade step. */
   enum StepStatus {
@@ -125,6 +140,9 @@ public sealed interface PartitionResponse {
     PENDING,
     /** SET NULL adds index entries in other partitions; the sender must run a transaction. */
     @Tag(2)
-    NEEDS_TRANSACTION
+    NEEDS_TRANSACTION,
+    /** The evaluation threw an exception; the step is to be sent again later. */
+    @Tag(3)
+    FAILED
   }
 }

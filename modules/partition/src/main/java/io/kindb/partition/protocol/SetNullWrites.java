@@ -10,6 +10,7 @@ import java.util.List;
 
 /**
  * Computes what a SET NULL step writes, whether a partition applies it alone or in a transaction.
+ * No size limit applies, since the delete has committed (I9).
  */
 public final class SetNullWrites {
   private SetNullWrites() {}
@@ -20,9 +21,9 @@ public final class SetNullWrites {
    */
   public static List<Write> computeWrites(Edge edge, Row row, long stamp) {
     TableSchema table = edge.getChild();
-    Row updated = table.updateRow(row, edge.clearReference(row.values()), stamp);
+    Row updated = table.updateRowWithoutLimits(row, edge.clearReference(row.values()), stamp);
     var writes = new ArrayList<Write>();
-    writes.add(new Write.PutRow(row.key(), table.getRowCodec().encodePayload(updated)));
+    writes.add(new Write.PutRow(row.key(), table.getRowCodec().encodePayloadWithoutLimit(updated)));
     for (IndexSchema index : table.getIndexes()) {
       byte[] oldEntryKey = index.computeEntryKey(row);
       byte[] newEntryKey = index.computeEntryKey(updated);

@@ -4,6 +4,7 @@ import io.kindb.catalog.CascadeReach;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.Since;
 import java.util.List;
 
 /**
@@ -14,8 +15,10 @@ import java.util.List;
  * @param depth 0 for a root
  * @param creatorEntryKey the entry whose step created this tombstone; empty for a root
  * @param primaryKeyValues for a root, its key columns in {@code ValueCodec}'s form
- * @param uniqueEntryKeys the row's UNIQUE entries, which reserve their keys as long as the
- *     tombstone
+ * @param keptEntryKeys the row's entries that last as long as the tombstone: UNIQUE ones reserve
+ *     their keys, and those under CASCADE parents lead other cascades to the tombstone
+ * @param rootPartitionId as in {@link CascadeAddress}
+ * @param overlaps for a root, the other cascades that have deleted some of its descendants
  */
 public record Tombstone(
     byte[] rowKey,
@@ -25,7 +28,9 @@ public record Tombstone(
     byte[] creatorEntryKey,
     byte[] primaryKeyValues,
     List<ChildRange> childRanges,
-    List<byte[]> uniqueEntryKeys) {
+    List<byte[]> keptEntryKeys,
+    @Since(2) int rootPartitionId,
+    @Since(2) List<CascadeAddress> overlaps) {
 
   /** The entries that reference the deleted row through one foreign key. */
   public record ChildRange(int foreignKeyId, byte[] prefix) {}
@@ -33,6 +38,24 @@ public record Tombstone(
   /** Returns whether the cascade below this tombstone can reach a table that is being changed. */
   public boolean isAffected(CascadeReach reach) {
     return childRanges.stream().anyMatch(range -> reach.isAffected(range.foreignKeyId()));
+  }
+
+  public CascadeAddress getCascade() {
+    return new CascadeAddress(cascadeId, rootPartitionId);
+  }
+
+  public Tombstone withOverlaps(List<CascadeAddress> newOverlaps) {
+    return new Tombstone(
+        rowKey,
+        catalogVersion,
+        cascadeId,
+        depth,
+        creatorEntryKey,
+        primaryKeyValues,
+        childRanges,
+        keptEntryKeys,
+        rootPartitionId,
+        newOverlaps);
   }
 
   /** Returns the key columns of a root, whose table is {@code table}. */

@@ -82,7 +82,7 @@ final class RarePathCounter implements CallObserver {
     for (Step step : request.steps().decodeSteps()) {
       keys.add(
           new StepKey(
-              request.cascadeId(),
+              request.cascade().id(),
               step.foreignKeyId(),
               step.referenceId(),
               ByteBuffer.wrap(step.primaryKey())));

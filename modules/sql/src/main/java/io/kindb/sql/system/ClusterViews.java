@@ -73,7 +73,8 @@ final class ClusterViews {
         .addColumn("key", TEXT, row -> CascadeKeys.formatKey(row.cascade(), row.timeZone()))
         .addColumn("catalog_version", BIGINT, row -> row.cascade().catalogVersion())
         .addColumn("age_ms", BIGINT, row -> row.cascade().ageMillis())
-        .addColumn("rows_done", BIGINT, row -> row.cascade().rowCount());
+        .addColumn("rows_done", BIGINT, row -> row.cascade().rowCount())
+        .addColumn("error", TEXT, row -> row.cascade().failure());
   }
 
   private static RelationDefinition<?> defineSchemaChanges() {

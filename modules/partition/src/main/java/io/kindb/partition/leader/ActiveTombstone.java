@@ -1,0 +1,168 @@
+package io.kindb.partition.leader;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.partition.protocol.CascadeAddress;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.Mutation;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.storage.StorageSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tombstone on its leader. It passes three stages: its own steps are done; its cascade is
+ * complete, which for a root with overlaps is later; and it is removed.
+ */
+final class ActiveTombstone implements TombstoneHandle {
+  final Promise<Unit> stepsDone = new Promise<>();
+  final Promise<Unit> completed = new Promise<>();
+  final Promise<Unit> removed = new Promise<>();
+
+  private final Leadership leadership;
+  private final CleanupWriter cleanup;
+  private final Consumer<ActiveTombstone> failureListener;
+  private Tombstone tombstone;
+  private Promise<Unit> overlapsApplied = Promise.done();
+  private List<EntryPage> firstPages = List.of();
+  private long rowCount;
+  private @Nullable String failure;
+
+  ActiveTombstone(
+      Leadership leadership,
+      CleanupWriter cleanup,
+      Tombstone tombstone,
+      Consumer<ActiveTombstone> failureListener) {
+    this.leadership = leadership;
+    this.cleanup = cleanup;
+    this.tombstone = tombstone;
+    this.failureListener = failureListener;
+  }
+
+  /** Finishes {@code step}, which has created the tombstone, when the cascade below is complete. */
+  void attachCreator(RowStep step) {
+    if (step.changedRow) {
+      firstPages = step.firstPages;
+      step.firstPages = List.of();
+    }
+    completed.onValue(_ -> step.finish(rowCount));
+  }
+
+  /** Completes when the replicated tombstone has {@code overlap}. */
+  Promise<Unit> addOverlap(CascadeAddress overlap) {
+    checkInvariant(
+        tombstone.depth() == 0 && !stepsDone.isDone(),
+        "cascadeId=%s gets an overlap at depth=%d with stepsDone=%s",
+        tombstone.cascadeId(),
+        tombstone.depth(),
+        stepsDone.isDone());
+    if (!tombstone.overlaps().contains(overlap)) {
+      var overlaps = new ArrayList<>(tombstone.overlaps());
+      overlaps.add(overlap);
+      tombstone = tombstone.withOverlaps(overlaps);
+      var applied = new Promise<Unit>();
+      overlapsApplied = applied;
+      leadership.propose(
+          new Effect.Mutate(
+              leadership.nextTimestamp(), new Mutation(List.of(), List.of(tombstone))),
+          () -> applied.complete(Unit.VALUE));
+    }
+    return overlapsApplied;
+  }
+
+  /** A statement that waits for the key does not wait for other removals to join it. */
+  Promise<Unit> awaitRemoval() {
+    completed.onValue(_ -> cleanup.flushNow());
+    return removed;
+  }
+
+  PartitionResponse.TombstoneStatus getStatus() {
+    return new PartitionResponse.TombstoneStatus(tombstone, rowCount, failure);
+  }
+
+  @Override
+  public List<EntryPage> takeFirstPages() {
+    List<EntryPage> pages = firstPages;
+    firstPages = List.of();
+    return pages;
+  }
+
+  @Override
+  public Tombstone getTombstone() {
+    return tombstone;
+  }
+
+  @Override
+  public CascadeThresholds getThresholds() {
+    return leadership.context.thresholds();
+  }
+
+  @Override
+  public boolean isActive() {
+    return leadership.isActive();
+  }
+
+  @Override
+  public EntryPage scanEntries(byte[] startKey, byte[] endKey, int limit) {
+    return EntryPage.read(leadership.storage, startKey, endKey, limit);
+  }
+
+  @Override
+  public Promise<EntryPage> scanEntriesInBackground(byte[] startKey, byte[] endKey, int limit) {
+    StorageSnapshot snapshot = leadership.storage.createSnapshot(leadership.getPartitionId());
+    return leadership
+        .context
+        .loop()
+        .executeBlocking(() -> EntryPage.read(snapshot, startKey, endKey, limit))
+        .andFinally(snapshot::close);
+  }
+
+  @Override
+  public Promise<Boolean> confirmLeadership() {
+    return leadership.confirmLeadership();
+  }
+
+  @Override
+  public void addRowCount(long addedCount) {
+    rowCount += addedCount;
+  }
+
+  @Override
+  public void removeEntries(List<byte[]> entryKeys) {
+    cleanup.addEntries(entryKeys);
+    cleanup.flushLater();
+  }
+
+  @Override
+  public void removeEntryRange(byte[] startKey, byte[] endKey) {
+    cleanup.addRange(startKey, endKey);
+    cleanup.flushLater();
+  }
+
+  @Override
+  public void setFailure(String newFailure) {
+    failure = newFailure;
+    failureListener.accept(this);
+  }
+
+  @Override
+  public List<CascadeAddress> finishSteps() {
+    failure = null;
+    stepsDone.complete(Unit.VALUE);
+    return tombstone.overlaps();
+  }
+
+  @Override
+  public void finishTombstone() {
+    cleanup.addTombstone(tombstone);
+    // A client is likely to insert again only the key that it has deleted itself.
+    (tombstone.depth() == 0 ? cleanup.flushWithNextEntry() : cleanup.flushLater())
+        .forwardTo(removed);
+    completed.complete(Unit.VALUE);
+  }
+}

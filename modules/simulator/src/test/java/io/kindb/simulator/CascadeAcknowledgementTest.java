@@ -1,0 +1,118 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A delete is acknowledged when its descendants are gone, whichever cascade removes them. Each task
+ * is a subtask of the preceding one, so a cascade takes a round trip for each.
+ */
+class CascadeAcknowledgementTest extends TwoClientTestBase {
+  private static final int TASK_COUNT = 600;
+
+  @BeforeEach
+  void createTables() {
+    client.query("CREATE TABLE projects (id int PRIMARY KEY)");
+    client.query(
+        """
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE,
+          parent_id int REFERENCES tasks ON DELETE CASCADE)""");
+    client.query("INSERT INTO projects SELECT generate_series(1, 9)");
+    client.query(
+        """
+        INSERT INTO tasks SELECT n, CASE n WHEN 1 THEN 1 WHEN 50 THEN 2 END, nullif(n - 1, 0)
+        FROM generate_series(1, %d) n"""
+            .formatted(TASK_COUNT));
+    client.query("SET cascade_wait = '60s'");
+    otherClient.query("SET cascade_wait = 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM projects WHERE id = 1",
+        "DELETE FROM projects",
+        "BEGIN; DELETE FROM projects WHERE id = 1; INSERT INTO projects VALUES (10); COMMIT"
+      })
+  void noDescendantOutlastsTheAcknowledgement(String delete) {
+    awaitWholeCascade(client.execute(delete));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tasks WHERE id = 50", "projects WHERE id = 2", "projects WHERE id > 1"})
+  void laterDeleteOfADescendantIsAwaited(String source) {
+    Promise<SqlResult> delete = client.execute("DELETE FROM projects WHERE id = 1");
+    simulation.runFor(20);
+    assertThat(otherClient.awaitResult("DELETE FROM " + source).getRowCount()).isPositive();
+
+    awaitWholeCascade(delete);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM projects WHERE id = 1",
+        "BEGIN; DELETE FROM projects WHERE id = 1; SELECT * FROM tasks WHERE id = 1; COMMIT"
+      })
+  void earlierDeleteOfADescendantIsAwaited(String delete) {
+    otherClient.query("DELETE FROM tasks WHERE id = 1");
+
+    awaitWholeCascade(client.execute(delete));
+  }
+
+  @Test
+  void overlapOfAnOverlapIsAwaited() {
+    otherClient.query("DELETE FROM tasks WHERE id = 40");
+    otherClient.query("DELETE FROM tasks WHERE id = 20");
+
+    awaitWholeCascade(client.execute("DELETE FROM projects WHERE id = 1"));
+  }
+
+  @Test
+  void cascadesThatOverlapEachOtherComplete() {
+    client.query("UPDATE tasks SET parent_id = %d WHERE id = 1".formatted(TASK_COUNT));
+    otherClient.query("DELETE FROM projects WHERE id = 2");
+
+    awaitWholeCascade(client.execute("DELETE FROM projects WHERE id = 1"));
+
+    simulation.runFor(1_000);
+    assertThat(countRows("kindb.cascades")).isZero();
+  }
+
+  @Test
+  void keyOfTheRootIsFreeOnlyAfterItsOverlap() {
+    otherClient.query("DELETE FROM tasks WHERE id = 5");
+    otherClient.query("DELETE FROM projects WHERE id = 1");
+
+    awaitWholeCascade(client.execute("INSERT INTO projects VALUES (1)"));
+  }
+
+  /** The client is on each of the other nodes in turn, so some case loses the root's leader. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void overlapIsAwaitedAcrossAFailover(int crashedIndex) {
+    SimulatedConnection survivor = cluster.connect((crashedIndex + 1) % 3);
+    survivor.query("SET cascade_wait = '60s'");
+    otherClient.query("DELETE FROM tasks WHERE id = 5");
+    Promise<SqlResult> delete = survivor.execute("DELETE FROM projects WHERE id = 1");
+    simulation.runFor(300);
+    assertThat(delete.isDone()).isFalse();
+
+    cluster.crashNode(crashedIndex);
+
+    assertThat(simulation.await(delete).requireSuccess().notices()).isEmpty();
+    assertThat(cluster.connect((crashedIndex + 2) % 3).query("SELECT id FROM tasks")).isEmpty();
+  }
+
+  private void awaitWholeCascade(Promise<SqlResult> statement) {
+    assertThat(simulation.await(statement).requireSuccess().notices()).isEmpty();
+    assertThat(countRows("tasks")).isZero();
+  }
+}
