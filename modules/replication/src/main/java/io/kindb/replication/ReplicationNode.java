@@ -6,7 +6,7 @@ import io.kindb.replication.host.NodeServices;
 import io.kindb.replication.peer.PeerMonitor;
 import io.kindb.replication.snapshot.SnapshotFile;
 import io.kindb.replication.store.RecoveredStore;
-import io.kindb.replication.store.StoreIdentity;
+import io.kindb.replication.store.StampRenewer;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.NodeRuntime;
@@ -109,13 +109,9 @@ public final class ReplicationNode implements AutoCloseable {
     }
     monitor.start();
     new Checkpointer(services, hosts, store.replayPosition()).start();
-    StoreIdentity identity = store.identity();
-    if (identity.isRestored()) {
-      NodeRuntime runtime = services.runtime();
-      LoopCalls.callAll(runtime, index -> hosts.get(index).awaitRestoreComplete())
-          .then(_ -> runtime.getEventLoop(0).executeBlocking(identity::markRestoreComplete))
-          .onValue(_ -> {});
-    }
+    NodeRuntime runtime = services.runtime();
+    new StampRenewer(runtime.getEventLoop(0), store.identity())
+        .start(() -> LoopCalls.callAll(runtime, index -> hosts.get(index).awaitRestoreComplete()));
   }
 
   private void invalidate(InvalidStoreException cause) {

@@ -26,6 +26,37 @@ final class LostWritesTest {
   }
 
   @Test
+  void copyRestoredInPlaceAfterARestartFormsNoMajority() {
+    assertNoServiceWithoutTheWrites(
+        () -> {
+          nodeB.machine.kill();
+          nodeB.start();
+        },
+        nodeB.machine::restoreDiskInPlace);
+  }
+
+  @Test
+  void copyOfARunningNodeRestoredInPlaceFormsNoMajority() {
+    assertNoServiceWithoutTheWrites(
+        () -> simulation.runFor(11_000), nodeB.machine::restoreDiskInPlace);
+  }
+
+  @Test
+  void copyAssumedCompleteServesWithABareMajority() {
+    cluster.nodes.forEach(node -> node.machine.kill());
+    nodeB.machine.restoreDisk(nodeB.machine.copyDisk());
+    nodeA.start();
+    nodeB.start();
+    assertThat(simulation.tryRunUntil(() -> cluster.findLeader(0) != null, 10_000)).isFalse();
+
+    nodeB.machine.kill();
+    nodeB.machine.getDisk().replaceFile("assume-complete", new byte[0]);
+    nodeB.start();
+    cluster.writeToAllGroups();
+    assertThat(cluster.getHistory(0).getCommandCount()).isEqualTo(2);
+  }
+
+  @Test
   void wipedDiskFormsNoMajorityWithANodeThatMissedTheWrites() {
     assertNoServiceWithoutTheWrites(_ -> nodeB.machine.wipeDisk());
   }
@@ -102,8 +133,13 @@ final class LostWritesTest {
   }
 
   private void assertNoServiceWithoutTheWrites(Consumer<DiskImage> diskFault) {
+    assertNoServiceWithoutTheWrites(() -> {}, diskFault);
+  }
+
+  private void assertNoServiceWithoutTheWrites(Runnable afterCopy, Consumer<DiskImage> diskFault) {
     network.isolate(nodeC.machine);
     DiskImage image = nodeB.machine.copyDisk();
+    afterCopy.run();
     cluster.writeToAllGroups();
     nodeB.machine.crash();
     diskFault.accept(image);

@@ -38,6 +38,12 @@ public interface Disk {
   /** Replaces a small file's content atomically and durably. */
   void replaceFile(String name, byte[] content);
 
-  /** Returns a value that differs when the file has been restored from a copy. */
-  long getFileFingerprint(String name);
+  /**
+   * Durably creates an empty file, in place of any other, and returns its fingerprint: a value that
+   * no copy of the file has. The file must not be modified.
+   */
+  long createStamp(String name);
+
+  /** Returns whether {@code name} exists, and is the very file that had {@code fingerprint}. */
+  boolean hasFingerprint(String name, long fingerprint);
 }

@@ -1,5 +1,10 @@
 package io.kindb.replication.store;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.kindb.runtime.Since;
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.Unit;
@@ -12,33 +17,48 @@ import java.util.random.RandomGenerator;
  *
  * <p>A boot id is a counter in the upper half and a random number in the lower, so a disk that was
  * rolled back does not repeat one.
+ *
+ * <p>A restore from a copy is recognized by the <em>stamp</em>, an empty file whose name and
+ * fingerprint the history records. The stamp is replaced under a new name at each boot and
+ * periodically, so a restore has to create the copy's stamp again, which changes its fingerprint.
+ * The new stamp is durable before the history names it, and the old one is deleted afterwards, so a
+ * crash never resembles a restore. A restored store keeps its mismatch until it has caught up.
  */
 public final class StoreIdentity {
   /** {@code startPosition} is the end of the WAL that the boot recovered. */
   record Boot(long bootId, long startPosition) {}
 
-  /** {@code fingerprint} is that of the salt file when the store was last known to be complete. */
-  record History(long fingerprint, List<Boot> boots) {}
+  /** {@code fingerprint} is that of the stamp. Version 1 used the salt file, as stamp 0. */
+  record History(long fingerprint, List<Boot> boots, @Since(2) long stampNumber) {}
 
   record Salt(int value) {}
 
-  private static final SealedCodec<History> HISTORY_FORMAT = new SealedCodec<>(History.class, 1);
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreIdentity.class);
+  private static final SealedCodec<History> HISTORY_FORMAT = new SealedCodec<>(History.class, 2);
   private static final SealedCodec<Salt> SALT_FORMAT = new SealedCodec<>(Salt.class, 1);
   private static final String HISTORY_FILE = "replication/boots";
   private static final String SALT_FILE = "replication/identity";
+  private static final String STAMP_DIRECTORY = "replication/stamps";
+
+  /** The operator creates this file to declare that the store has lost nothing. */
+  private static final String OVERRIDE_FILE = "assume-complete";
+
   private static final int MAX_BOOT_COUNT = 256;
 
   private final Disk disk;
-  private final History history;
-  private final long currentFingerprint;
+  private final List<Boot> boots;
+  private final boolean isRestored;
+  private long stampNumber;
+  private boolean isSaltFileReplaced;
 
-  private StoreIdentity(Disk disk, History history, long currentFingerprint) {
+  private StoreIdentity(Disk disk, List<Boot> boots, boolean isRestored, long stampNumber) {
     this.disk = disk;
-    this.history = history;
-    this.currentFingerprint = currentFingerprint;
+    this.boots = boots;
+    this.isRestored = isRestored;
+    this.stampNumber = stampNumber;
   }
 
-  /** Returns the store's WAL salt. Its file is written once, so only a copy changes its inode. */
+  /** Returns the store's WAL salt. */
   static int readOrCreateSalt(Disk disk, RandomGenerator random) {
     Salt salt = SALT_FORMAT.readFile(disk, SALT_FILE);
     if (salt == null) {
@@ -53,7 +73,6 @@ public final class StoreIdentity {
 
   /** Durably adds a boot that recovered the WAL up to {@code walPosition}. */
   static StoreIdentity recordBoot(Disk disk, RandomGenerator random, long walPosition) {
-    long fingerprint = disk.getFileFingerprint(SALT_FILE);
     History previous = HISTORY_FORMAT.readFile(disk, HISTORY_FILE);
     var boots = new ArrayList<Boot>(previous == null ? List.of() : previous.boots);
     if (!boots.isEmpty() && walPosition < boots.getLast().startPosition) {
@@ -66,32 +85,76 @@ public final class StoreIdentity {
     if (boots.size() > MAX_BOOT_COUNT) {
       boots.removeFirst();
     }
-    var history = new History(previous == null ? fingerprint : previous.fingerprint, boots);
-    disk.replaceFile(HISTORY_FILE, HISTORY_FORMAT.encode(history));
-    return new StoreIdentity(disk, history, fingerprint);
+    boolean isRestored = previous != null && detectRestore(disk, previous);
+    var identity =
+        new StoreIdentity(disk, boots, isRestored, previous == null ? 0 : previous.stampNumber);
+    if (previous != null && isRestored) {
+      identity.writeHistory(previous.fingerprint);
+    } else {
+      identity.replaceStamp();
+    }
+    disk.deleteFile(OVERRIDE_FILE);
+    return identity;
+  }
+
+  private static boolean detectRestore(Disk disk, History history) {
+    String stampName = getStampName(history.stampNumber);
+    if (disk.hasFingerprint(stampName, history.fingerprint)) {
+      return false;
+    }
+    if (disk.readFile(OVERRIDE_FILE) != null) {
+      LOGGER.warn("the store may be a copy, but is taken as complete because {} exists", OVERRIDE_FILE);
+      return false;
+    }
+    LOGGER.warn(
+        "the store may have been restored from a copy, because {} is not the file that this node"
+            + " created. Each replica takes no part until a majority of its partition's other"
+            + " replicas has answered. If one of those is lost and this store has lost no write,"
+            + " create the file {} in the data directory and restart the node",
+        stampName,
+        OVERRIDE_FILE);
+    return true;
   }
 
   public long getBootId() {
-    return history.boots.getLast().bootId;
+    return boots.getLast().bootId;
   }
 
   /** Returns whether the store was restored from a copy, and had not caught up before this boot. */
   public boolean isRestored() {
-    return history.fingerprint != currentFingerprint;
+    return isRestored;
   }
 
-  /** Blocks to record that every replica of a restored store has caught up. */
-  public Unit markRestoreComplete() {
-    disk.replaceFile(
-        HISTORY_FILE, HISTORY_FORMAT.encode(new History(currentFingerprint, history.boots)));
+  /**
+   * Blocks to record that the store is complete, and that every copy made so far is older.
+   */
+  synchronized Unit replaceStamp() {
+    String name = getStampName(++stampNumber);
+    writeHistory(disk.createStamp(name));
+    if (!isSaltFileReplaced) {
+      // A copy of version 1 has the salt file as its stamp, so that file must not stay the same.
+      disk.replaceFile(SALT_FILE, requireNonNull(disk.readFile(SALT_FILE)));
+      isSaltFileReplaced = true;
+    }
+    disk.listFiles(STAMP_DIRECTORY).stream()
+        .filter(other -> !other.equals(name))
+        .forEach(disk::deleteFile);
     return Unit.VALUE;
+  }
+
+  private synchronized void writeHistory(long fingerprint) {
+    disk.replaceFile(
+        HISTORY_FILE, HISTORY_FORMAT.encode(new History(fingerprint, boots, stampNumber)));
+  }
+
+  private static String getStampName(long stampNumber) {
+    return stampNumber == 0 ? SALT_FILE : STAMP_DIRECTORY + "/" + stampNumber;
   }
 
   /**
    * Returns whether the store has all that was durable at {@code walPosition} of {@code bootId}.
    */
   public boolean hasHistory(long bootId, long walPosition) {
-    List<Boot> boots = history.boots;
     for (int i = boots.size() - 1; i >= 0; i--) {
       if (boots.get(i).bootId == bootId) {
         return i == boots.size() - 1 || walPosition <= boots.get(i + 1).startPosition;

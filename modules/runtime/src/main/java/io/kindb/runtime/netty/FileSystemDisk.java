@@ -1,5 +1,7 @@
 package io.kindb.runtime.netty;
 
+import java.time.Instant;
+import java.time.Duration;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -30,6 +32,12 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
   /** The name of the directory in which replacement files are written. */
   public static final String TEMPORARY_DIRECTORY_NAME = "tmp";
 
+  /**
+   * Java reports the modification time in place of a missing birth time, so a stamp makes the two
+   * differ.
+   */
+  private static final Duration STAMP_BACKDATING = Duration.ofMinutes(1);
+
   private final Path root;
   private final FileChannel lockChannel;
   private final AtomicLong temporaryFileCount = new AtomicLong();
@@ -58,7 +66,7 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
     try {
       createDirectories(path.getParent());
       var file = new FileSystemFile(path, FileChannel.open(path, CREATE, READ, WRITE));
-      syncDirectory(path.getParent());
+      syncMetadata(path.getParent());
       return file;
     } catch (IOException exception) {
       throw createFailure("open", path, exception);
@@ -70,7 +78,7 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
     Path path = root.resolve(name);
     try {
       if (Files.deleteIfExists(path)) {
-        syncDirectory(path.getParent());
+        syncMetadata(path.getParent());
       }
     } catch (IOException exception) {
       throw createFailure("delete", path, exception);
@@ -115,7 +123,7 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
       }
       createDirectories(path.getParent());
       Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-      syncDirectory(path.getParent());
+      syncMetadata(path.getParent());
     } catch (IOException exception) {
       throw createFailure("replace", path, exception);
     }
@@ -127,24 +135,55 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
     Path target = root.resolve(targetName);
     try {
       Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-      syncDirectory(target.getParent());
-      syncDirectory(source.getParent());
+      syncMetadata(target.getParent());
+      syncMetadata(source.getParent());
     } catch (IOException exception) {
       throw createFailure("rename", source, exception);
     }
   }
 
-  /** Combines the inode and the change time, neither of which a copying tool can preserve. */
+  /**
+   * A fingerprint combines the inode number, which may be reused, with a time that no copying tool
+   * can set. That is the birth time, or else the change time, which {@code chown} also changes.
+   */
   @Override
-  public long getFileFingerprint(String name) {
+  public long createStamp(String name) {
+    deleteFile(name);
+    Path path = root.resolve(name);
+    openFile(name).close();
     try {
-      Map<String, Object> attributes = Files.readAttributes(root.resolve(name), "unix:ino,ctime");
-      long inode = (Long) requireNonNull(attributes.get("ino"));
-      var changeTime = (FileTime) requireNonNull(attributes.get("ctime"));
-      return Long.rotateLeft(inode, 32) ^ changeTime.to(TimeUnit.NANOSECONDS);
+      Instant creation = Files.getLastModifiedTime(path).toInstant();
+      Files.setLastModifiedTime(path, FileTime.from(creation.minus(STAMP_BACKDATING)));
+      syncMetadata(path);
+      return listFingerprints(path).getFirst();
+    } catch (IOException exception) {
+      throw createFailure("create", path, exception);
+    }
+  }
+
+  @Override
+  public boolean hasFingerprint(String name, long fingerprint) {
+    try {
+      return listFingerprints(root.resolve(name)).contains(fingerprint);
+    } catch (NoSuchFileException _) {
+      return false;
     } catch (IOException exception) {
       throw createFailure("read the attributes of", root.resolve(name), exception);
     }
+  }
+
+  /** Returns that of the birth time, if the file system has one, then that of the change time. */
+  private static List<Long> listFingerprints(Path path) throws IOException {
+    Map<String, Object> attributes =
+        Files.readAttributes(path, "unix:ino,ctime,creationTime,lastModifiedTime");
+    long inode = (Long) requireNonNull(attributes.get("ino"));
+    var changeTime = (FileTime) requireNonNull(attributes.get("ctime"));
+    var birthTime = (FileTime) requireNonNull(attributes.get("creationTime"));
+    boolean hasBirthTime =
+        birthTime.toMillis() > 0 && !birthTime.equals(attributes.get("lastModifiedTime"));
+    return (hasBirthTime ? Stream.of(birthTime, changeTime) : Stream.of(changeTime))
+        .map(time -> Long.rotateLeft(inode, 32) ^ time.to(TimeUnit.NANOSECONDS))
+        .toList();
   }
 
   @Override
@@ -178,11 +217,11 @@ public final class FileSystemDisk implements Disk, AutoCloseable {
     if (directory != null && !Files.isDirectory(directory)) {
       createDirectories(directory.getParent());
       Files.createDirectories(directory);
-      syncDirectory(directory.getParent());
+      syncMetadata(directory.getParent());
     }
   }
 
-  private static void syncDirectory(@Nullable Path directory) throws IOException {
+  private static void syncMetadata(@Nullable Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(requireNonNull(directory), READ)) {
       channel.force(true);
     }

@@ -1,5 +1,7 @@
 package io.kindb.runtime.netty;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.BasicFileAttributes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,16 +42,35 @@ class FileSystemDiskTest {
   }
 
   @Test
-  void fingerprintDiffersForACopy() throws IOException {
+  void stampRestoredFromCopyHasAnotherFingerprint() throws Exception {
     try (FileSystemDisk disk = FileSystemDisk.open(directory)) {
-      disk.replaceFile("identity", new byte[] {1});
-      long fingerprint = disk.getFileFingerprint("identity");
-      Files.copy(
-          directory.resolve("identity"),
-          directory.resolve("copy"),
-          StandardCopyOption.COPY_ATTRIBUTES);
-      assertThat(disk.getFileFingerprint("identity")).isEqualTo(fingerprint);
-      assertThat(disk.getFileFingerprint("copy")).isNotEqualTo(fingerprint);
+      long fingerprint = disk.createStamp("stamp");
+      assertThat(disk.hasFingerprint("stamp", fingerprint)).isTrue();
+      Path stamp = directory.resolve("stamp");
+      Path copy = Files.copy(stamp, directory.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
+      Files.delete(stamp);
+      assertThat(disk.hasFingerprint("stamp", fingerprint)).isFalse();
+
+      // The new file may get the old inode, but not within the same tick of the kernel's clock.
+      Thread.sleep(20);
+      Files.copy(copy, stamp, StandardCopyOption.COPY_ATTRIBUTES);
+      assertThat(disk.hasFingerprint("stamp", fingerprint)).isFalse();
+    }
+  }
+
+  @Test
+  void stampWithBirthTimeKeepsFingerprintWhenItsModeAndOwnerAreSet() throws Exception {
+    try (FileSystemDisk disk = FileSystemDisk.open(directory)) {
+      long fingerprint = disk.createStamp("stamp");
+      Path stamp = directory.resolve("stamp");
+      BasicFileAttributes attributes = Files.readAttributes(stamp, BasicFileAttributes.class);
+      boolean hasBirthTime = attributes.creationTime().compareTo(attributes.lastModifiedTime()) > 0;
+
+      Thread.sleep(20);
+      Files.setPosixFilePermissions(stamp, PosixFilePermissions.fromString("rw-rw----"));
+      Files.setOwner(stamp, Files.getOwner(stamp));
+
+      assertThat(disk.hasFingerprint("stamp", fingerprint)).isEqualTo(hasBirthTime);
     }
   }
 }

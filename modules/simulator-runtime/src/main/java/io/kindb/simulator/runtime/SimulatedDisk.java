@@ -1,7 +1,5 @@
 package io.kindb.simulator.runtime;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.runtime.Disk;
 import java.util.List;
 import java.util.NavigableMap;
@@ -59,20 +57,29 @@ final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public long getFileFingerprint(String name) {
-    return requireNonNull(filesByName.get(name), () -> "file " + name + " does not exist")
-        .getFingerprint();
+  public long createStamp(String name) {
+    SimulatedFile stamp = createFile(new byte[0]);
+    filesByName.put(name, stamp);
+    return stamp.getFingerprint();
+  }
+
+  @Override
+  public boolean hasFingerprint(String name, long fingerprint) {
+    SimulatedFile file = filesByName.get(name);
+    return file != null && file.getFingerprint() == fingerprint;
   }
 
   void loseUnsyncedWrites() {
     filesByName.values().forEach(file -> file.loseUnsyncedWrites(random));
   }
 
-  SimulatedDisk copy(RandomGenerator copyRandom, boolean preserveFingerprints) {
+  /** A copied file has the fingerprint of the file of its name in {@code origin}, or a new one. */
+  SimulatedDisk copy(RandomGenerator copyRandom, SimulatedDisk origin) {
     var copy = new SimulatedDisk(copyRandom);
     filesByName.forEach(
         (name, file) -> {
-          long fingerprint = preserveFingerprints ? file.getFingerprint() : copyRandom.nextLong();
+          SimulatedFile original = origin.filesByName.get(name);
+          long fingerprint = original != null ? original.getFingerprint() : copyRandom.nextLong();
           copy.filesByName.put(
               name, new SimulatedFile(copy, file.read(0, Integer.MAX_VALUE), fingerprint));
         });

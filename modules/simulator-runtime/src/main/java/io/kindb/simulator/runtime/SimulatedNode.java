@@ -117,18 +117,23 @@ public final class SimulatedNode {
   /** Returns an atomic copy of the disk. The node may be running. */
   public DiskImage copyDisk() {
     return new DiskImage(
-        disk.copy(random, /* preserveFingerprints= */ true),
+        disk.copy(random, disk),
         process == null ? storageContent : process.getStorage().getDurableContent());
   }
 
-  /** Restores {@code image} file by file, which changes the files' fingerprints. */
+  /** Restores {@code image} into an emptied directory, so every file has a new fingerprint. */
   public void restoreDisk(DiskImage image) {
-    replaceDisk(image, /* preserveFingerprints= */ false);
+    replaceDisk(image, new SimulatedDisk(random));
+  }
+
+  /** Restores {@code image} as {@code rsync --inplace} does: existing files keep their identity. */
+  public void restoreDiskInPlace(DiskImage image) {
+    replaceDisk(image, disk);
   }
 
   /** Restores {@code image} at the block level, which preserves the files' fingerprints. */
   public void rollBackDisk(DiskImage image) {
-    replaceDisk(image, /* preserveFingerprints= */ true);
+    replaceDisk(image, image.disk);
   }
 
   /** Returns the disk, for a test that inspects or corrupts files. */
@@ -178,9 +183,9 @@ public final class SimulatedNode {
     }
   }
 
-  private void replaceDisk(DiskImage image, boolean preserveFingerprints) {
+  private void replaceDisk(DiskImage image, SimulatedDisk fingerprintOrigin) {
     checkStopped();
-    disk = image.disk.copy(random, preserveFingerprints);
+    disk = image.disk.copy(random, fingerprintOrigin);
     storageContent = image.storageContent;
   }
 

@@ -139,15 +139,15 @@ class SimulationTest {
   @Test
   void restoredDiskHasOldContentAndNewFingerprints() {
     first.getDisk().replaceFile("identity", new byte[] {1});
-    long fingerprint = first.getDisk().getFileFingerprint("identity");
+    long fingerprint = first.getDisk().createStamp("stamp");
     SimulatedNode.DiskImage image = first.copyDisk();
     first.getDisk().replaceFile("identity", new byte[] {2});
     first.crash();
     first.restoreDisk(image);
     assertThat(first.getDisk().readFile("identity")).containsExactly(1);
-    assertThat(first.getDisk().getFileFingerprint("identity")).isNotEqualTo(fingerprint);
+    assertThat(first.getDisk().hasFingerprint("stamp", fingerprint)).isFalse();
     first.rollBackDisk(image);
-    assertThat(first.getDisk().getFileFingerprint("identity")).isEqualTo(fingerprint);
+    assertThat(first.getDisk().hasFingerprint("stamp", fingerprint)).isTrue();
   }
 
   @Test
