@@ -11,6 +11,14 @@ public final class UnknownFormatException extends RuntimeException {
             .formatted(sourceName, version, maxSupportedVersion));
   }
 
+  /** For a format whose version only a library knows. {@code detail} is the library's message. */
+  public UnknownFormatException(String sourceName, String detail) {
+    super(
+        ("%s has a format that this release of KinDB cannot read (%s)."
+                + " Start this node with a later release; its data is unchanged")
+            .formatted(sourceName, detail));
+  }
+
   /** Throws if {@code version} is above {@code maxSupportedVersion}. */
   public static void checkVersion(String sourceName, int version, int maxSupportedVersion) {
     if (version > maxSupportedVersion) {

@@ -1,5 +1,6 @@
 package io.kindb.storage.rocksdb;
 
+import org.rocksdb.ChecksumType;
 import io.kindb.storage.Storage;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
@@ -28,6 +29,12 @@ final class RocksConfiguration implements AutoCloseable {
 
   /** Each compaction of level 0 rewrites the whole next level, however small the new files are. */
   private static final int LEVEL_0_FILE_COUNT = 8;
+
+  /**
+   * Pinned, so that a newer RocksDB writes files that the previous release can read. Raising it
+   * needs a new version of the data directory.
+   */
+  private static final int TABLE_FORMAT_VERSION = 7;
 
   private final Filter filter = new BloomFilter(10);
   private final Cache cache;
@@ -87,6 +94,8 @@ final class RocksConfiguration implements AutoCloseable {
   private BlockBasedTableConfig createTableConfiguration(long cacheBytes) {
     var table =
         new BlockBasedTableConfig()
+            .setFormatVersion(TABLE_FORMAT_VERSION)
+            .setChecksumType(ChecksumType.kXXH3)
             .setBlockCache(cache)
             .setBlockRestartInterval(KEYS_PER_RESTART_POINT)
             .setFilterPolicy(filter)

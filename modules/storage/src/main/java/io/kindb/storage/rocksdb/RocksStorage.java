@@ -1,5 +1,7 @@
 package io.kindb.storage.rocksdb;
 
+import java.util.regex.Pattern;
+import io.kindb.runtime.UnknownFormatException;
 import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.EventLoop;
 import io.kindb.storage.Storage;
@@ -29,6 +31,10 @@ public final class RocksStorage implements Storage {
   /** Bounds the time for which an event loop submits all of its batches. */
   private static final long MAX_SESSION_BATCH_BYTES = 4 << 20;
 
+  /** RocksDB gives the formats of its later versions the same status code as damaged files. */
+  private static final Pattern UNKNOWN_FORMAT_MESSAGE =
+      Pattern.compile("(?i)\\b(unsupported|not supported|unknown (tag|checksum type))\\b");
+
   private final RocksConfiguration configuration;
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
@@ -49,6 +55,7 @@ public final class RocksStorage implements Storage {
    *
    * @param memoryBudgetBytes the total size of the memtables and the caches
    * @throws CorruptDataException if the files are damaged
+   * @throws UnknownFormatException if a later version of RocksDB wrote them
    */
   public static RocksStorage open(Path directory, long memoryBudgetBytes, int loopCount) {
     loadNativeLibrary(directory);
@@ -63,6 +70,9 @@ public final class RocksStorage implements Storage {
     } catch (RocksDBException exception) {
       configuration.close();
       String message = "cannot open the store in " + directory + ": " + exception.getMessage();
+      if (isUnknownFormat(exception)) {
+        throw new UnknownFormatException(directory.toString(), String.valueOf(exception.getMessage()));
+      }
       throw isCorruption(exception)
           ? new CorruptDataException(message)
           : new UncheckedIOException(message, new IOException(exception));
@@ -101,7 +111,15 @@ public final class RocksStorage implements Storage {
   }
 
   static IOError createError(RocksDBException cause) {
+    if (isUnknownFormat(cause)) {
+      return new IOError(new UnknownFormatException("the store", String.valueOf(cause.getMessage())));
+    }
     return new IOError(isCorruption(cause) ? new CorruptDataException(cause.toString()) : cause);
+  }
+
+  private static boolean isUnknownFormat(RocksDBException exception) {
+    return isCorruption(exception)
+        && UNKNOWN_FORMAT_MESSAGE.matcher(String.valueOf(exception.getMessage())).find();
   }
 
   private static boolean isCorruption(RocksDBException exception) {
