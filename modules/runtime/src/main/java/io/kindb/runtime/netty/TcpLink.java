@@ -1,5 +1,6 @@
 package io.kindb.runtime.netty;
 
+import io.netty.channel.epoll.EpollSocketChannel;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.core.Connection;
@@ -17,11 +18,21 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
   private static final int MAX_FRAME_BYTES = 2 * Connection.MAX_MESSAGE_SIZE_BYTES;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 5;
 
+  /** Frames of messages are longer than these two, since they start with a timestamp. */
+  private static final byte[] PING = {0};
+
+  private static final byte[] PONG = {};
+
+  /** A ping waits behind the sender's queue, so a long one-way transfer is answered unasked. */
+  private static final int MAX_UNANSWERED_BYTES = 256 << 10;
+
   protected final TcpTransport transport;
   protected final Handshake handshake;
   private final FrameDecoder decoder = new FrameDecoder();
   private @Nullable Channel channel;
   private volatile @Nullable Connection establishedConnection;
+  private @Nullable StallDetector stallDetector;
+  private long unansweredBytes;
 
   TcpLink(TcpTransport transport) {
     this.transport = transport;
@@ -49,6 +60,9 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
   public final void channelRead(ChannelHandlerContext context, Object message) {
     var input = (ByteBuf) message;
     try {
+      if (isEstablished()) {
+        recordInput(input.readableBytes());
+      }
       while (input.isReadable() && context.channel().isOpen()) {
         Connection connection = establishedConnection;
         byte[] frame =
@@ -58,8 +72,10 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
           return;
         } else if (connection == null) {
           handleHandshakeFrame(frame);
-        } else {
+        } else if (frame.length > PING.length) {
           transport.runGuarded(() -> connection.handleFrame(frame));
+        } else if (frame.length == PING.length) {
+          writeFrame(PONG, PONG.length);
         }
       }
     } finally {
@@ -75,8 +91,26 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored")
   public void sendFrame(byte[] frame, int length) {
+    if (stallDetector != null) {
+      stallDetector.recordOutput();
+    }
+    writeFrame(frame, length);
+  }
+
+  private void recordInput(int byteCount) {
+    if (stallDetector != null) {
+      stallDetector.recordInput();
+    }
+    unansweredBytes += byteCount;
+    if (unansweredBytes >= MAX_UNANSWERED_BYTES) {
+      writeFrame(PONG, PONG.length);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void writeFrame(byte[] frame, int length) {
+    unansweredBytes = 0;
     Channel target = getChannel();
     target.writeAndFlush(
         FrameDecoder.encodeFrame(target.alloc(), frame, length), target.voidPromise());
@@ -97,6 +131,9 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
 
   /** Ends the handshake: all further frames go to {@code connection}. */
   protected final void establish(Connection connection) {
+    if (!(getChannel() instanceof EpollSocketChannel)) {
+      stallDetector = new StallDetector(getChannel(), () -> writeFrame(PING, PING.length));
+    }
     establishedConnection = connection;
   }
 }

@@ -30,7 +30,7 @@ final class TcpTransport implements Transport {
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
   /** Replaces a stalled connection, whose retransmission backoff would outlast a partition. */
-  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 3_000;
+  static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 3_000;
 
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
