@@ -91,7 +91,8 @@ class BackupTest {
       runSql(
           address,
           """
-          DROP TABLE IF EXISTS replies, notes, "Odd; ""name", watchers, leaves, links, numbers;
+          DROP TABLE IF EXISTS replies, notes, "Odd; ""name", watchers, leaves, links, numbers,
+            events;
           DROP SEQUENCE IF EXISTS tickets;
           """);
     }
@@ -143,6 +144,26 @@ class BackupTest {
     assertThat(runBackupCommand("restore")).contains("Restored 120,000 rows");
 
     assertThat(runSql(kindb, "SELECT sum(i) FROM numbers")).isEqualTo("7200060000\n");
+  }
+
+  @Test
+  void restoreAppliesSettingsToRowsAndRefusesLostRows() throws Exception {
+    Files.writeString(
+        dumpFile,
+        """
+        SET TimeZone = 'Asia/Tokyo';
+        CREATE TABLE events (created timestamptz);
+        COPY events FROM stdin;
+        2024-01-01 09:00
+        \\.
+        """);
+    runBackupCommand("restore");
+    assertThat(runSql(kindb, "TABLE events")).isEqualTo("2024-01-01 00:00:00+00\n");
+
+    Files.writeString(dumpFile, "COPY events FROM stdin;\n2024-01-02\\.\n2024-01-03\n\\.\n");
+    TestCluster.Result result = TestCluster.runCommand("restore", "--host", kindb, "--file", dumpFile);
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.output()).contains("its 2 lines gave 1 rows");
   }
 
   @Test

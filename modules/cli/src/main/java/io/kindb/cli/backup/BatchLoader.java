@@ -1,5 +1,6 @@
 package io.kindb.cli.backup;
 
+import java.sql.Statement;
 import io.kindb.cli.client.CommandException;
 import java.io.IOException;
 import java.io.StringReader;
@@ -19,7 +20,7 @@ final class BatchLoader implements AutoCloseable {
    * @param rows lines in the text format of COPY
    * @param firstLineNumber the line of the script that holds the first row
    */
-  record Batch(String statement, String rows, long firstLineNumber) {}
+  record Batch(String statement, String rows, int rowCount, long firstLineNumber) {}
 
   private final List<Connection> connections = new ArrayList<>();
   private final BlockingQueue<Connection> idleConnections;
@@ -30,6 +31,16 @@ final class BatchLoader implements AutoCloseable {
       connections.add(source.openConnection());
     }
     idleConnections = new ArrayBlockingQueue<>(connectionCount, false, connections);
+  }
+
+  /** Runs {@code sql}, such as SET TimeZone, on every connection. No batch may be running. */
+  void applySetting(String sql) throws SQLException {
+    for (Connection connection : connections) {
+      try (Statement statement = connection.createStatement()) {
+        statement.setEscapeProcessing(false);
+        statement.execute(sql);
+      }
+    }
   }
 
   /** Blocks until a connection is idle. Throws if an earlier batch has failed. */
@@ -57,12 +68,17 @@ final class BatchLoader implements AutoCloseable {
 
   private void loadBatch(Connection connection, Batch batch) {
     try {
-      Retries.runWithRetries(
+      long loadedRowCount = Retries.runWithRetries(
           () ->
               connection
                   .unwrap(PGConnection.class)
                   .getCopyAPI()
                   .copyIn(batch.statement(), new StringReader(batch.rows())));
+      if (loadedRowCount != batch.rowCount()) {
+        throw new CommandException(
+            "its %d lines gave %d rows; check them for a stray backslash",
+            batch.rowCount(), loadedRowCount);
+      }
     } catch (SQLException | IOException | InterruptedException | RuntimeException exception) {
       failure.compareAndSet(
           null,

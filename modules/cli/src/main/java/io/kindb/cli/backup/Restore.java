@@ -19,6 +19,8 @@ public final class Restore {
 
   private static final int MAX_BATCH_CHARACTER_COUNT = 1 << 20;
   private static final Pattern COPY_STATEMENT = Pattern.compile("(?is)COPY .* FROM stdin");
+  private static final Pattern SETTING_STATEMENT =
+      Pattern.compile("(?is)\\s*((RE)?SET\\s|SELECT\\s+(pg_catalog\\.)?set_config\\b).*");
 
   private final ScriptReader script;
   private final Connection connection;
@@ -59,6 +61,9 @@ public final class Restore {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       Retries.runWithRetries(() -> statement.execute(sql));
+      if (SETTING_STATEMENT.matcher(sql).matches()) {
+        loader.applySetting(sql);
+      }
     } catch (SQLException exception) {
       throw new CommandException(
           "the statement that ends at line %d failed: %s",
@@ -80,7 +85,7 @@ public final class Restore {
         batchRowCount++;
         row = script.readRow();
       }
-      loader.submitBatch(new BatchLoader.Batch(statement, rows.toString(), firstLineNumber));
+      loader.submitBatch(new BatchLoader.Batch(statement, rows.toString(), batchRowCount, firstLineNumber));
       rowCount += batchRowCount;
       progress.addRows(activity, batchRowCount);
     }

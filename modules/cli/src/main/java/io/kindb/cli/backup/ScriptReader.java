@@ -8,10 +8,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits a script of {@code kindb dump} or pg_dump into statements and COPY rows. As in both, a
  * statement must end with a semicolon at the end of a line, and strings must be
- * standard-conforming.
+ * standard-conforming. A byte order mark is skipped, and if the first line ends with CRLF, so may
+ * every other.
  */
 final class ScriptReader {
   private static final char UNQUOTED = 0;
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final String POSTGRES_HEADER = "-- PostgreSQL database dump";
+  private static final String POSTGRES_FOOTER = POSTGRES_HEADER + " complete";
 
   private final Reader input;
   private final char[] buffer = new char[1 << 16];
@@ -19,6 +23,8 @@ final class ScriptReader {
   private int bufferLength;
   private long lineNumber;
   private boolean footerExpected;
+  private boolean hasStatement;
+  private boolean hasCrlfTerminators;
 
   ScriptReader(Reader input) {
     this.input = input;
@@ -38,12 +44,16 @@ final class ScriptReader {
       }
       quote = findOpenQuote(line, quote);
       if (quote == UNQUOTED && line.stripTrailing().endsWith(";")) {
+        hasStatement = true;
         return statement.append(line, 0, line.lastIndexOf(';')).toString();
       }
       statement.append(line).append('\n');
     }
     if (footerExpected || !statement.isEmpty()) {
       throw createTruncationError();
+    }
+    if (!hasStatement) {
+      throw new CommandException("the script has no statement: it is empty or truncated");
     }
     return null;
   }
@@ -54,7 +64,7 @@ final class ScriptReader {
     if (line == null) {
       throw createTruncationError();
     }
-    return line.startsWith(DumpFormat.END_OF_ROWS) ? null : line;
+    return line.stripTrailing().equals(DumpFormat.END_OF_ROWS) ? null : line;
   }
 
   /** Returns whether {@code line} is empty, a comment, or pg_dump's guard for psql's commands. */
@@ -65,7 +75,9 @@ final class ScriptReader {
             "this version cannot restore a file that starts with '%s'", line);
       }
       footerExpected = true;
-    } else if (line.equals(DumpFormat.FOOTER)) {
+    } else if (line.equals(POSTGRES_HEADER)) {
+      footerExpected = true;
+    } else if (line.equals(DumpFormat.FOOTER) || line.equals(POSTGRES_FOOTER)) {
       footerExpected = false;
     }
     return line.isEmpty() || line.startsWith("--") || line.matches("\\\\(un)?restrict \\w+");
@@ -85,8 +97,21 @@ final class ScriptReader {
     return quote;
   }
 
-  /** Unlike {@code BufferedReader}, keeps carriage returns, which a quoted string may contain. */
   private @Nullable String readLine() throws IOException {
+    boolean isFirstLine = lineNumber == 0;
+    String line = readRawLine();
+    if (line == null) {
+      return null;
+    }
+    if (isFirstLine) {
+      hasCrlfTerminators = line.endsWith("\r");
+      line = line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line;
+    }
+    return hasCrlfTerminators && line.endsWith("\r") ? line.substring(0, line.length() - 1) : line;
+  }
+
+  /** Unlike {@code BufferedReader}, keeps carriage returns, which a quoted string may contain. */
+  private @Nullable String readRawLine() throws IOException {
     var line = new StringBuilder();
     while (fillBuffer()) {
       char character = buffer[bufferOffset++];

@@ -37,6 +37,34 @@ class ScriptReaderTest {
     assertThatThrownBy(createReader(script)::readStatement).hasMessageContaining("truncated");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\uFEFF", "\n", "-- KinDB d", "--\n-- PostgreSQL data"})
+  void refusesScriptWithoutStatement(String script) {
+    assertThatThrownBy(createReader(script)::readStatement).hasMessageContaining("no statement");
+  }
+
+  @Test
+  void refusesPostgresDumpThatEndsAfterAStatement() throws IOException {
+    String start = "--\n-- PostgreSQL database dump\n--\nSET statement_timeout = 0;\n";
+    ScriptReader truncated = createReader(start);
+    ScriptReader complete = createReader(start + "-- PostgreSQL database dump complete\n--\n");
+    truncated.readStatement();
+    complete.readStatement();
+
+    assertThatThrownBy(truncated::readStatement).hasMessageContaining("truncated");
+    assertThat(complete.readStatement()).isNull();
+  }
+
+  @Test
+  void readsDumpWithByteOrderMarkAndCrlf() throws IOException {
+    ScriptReader reader =
+        createReader("\uFEFF" + DumpFormat.HEADER + "\r\nSELECT 'a\r\nb';\r\n\uFEFFx\r\n\\.\r\n");
+
+    assertThat(reader.readStatement()).isEqualTo("SELECT 'a\nb'");
+    assertThat(Arrays.asList(reader.readRow(), reader.readRow())).containsExactly("\uFEFFx", null);
+    assertThatThrownBy(reader::readStatement).hasMessageContaining("truncated");
+  }
+
   @Test
   void refusesUnknownFormat() {
     assertThatThrownBy(createReader(DumpFormat.HEADER_PREFIX + "2\n")::readStatement)
