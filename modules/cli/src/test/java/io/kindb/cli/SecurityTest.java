@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,6 +130,31 @@ class SecurityTest {
   }
 
   @Test
+  void acceptsChannelBindingDirectTlsAndEachClientsPasswordPreparation() throws Exception {
+    // SASLprep changes the first password in two ways, and leaves nothing of the second.
+    String ambiguousPassword = "hidden\u200B\u2168";
+    String emptiedPassword = "\u00AD";
+    replaceFile("password", ambiguousPassword + "\n" + emptiedPassword);
+    waitForReload("password", 2);
+
+    for (String option :
+        List.of("channelBinding=require", "channelBinding=disable", "sslNegotiation=direct")) {
+      executeSql(0, "&" + option, ambiguousPassword, "SELECT 1");
+    }
+    for (String password : List.of(ambiguousPassword, emptiedPassword)) {
+      replaceFile("pgpass", "*:*:*:*:" + password);
+      Files.setPosixFilePermissions(
+          directory.resolve("pgpass"), PosixFilePermissions.fromString("rw-------"));
+      String target =
+          "host=127.0.0.1 port=%d user=kindb channel_binding=require passfile=%s"
+              .formatted(basePort, getPath("pgpass"));
+      assertThat(Programs.runProgram(List.of("psql", "-XAtw", "-c", "SELECT 1", target)))
+          .isEqualTo("1\n");
+    }
+    assertPasswordRefused("hidden");
+  }
+
+  @Test
   void sqlCommandsVerifyTheCertificate() throws Exception {
     createCertificate("other");
     String trusted = "--sslrootcert=" + getPath("node.crt");
@@ -204,9 +230,13 @@ class SecurityTest {
   }
 
   private void executeSql(int nodeIndex, String password, String sql) throws SQLException {
+    executeSql(nodeIndex, "", password, sql);
+  }
+
+  private void executeSql(int nodeIndex, String urlOptions, String password, String sql) throws SQLException {
     String url =
-        "jdbc:postgresql://%s/kindb?sslmode=verify-full&sslrootcert=%s"
-            .formatted(nodes.get(nodeIndex).address(), getPath("node.crt"));
+        "jdbc:postgresql://%s/kindb?sslmode=verify-full&sslrootcert=%s%s"
+            .formatted(nodes.get(nodeIndex).address(), getPath("node.crt"), urlOptions);
     try (Connection connection = DriverManager.getConnection(url, "kindb", password);
         Statement statement = connection.createStatement()) {
       statement.execute(sql);
