@@ -3,6 +3,7 @@ package io.kindb.cli;
 import io.kindb.cli.client.CommandException;
 import io.kindb.control.ControlOptions;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.server.process.Credentials;
 import io.kindb.server.process.NodeProcess;
 import io.kindb.server.process.ResourceBudget;
 import io.kindb.server.process.ServerOptions;
@@ -39,7 +40,7 @@ final class NodeCommand extends Subcommand {
       names = "--listen",
       paramLabel = "ADDR",
       description =
-          "Address to listen on. Any but loopback needs a password and a cluster secret. Default: the advertised one.")
+          "Address to listen on. Any but loopback needs a password and a cluster secret. Default: the advertised one, or all if this machine maps that name to loopback.")
   @Nullable String listenHost;
 
   @Option(
@@ -109,14 +110,20 @@ final class NodeCommand extends Subcommand {
       throw new CommandException(
           "--advertise needs an address that other nodes can reach, but is %s", advertisedHost);
     }
+    Credentials credentials = credentialOptions.readCredentials();
+    InetAddress listenAddress =
+        listenHost == null
+            ? ListenAddresses.selectDefault(
+                advertisedHost, advertisedAddress, credentials.isComplete())
+            : resolveHost("--listen", listenHost);
     NodeProcess.run(
         new ServerOptions(
             dataDirectory,
             new NodeAddress(advertisedHost, port),
-            listenHost == null ? advertisedAddress : resolveHost("--listen", listenHost),
+            listenAddress,
             new ControlOptions(joinAddresses, zone),
             new ResourceBudget(memoryBytes, loopCount, maxPacketRate),
-            credentialOptions.readCredentials(),
+            credentials,
             createTlsContext()));
   }
 

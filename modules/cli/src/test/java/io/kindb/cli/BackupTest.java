@@ -161,7 +161,8 @@ class BackupTest {
     assertThat(runSql(kindb, "TABLE events")).isEqualTo("2024-01-01 00:00:00+00\n");
 
     Files.writeString(dumpFile, "COPY events FROM stdin;\n2024-01-02\\.\n2024-01-03\n\\.\n");
-    TestCluster.Result result = TestCluster.runCommand("restore", "--host", kindb, "--file", dumpFile);
+    TestCluster.Result result =
+        TestCluster.runCommand("restore", "--host", kindb, "--file", dumpFile);
     assertThat(result.exitStatus()).isEqualTo(1);
     assertThat(result.output()).contains("its 2 lines gave 1 rows");
   }

@@ -1,6 +1,5 @@
 package io.kindb.cli;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -233,7 +233,8 @@ class SecurityTest {
     executeSql(nodeIndex, "", password, sql);
   }
 
-  private void executeSql(int nodeIndex, String urlOptions, String password, String sql) throws SQLException {
+  private void executeSql(int nodeIndex, String urlOptions, String password, String sql)
+      throws SQLException {
     String url =
         "jdbc:postgresql://%s/kindb?sslmode=verify-full&sslrootcert=%s%s"
             .formatted(nodes.get(nodeIndex).address(), getPath("node.crt"), urlOptions);

@@ -44,7 +44,8 @@ class ScramExchangeTest {
     String clientFinal =
         "c=%s,%s,p=%s="
             .formatted(
-                Base64.getEncoder().encodeToString(encodeText("p=tls-server-end-point,," + binding)),
+                Base64.getEncoder()
+                    .encodeToString(encodeText("p=tls-server-end-point,," + binding)),
                 serverFirst.substring(0, serverFirst.indexOf(',')),
                 "A".repeat(43));
     assertThatThrownBy(() -> boundExchange.verifyClientFinal(encodeText(clientFinal), "kindb"))

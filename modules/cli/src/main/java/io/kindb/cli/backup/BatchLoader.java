@@ -1,11 +1,11 @@
 package io.kindb.cli.backup;
 
-import java.sql.Statement;
 import io.kindb.cli.client.CommandException;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -68,12 +68,13 @@ final class BatchLoader implements AutoCloseable {
 
   private void loadBatch(Connection connection, Batch batch) {
     try {
-      long loadedRowCount = Retries.runWithRetries(
-          () ->
-              connection
-                  .unwrap(PGConnection.class)
-                  .getCopyAPI()
-                  .copyIn(batch.statement(), new StringReader(batch.rows())));
+      long loadedRowCount =
+          Retries.runWithRetries(
+              () ->
+                  connection
+                      .unwrap(PGConnection.class)
+                      .getCopyAPI()
+                      .copyIn(batch.statement(), new StringReader(batch.rows())));
       if (loadedRowCount != batch.rowCount()) {
         throw new CommandException(
             "its %d lines gave %d rows; check them for a stray backslash",

@@ -85,7 +85,8 @@ public final class Restore {
         batchRowCount++;
         row = script.readRow();
       }
-      loader.submitBatch(new BatchLoader.Batch(statement, rows.toString(), batchRowCount, firstLineNumber));
+      loader.submitBatch(
+          new BatchLoader.Batch(statement, rows.toString(), batchRowCount, firstLineNumber));
       rowCount += batchRowCount;
       progress.addRows(activity, batchRowCount);
     }

@@ -1,16 +1,16 @@
 package io.kindb.replication.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.kindb.runtime.Since;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.runtime.Disk;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The store's record of its own boots, with which it recognizes that it has lost writes (I4).
@@ -103,7 +103,8 @@ public final class StoreIdentity {
       return false;
     }
     if (disk.readFile(OVERRIDE_FILE) != null) {
-      LOGGER.warn("the store may be a copy, but is taken as complete because {} exists", OVERRIDE_FILE);
+      LOGGER.warn(
+          "the store may be a copy, but is taken as complete because {} exists", OVERRIDE_FILE);
       return false;
     }
     LOGGER.warn(
@@ -125,9 +126,7 @@ public final class StoreIdentity {
     return isRestored;
   }
 
-  /**
-   * Blocks to record that the store is complete, and that every copy made so far is older.
-   */
+  /** Blocks to record that the store is complete, and that every copy made so far is older. */
   synchronized Unit replaceStamp() {
     String name = getStampName(++stampNumber);
     writeHistory(disk.createStamp(name));

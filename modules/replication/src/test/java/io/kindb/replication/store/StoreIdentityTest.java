@@ -132,7 +132,9 @@ class StoreIdentityTest {
     return contents;
   }
 
-  /** Acts as {@code rsync --inplace --checksum}, which touches the fewest files and deletes none. */
+  /**
+   * Acts as {@code rsync --inplace --checksum}, which touches the fewest files and deletes none.
+   */
   private static void overwriteChangedFiles(Map<Path, byte[]> copy) throws Exception {
     Thread.sleep(20); // File times advance in ticks of up to 10 ms.
     for (Map.Entry<Path, byte[]> file : copy.entrySet()) {

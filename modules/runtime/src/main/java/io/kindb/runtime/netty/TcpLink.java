@@ -1,6 +1,5 @@
 package io.kindb.runtime.netty;
 
-import io.netty.channel.epoll.EpollSocketChannel;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.core.Connection;
@@ -9,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

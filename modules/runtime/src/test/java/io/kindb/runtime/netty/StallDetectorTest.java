@@ -1,11 +1,11 @@
 package io.kindb.runtime.netty;
 
-import io.kindb.runtime.core.Hello;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.core.Connection;
+import io.kindb.runtime.core.Hello;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +37,11 @@ class StallDetectorTest {
       super(new TcpTransport(runtime, null, options));
       embedded.freezeTime();
       embedded.pipeline().addLast(this);
-      Connection connection = runtime.getMessenger(0).acceptLink(new Hello(0, Network.NO_NODE, 0, new NodeAddress("", 0), Network.NO_NODE), this);
+      Connection connection =
+          runtime
+              .getMessenger(0)
+              .acceptLink(
+                  new Hello(0, Network.NO_NODE, 0, new NodeAddress("", 0), Network.NO_NODE), this);
       establish(connection);
     }
 
@@ -47,7 +51,9 @@ class StallDetectorTest {
     }
 
     void deliverTo(End other) {
-      for (ByteBuf bytes = embedded.readOutbound(); bytes != null; bytes = embedded.readOutbound()) {
+      for (ByteBuf bytes = embedded.readOutbound();
+          bytes != null;
+          bytes = embedded.readOutbound()) {
         other.embedded.writeInbound(bytes);
       }
     }

@@ -7,6 +7,11 @@ package io.kindb.server.process;
  * @param clusterSecret what nodes and administrative commands must prove to know
  */
 public record Credentials(Secret password, Secret clusterSecret) {
+  /** Returns whether both secrets are set, as they must be on any address but loopback. */
+  public boolean isComplete() {
+    return password.isSet() && clusterSecret.isSet();
+  }
+
   void reloadFiles() {
     password.reloadFile();
     clusterSecret.reloadFile();

@@ -18,8 +18,7 @@ public record ServerOptions(
     @Nullable JdkSslContext tlsContext) {
   /** Throws an {@link IllegalArgumentException} if the node would be exposed without secrets. */
   void checkExposure() {
-    if (!listenAddress.isLoopbackAddress()
-        && !(credentials.password().isSet() && credentials.clusterSecret().isSet())) {
+    if (!listenAddress.isLoopbackAddress() && !credentials.isComplete()) {
       throw new IllegalArgumentException(
           "listening on %s needs a client password (KINDB_PASSWORD or --password-file) and a cluster secret (KINDB_CLUSTER_SECRET or --cluster-secret-file)"
               .formatted(listenAddress.getHostAddress()));

@@ -1,11 +1,11 @@
 package io.kindb.storage.rocksdb;
 
-import org.rocksdb.ChecksumType;
 import io.kindb.storage.Storage;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ChecksumType;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Filter;

@@ -1,9 +1,8 @@
 package io.kindb.storage.rocksdb;
 
-import java.util.regex.Pattern;
-import io.kindb.runtime.UnknownFormatException;
 import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.UnknownFormatException;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.cache.CachingSession;
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
@@ -71,7 +71,8 @@ public final class RocksStorage implements Storage {
       configuration.close();
       String message = "cannot open the store in " + directory + ": " + exception.getMessage();
       if (isUnknownFormat(exception)) {
-        throw new UnknownFormatException(directory.toString(), String.valueOf(exception.getMessage()));
+        throw new UnknownFormatException(
+            directory.toString(), String.valueOf(exception.getMessage()));
       }
       throw isCorruption(exception)
           ? new CorruptDataException(message)
@@ -112,7 +113,8 @@ public final class RocksStorage implements Storage {
 
   static IOError createError(RocksDBException cause) {
     if (isUnknownFormat(cause)) {
-      return new IOError(new UnknownFormatException("the store", String.valueOf(cause.getMessage())));
+      return new IOError(
+          new UnknownFormatException("the store", String.valueOf(cause.getMessage())));
     }
     return new IOError(isCorruption(cause) ? new CorruptDataException(cause.toString()) : cause);
   }
