@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes of 512 MB refuse oversized and malformed input, and keep serving. */
 @Timeout(300)
@@ -59,7 +60,15 @@ class LimitsTest {
         argumentSet(
             "time",
             "57014",
-            "SET statement_timeout = 100; SELECT count(*) FROM generate_series(1, 1e15::bigint)"));
+            "SET statement_timeout = 100; SELECT count(*) FROM generate_series(1, 1e15::bigint)"),
+        argumentSet(
+            "rows of long values",
+            "57014",
+            "SET statement_timeout = 100; SELECT sum(length(reverse(repeat('x', 5000000 + i)))) FROM generate_series(1, 100000) i"),
+        argumentSet(
+            "work of one row",
+            "54000",
+            "SELECT " + "ascii(repeat('x', 10000000)) + ".repeat(50) + "0"));
   }
 
   @ParameterizedTest(name = "{argumentSetName}")
@@ -72,6 +81,27 @@ class LimitsTest {
           .hasFieldOrPropertyWithValue("SQLState", sqlState);
 
       assertThat(statement.executeQuery("TABLE notes").next()).isFalse();
+    }
+  }
+
+  /** Each call would run for hours. The last query needs the worker that the call has used. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "regexp_replace(repeat('a', 1000000), '(a|b|c)*x|a', 'b', 'g')",
+        "repeat('a', 2000000) LIKE '%' || repeat('_', 1000000) || 'b'",
+        "('[' || repeat('1,', 400000) || '2]')::jsonb @> ('[' || repeat('2,', 400000) || '2]')::jsonb"
+      })
+  void timeoutStopsLongFunctionCall(String call) throws SQLException {
+    try (Connection connection = connectInSimpleMode();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET statement_timeout = 300");
+      assertThatThrownBy(() -> statement.execute("SELECT " + call))
+          .hasFieldOrPropertyWithValue("SQLState", "57014");
+
+      statement.execute("RESET statement_timeout");
+      assertThat(statement.executeQuery("SELECT WHERE repeat('a', 1000000) ~ '[ab]$'").next())
+          .isTrue();
     }
   }
 

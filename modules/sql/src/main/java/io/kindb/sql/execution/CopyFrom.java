@@ -43,7 +43,10 @@ public record CopyFrom(
 
   private @Nullable Object[] insertLine(Frame frame, CopyDecoder decoder, @Nullable Object[] line) {
     try {
-      return Insert.insertRow(frame, constraints, frame.evaluateAll(columnValues, line));
+      @Nullable Object[] values =
+          constraints.validateRow(frame, frame.evaluateAll(columnValues, line));
+      frame.getRowAccess().insertRow(constraints.table(), values);
+      return values;
     } catch (SqlException exception) {
       throw decoder.addLineContext(exception, (CopyDecoder.Line) line[columns.size()]);
     }

@@ -3,6 +3,8 @@ package io.kindb.sql.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.integrity.RowAccess;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -12,6 +14,7 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundParameter;
 import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.CandidateCache;
+import io.kindb.sql.expression.LongCall;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -30,6 +33,11 @@ public final class Frame extends SessionEvaluation {
   static final @Nullable Object[] EMPTY_ROW = {};
   private @Nullable CandidateCache candidateCache;
 
+  private static final long NO_ROW = -1;
+
+  /** An evaluation cannot yield in the middle of a row, so its work, in characters, is limited. */
+  private static final long MAX_ROW_WORK = 1 << 29;
+
   /** By nesting depth, how many rows of a batch may wait for reads at the same time. */
   private static final int[] CONCURRENT_ROW_COUNTS = {64, 4, 1};
 
@@ -46,6 +54,9 @@ public final class Frame extends SessionEvaluation {
 
   /** The size of the values that were computed for the current batch. */
   private long computedBytes;
+
+  /** The work of the row function that is in progress, or {@link #NO_ROW}. */
+  private long rowWork = NO_ROW;
 
   Frame(StatementExecution execution, @Nullable Object[] arguments, int depth) {
     super(execution.getServices(), execution.getInvocation().session());
@@ -77,19 +88,58 @@ public final class Frame extends SessionEvaluation {
     computedBytes = 0;
     var results = new ArrayList<T>(rows.size());
     if (execution.getSlots().isEmpty()) {
-      for (int index = 0; index < rows.size(); index++) {
-        T result = function.apply(rows.get(index));
-        if (result != null) {
-          results.add(result);
-        }
-      }
-      return Promise.of(results);
+      return evaluateInOrder(rows, function, results);
     }
     // A call of nextval holds no memory while it waits, and a batch of them shares one request.
     return Batches.forEachInTurn(
             execution.callsOnlyNextValue() ? List.of(rows) : splitForConcurrency(rows),
             chunk -> evaluateConcurrently(chunk, function, results))
         .map(_ -> results);
+  }
+
+  /** Needs a {@link RowEvaluation} only for a row that makes a long call or starts a new turn. */
+  private <T> Promise<List<T>> evaluateInOrder(
+      List<@Nullable Object[]> rows, RowFunction<T> function, List<T> results) {
+    for (int index = 0; index < rows.size(); index++) {
+      if (!tryEvaluateRow(rows.get(index), function, results)) {
+        List<@Nullable Object[]> laterRows = rows.subList(index + 1, rows.size());
+        return new RowEvaluation(this, rows.get(index))
+            .applyFunction(function)
+            .then(
+                result -> {
+                  result.ifPresent(results::add);
+                  return evaluateInOrder(laterRows, function, results);
+                });
+      }
+    }
+    return Promise.of(results);
+  }
+
+  private <T> boolean tryEvaluateRow(
+      @Nullable Object[] row, RowFunction<T> function, List<T> results) {
+    if (execution.isTurnExhausted()) {
+      return false;
+    }
+    try {
+      T result = applyRestartable(function, row);
+      if (result != null) {
+        results.add(result);
+      }
+      return true;
+    } catch (RowEvaluation.Suspension _) {
+      return false;
+    }
+  }
+
+  /** Applies {@code function} for a caller that handles {@link RowEvaluation.Suspension}. */
+  <T> @Nullable T applyRestartable(RowFunction<T> function, @Nullable Object[] row) {
+    long enclosingWork = rowWork;
+    rowWork = 0;
+    try {
+      return function.apply(row);
+    } finally {
+      rowWork = enclosingWork;
+    }
   }
 
   private <T> Promise<Unit> evaluateConcurrently(
@@ -107,8 +157,9 @@ public final class Frame extends SessionEvaluation {
   /** Applies {@code function}, whose result is not null, to the row that has no columns. */
   <T> Promise<T> evaluateOnce(RowFunction<T> function) {
     computedBytes = 0;
-    return execution.getSlots().isEmpty()
-        ? Promise.of(requireNonNull(function.apply(EMPTY_ROW)))
+    var results = new ArrayList<T>(1);
+    return execution.getSlots().isEmpty() && tryEvaluateRow(EMPTY_ROW, function, results)
+        ? Promise.of(results.getFirst())
         : new RowEvaluation(this, EMPTY_ROW).applyFunction(function).map(Optional::orElseThrow);
   }
 
@@ -213,6 +264,30 @@ public final class Frame extends SessionEvaluation {
     long byteCount = MemoryPool.estimateRowBytes(row);
     execution.releaseMemory(byteCount);
     reservedBytes -= byteCount;
+  }
+
+  @Override
+  public void recordWork(long characterCount) {
+    execution.recordWork(characterCount);
+    if (rowWork != NO_ROW) {
+      rowWork += characterCount;
+      if (rowWork > MAX_ROW_WORK) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the expressions of one row process more than " + MAX_ROW_WORK + " characters");
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Object completeLongCall(LongCall call) {
+    if (evaluation != null) {
+      return evaluation.getLongCallResult(call);
+    }
+    if (rowWork != NO_ROW) {
+      throw new RowEvaluation.Suspension();
+    }
+    return call.computeResultWithinLimit();
   }
 
   @Override

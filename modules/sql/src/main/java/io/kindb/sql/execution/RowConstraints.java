@@ -15,6 +15,15 @@ public record RowConstraints(TableSchema table, List<Check> checks) {
   /** A CHECK constraint, bound to the table's columns. */
   public record Check(String name, BoundExpression condition) {}
 
+  /**
+   * Returns the rows of {@code source}, each validated. A CHECK may make a long call, which waits.
+   */
+  RowSource validateRows(Frame frame, RowSource source) {
+    return checks.isEmpty()
+        ? source.mapRows(row -> validateRow(frame, row))
+        : source.mapBatches(batch -> frame.evaluateRows(batch, row -> validateRow(frame, row)));
+  }
+
   /** Returns {@code values}, or throws the error for the first constraint that they violate. */
   @Nullable Object[] validateRow(Frame frame, @Nullable Object[] values) {
     List<Column> columns = table.getTable().columns();

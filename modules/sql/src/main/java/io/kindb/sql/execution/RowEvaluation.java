@@ -3,7 +3,10 @@ package io.kindb.sql.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.LongCall;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +14,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies a synchronous function to one row, although its expressions may need I/O.
  *
- * <p>Reading a {@link Slot.Deferred} that is not ready abandons the call. When the value arrives,
- * the function is called again, and finds it. So a subquery in a CASE branch that is not taken
- * never runs, as in PostgreSQL. The function must have no effect before its last evaluation.
+ * <p>Reading a {@link Slot.Deferred} or a {@link LongCall} that is not ready abandons the call.
+ * When the value arrives, the function is called again, and finds it. So a subquery in a CASE
+ * branch that is not taken never runs, as in PostgreSQL. The function must have no effect before
+ * its last evaluation.
  */
 final class RowEvaluation {
+  private record StartedCall(LongCall call, Promise<Optional<Object>> result) {}
 
   private final Frame frame;
   private final @Nullable Object[] row;
   private @Nullable Map<Integer, Promise<Optional<Object>>> valuesBySlotIndex;
   private @Nullable Promise<Optional<Object>> awaitedValue;
+  private @Nullable List<StartedCall> startedCalls;
+  private int longCallIndex;
 
   RowEvaluation(Frame frame, @Nullable Object[] row) {
     this.frame = frame;
@@ -28,9 +35,20 @@ final class RowEvaluation {
   }
 
   <T> Promise<Optional<T>> applyFunction(Frame.RowFunction<T> function) {
+    StatementExecution execution = frame.getExecution();
+    if (execution.isTurnExhausted()) {
+      return execution
+          .awaitNextTurn()
+          .then(
+              _ -> {
+                execution.checkRunning();
+                return applyFunction(function);
+              });
+    }
+    longCallIndex = 0;
     RowEvaluation enclosing = frame.replaceEvaluation(this);
     try {
-      return Promise.of(Optional.ofNullable(function.apply(row)));
+      return Promise.of(Optional.ofNullable(frame.applyRestartable(function, row)));
     } catch (Suspension _) {
       return requireNonNull(awaitedValue).then(_ -> applyFunction(function));
     } finally {
@@ -47,6 +65,26 @@ final class RowEvaluation {
       value = slot.computeValue(frame, frame.evaluateAll(slot.operands(), row));
       valuesBySlotIndex.put(slotIndex, value);
     }
+    return getValueOrSuspend(value);
+  }
+
+  /** Returns the result that an earlier attempt started at the same point of the evaluation. */
+  @Nullable Object getLongCallResult(LongCall call) {
+    if (startedCalls == null) {
+      startedCalls = new ArrayList<>();
+    }
+    if (longCallIndex == startedCalls.size()
+        || !startedCalls.get(longCallIndex).call.hasSameCallSite(call)) {
+      // Volatile functions can lead an attempt to other calls than the previous one.
+      startedCalls.subList(longCallIndex, startedCalls.size()).clear();
+      StatementExecution execution = frame.getExecution();
+      startedCalls.add(
+          new StartedCall(call, execution.getServices().longCalls().submitCall(call, execution)));
+    }
+    return getValueOrSuspend(startedCalls.get(longCallIndex++).result);
+  }
+
+  private @Nullable Object getValueOrSuspend(Promise<Optional<Object>> value) {
     if (!value.isDone()) {
       awaitedValue = value;
       throw new Suspension();
@@ -55,7 +93,7 @@ final class RowEvaluation {
   }
 
   /** Unwinds the evaluation. It has no stack trace and no other state. */
-  private static final class Suspension extends RuntimeException {
+  static final class Suspension extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     Suspension() {

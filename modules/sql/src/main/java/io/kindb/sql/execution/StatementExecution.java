@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a plan: the state that all its frames share. A retry starts a new one. */
 public final class StatementExecution {
-  /** Rows that a statement may produce before it lets other work on the event loop run. */
-  private static final int ROWS_PER_TURN = 2048;
+  /** The work, in characters, after which a statement lets other work on the event loop run. */
+  private static final int WORK_PER_TURN = 1 << 22;
+
+  private static final int WORK_PER_ROW = WORK_PER_TURN / 2048;
 
   private final ExecutionServices services;
   private final Invocation invocation;
@@ -20,7 +22,8 @@ public final class StatementExecution {
   private final Frame rootFrame;
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
   private long reservedBytes;
-  private int rowsSinceYield;
+  private long turnWork;
+  private @Nullable Promise<Unit> nextTurn;
   private boolean closed;
 
   public StatementExecution(ExecutionServices services, Invocation invocation, List<Slot> slots) {
@@ -66,19 +69,33 @@ public final class StatementExecution {
   /** Counts {@code rowCount} rows of work, and completes when the statement may do more. */
   Promise<Unit> recordProgress(int rowCount) {
     checkRunning();
-    rowsSinceYield += rowCount + 1;
-    if (rowsSinceYield < ROWS_PER_TURN) {
-      return Promise.done();
+    recordWork((rowCount + 1L) * WORK_PER_ROW);
+    return isTurnExhausted() ? awaitNextTurn() : Promise.done();
+  }
+
+  void recordWork(long characterCount) {
+    turnWork += characterCount;
+  }
+
+  boolean isTurnExhausted() {
+    return turnWork >= WORK_PER_TURN;
+  }
+
+  /** Resumes the waiters of one turn in their order. */
+  Promise<Unit> awaitNextTurn() {
+    if (nextTurn == null) {
+      var resumed = new Promise<Unit>();
+      nextTurn = resumed;
+      services
+          .loop()
+          .executeNextTurn(
+              () -> {
+                turnWork = 0;
+                nextTurn = null;
+                resumed.complete(Unit.VALUE);
+              });
     }
-    var resumed = new Promise<Unit>();
-    services
-        .loop()
-        .executeNextTurn(
-            () -> {
-              rowsSinceYield = 0;
-              resumed.complete(Unit.VALUE);
-            });
-    return resumed;
+    return nextTurn;
   }
 
   /** Returns the result that belongs to {@code planNode}, computing it on the first call. */

@@ -34,9 +34,8 @@ public record Upsert(
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    return input
-        .open(frame, NO_LIMIT)
-        .mapRows(row -> constraints.validateRow(frame, row))
+    return constraints
+        .validateRows(frame, input.open(frame, NO_LIMIT))
         .mapBatches(batch -> applyBatch(frame, batch));
   }
 

@@ -104,4 +104,9 @@ public final class Arguments {
   public ZoneId getTimeZone() {
     return context.getTimeZone();
   }
+
+  @SuppressWarnings("ReferenceEquality") // Equal calls in two positions are different call sites.
+  boolean hasSameOperands(Arguments other) {
+    return operands == other.operands;
+  }
 }

@@ -14,10 +14,14 @@ public record BoundCall(ScalarFunction function, List<BoundExpression> operands,
     for (int index = 0; index < values.length; index++) {
       values[index] = operands.get(index).evaluate(row, context);
       hasNull |= values[index] == null;
+      ValueLimits.recordValue(values[index], context);
     }
-    return hasNull && function.isStrict()
-        ? null
-        : function.body().invoke(new Arguments(values, operands, context));
+    if (hasNull && function.isStrict()) {
+      return null;
+    }
+    Object result = function.body().invoke(new Arguments(values, operands, context));
+    ValueLimits.recordValue(result, context);
+    return result;
   }
 
   @Override

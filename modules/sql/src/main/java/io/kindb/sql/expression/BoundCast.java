@@ -15,6 +15,7 @@ public record BoundCast(
   @Override
   public @Nullable Object evaluate(@Nullable Object[] row, EvaluationContext context) {
     Object value = operand.evaluate(row, context);
+    ValueLimits.recordValue(value, context);
     return value == null ? null : conversion.convert(value, context);
   }
 

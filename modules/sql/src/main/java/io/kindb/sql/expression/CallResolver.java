@@ -26,7 +26,9 @@ public final class CallResolver {
     Resolution<ScalarFunction> call =
         resolve(name, registry.getScalarFunctions(name), ScalarFunction::signature, arguments);
     var bound = new BoundCall(call.function, call.arguments, call.type);
-    return call.function.volatility() == Volatility.IMMUTABLE ? ConstantFolder.fold(bound) : bound;
+    return call.function.volatility() == Volatility.IMMUTABLE
+        ? ConstantFolder.foldCall(bound)
+        : bound;
   }
 
   /** Resolves an aggregate. {@code count(*)} has no arguments. */

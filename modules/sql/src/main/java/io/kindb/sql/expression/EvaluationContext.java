@@ -46,4 +46,12 @@ public interface EvaluationContext {
 
   /** Acts as SET, or as SET LOCAL if {@code isLocal}. */
   void changeSetting(String name, String value, boolean isLocal);
+
+  /** Reports that a function processes about {@code characterCount} characters. */
+  default void recordWork(long characterCount) {}
+
+  /** Returns the result of {@code call}. The executor suspends the evaluation until it is ready. */
+  default @Nullable Object completeLongCall(LongCall call) {
+    return call.computeResultWithinLimit();
+  }
 }

@@ -9,7 +9,10 @@ import io.kindb.sql.type.JsonValue.JsonObject;
 import io.kindb.sql.type.JsonValue.JsonString;
 import io.kindb.sql.type.TypeErrors;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,18 +48,29 @@ final class JsonDocuments {
     return current;
   }
 
-  /** Returns whether {@code key} is a top-level key, an array's string element or the document. */
-  static boolean hasKey(JsonValue document, String key) {
+  /** Returns an object's keys, or the strings that are an array's elements or the document. */
+  static Set<String> collectKeys(JsonValue document) {
     return document instanceof JsonObject object
-        ? object.members().containsKey(key)
-        : wrapInArray(document).contains(new JsonString(key));
+        ? object.members().keySet()
+        : wrapInArray(document).stream()
+            .flatMap(
+                element ->
+                    element instanceof JsonString(String text) ? Stream.of(text) : Stream.empty())
+            .collect(Collectors.toSet());
+  }
+
+  static boolean isEmpty(JsonValue document) {
+    return document instanceof JsonObject object
+        ? object.members().isEmpty()
+        : wrapInArray(document).isEmpty();
   }
 
   /** Implements {@code @>}. At the top level only, an array contains a bare scalar. */
-  static boolean containsDocument(JsonValue container, JsonValue part) {
+  static boolean containsDocument(JsonValue container, JsonValue part, StepCounter steps) {
     return containsValue(
         container,
-        (container instanceof JsonArray && isScalar(part)) ? new JsonArray(List.of(part)) : part);
+        (container instanceof JsonArray && isScalar(part)) ? new JsonArray(List.of(part)) : part,
+        steps);
   }
 
   static JsonValue concatenate(JsonValue left, JsonValue right) {
@@ -70,7 +84,8 @@ final class JsonDocuments {
   }
 
   /** Removes the members with these keys, or the elements that are these strings. */
-  static JsonValue removeKeys(JsonValue document, List<?> keys) {
+  static JsonValue removeKeys(JsonValue document, List<?> keyList) {
+    var keys = new HashSet<Object>(keyList);
     if (checkContainer(document) instanceof JsonObject object) {
       JsonObject copy = object.createCopy();
       copy.members().keySet().removeIf(keys::contains);
@@ -135,21 +150,24 @@ final class JsonDocuments {
     return !(value instanceof JsonArray || value instanceof JsonObject);
   }
 
-  private static boolean containsValue(@Nullable JsonValue container, JsonValue part) {
+  private static boolean containsValue(
+      @Nullable JsonValue container, JsonValue part, StepCounter steps) {
+    steps.addSteps(1);
     return switch (part) {
       case JsonObject object ->
           container instanceof JsonObject
               && object.members().entrySet().stream()
                   .allMatch(
                       member ->
-                          containsValue(findMember(container, member.getKey()), member.getValue()));
+                          containsValue(
+                              findMember(container, member.getKey()), member.getValue(), steps));
       case JsonArray array ->
           container instanceof JsonArray(List<JsonValue> candidates)
               && array.elements().stream()
                   .allMatch(
                       element ->
                           candidates.stream()
-                              .anyMatch(candidate -> containsValue(candidate, element)));
+                              .anyMatch(candidate -> containsValue(candidate, element, steps)));
       default -> container != null && JsonOrder.compare(container, part) == 0;
     };
   }

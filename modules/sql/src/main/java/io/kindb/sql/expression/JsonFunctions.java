@@ -29,6 +29,7 @@ import io.kindb.sql.type.TypeCodec;
 import io.kindb.sql.type.TypeErrors;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -96,13 +97,18 @@ final class JsonFunctions {
   private static void registerPredicates(FunctionRegistry registry) {
     registry.addImmutable(
         Signature.of("@>", BOOLEAN, JSONB, JSONB),
-        arguments -> JsonDocuments.containsDocument(arguments.getJson(0), arguments.getJson(1)));
+        LongCall.limitSteps(
+            (arguments, steps) ->
+                JsonDocuments.containsDocument(arguments.getJson(0), arguments.getJson(1), steps)));
     registry.addImmutable(
         Signature.of("<@", BOOLEAN, JSONB, JSONB),
-        arguments -> JsonDocuments.containsDocument(arguments.getJson(1), arguments.getJson(0)));
+        LongCall.limitSteps(
+            (arguments, steps) ->
+                JsonDocuments.containsDocument(arguments.getJson(1), arguments.getJson(0), steps)));
     registry.addImmutable(
         Signature.of("?", BOOLEAN, JSONB, TEXT),
-        arguments -> JsonDocuments.hasKey(arguments.getJson(0), arguments.getText(1)));
+        arguments ->
+            JsonDocuments.collectKeys(arguments.getJson(0)).contains(arguments.getText(1)));
     registry.addImmutable(
         Signature.of("?|", BOOLEAN, JSONB, TEXT_ARRAY),
         arguments -> testKeys(arguments).anyMatch(isPresent -> isPresent));
@@ -172,18 +178,18 @@ final class JsonFunctions {
 
   private static JsonValue replaceAtPath(
       Arguments arguments, @Nullable JsonValue replacement, boolean createsMissing) {
-    return JsonDocuments.replaceAtPath(
-        JsonDocuments.checkContainer(arguments.getJson(0)),
-        arguments.getArray(1),
-        replacement,
-        createsMissing);
+    JsonValue document = JsonDocuments.checkContainer(arguments.getJson(0));
+    // PostgreSQL does not validate the path if the document is empty and nothing can be added.
+    return !createsMissing && JsonDocuments.isEmpty(document)
+        ? document
+        : JsonDocuments.replaceAtPath(document, arguments.getArray(1), replacement, createsMissing);
   }
 
   private static Stream<Boolean> testKeys(Arguments arguments) {
-    JsonValue document = arguments.getJson(0);
+    Set<String> keys = JsonDocuments.collectKeys(arguments.getJson(0));
     return arguments.getArray(1).stream()
         .filter(Objects::nonNull)
-        .map(key -> JsonDocuments.hasKey(document, (String) key));
+        .map(key -> keys.contains((String) key));
   }
 
   private static List<JsonValue> getElements(Arguments arguments) {

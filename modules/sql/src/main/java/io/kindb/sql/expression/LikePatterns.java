@@ -9,8 +9,12 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** LIKE and ILIKE. A match takes at most the product of the two lengths in steps. */
+/**
+ * LIKE and ILIKE. A match is linear unless {@code _} or an escape follows a {@code %}. Then it
+ * takes at most the product of the two lengths in steps.
+ */
 final class LikePatterns {
   private LikePatterns() {}
 
@@ -24,10 +28,13 @@ final class LikePatterns {
                 : text -> text;
         registry.addImmutable(
             Signature.of(operator, BOOLEAN, type, TEXT),
-            arguments ->
-                matchesPattern(
-                        foldCase.apply(arguments.getText(0)), foldCase.apply(arguments.getText(1)))
-                    != isNegated);
+            LongCall.limitSteps(
+                (arguments, steps) ->
+                    matchesPattern(
+                            foldCase.apply(arguments.getText(0)),
+                            foldCase.apply(arguments.getText(1)),
+                            steps)
+                        != isNegated));
       }
     }
     registry.addImmutable(
@@ -36,7 +43,7 @@ final class LikePatterns {
   }
 
   /** On a mismatch, only the last {@code %} is extended, because it subsumes the earlier ones. */
-  private static boolean matchesPattern(String text, String pattern) {
+  private static boolean matchesPattern(String text, String pattern, StepCounter steps) {
     int textIndex = 0;
     int patternIndex = 0;
     int retryTextIndex = 0;
@@ -46,11 +53,22 @@ final class LikePatterns {
       int matchedLength = matchElement(pattern, patternIndex, character);
       if (pattern.startsWith("%", patternIndex)) {
         retryPatternIndex = ++patternIndex;
+        String literal = findLiteralSegment(pattern, patternIndex);
+        if (literal != null) {
+          if (patternIndex + literal.length() == pattern.length()) {
+            return text.length() - textIndex >= literal.length() && text.endsWith(literal);
+          }
+          textIndex = new SubstringFinder(literal).findIndex(text, textIndex);
+          if (textIndex < 0) {
+            return false;
+          }
+        }
         retryTextIndex = textIndex;
       } else if (matchedLength > 0) {
         patternIndex += matchedLength;
         textIndex += Character.charCount(character);
       } else if (retryPatternIndex >= 0) {
+        steps.addSteps(patternIndex - retryPatternIndex + 1L);
         retryTextIndex = text.offsetByCodePoints(retryTextIndex, 1);
         textIndex = retryTextIndex;
         patternIndex = retryPatternIndex;
@@ -62,6 +80,20 @@ final class LikePatterns {
       patternIndex++;
     }
     return patternIndex == pattern.length();
+  }
+
+  /**
+   * Returns the pattern from {@code start} to the next {@code %}, unless it has a {@code _} or an
+   * escape.
+   */
+  private static @Nullable String findLiteralSegment(String pattern, int start) {
+    int end = start;
+    while (end < pattern.length() && "%_\\".indexOf(pattern.charAt(end)) < 0) {
+      end++;
+    }
+    return end == pattern.length() || pattern.charAt(end) == '%'
+        ? pattern.substring(start, end)
+        : null;
   }
 
   /** Returns the length of the pattern element at {@code index} if it matches, and otherwise 0. */

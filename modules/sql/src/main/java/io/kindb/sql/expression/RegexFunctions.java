@@ -17,11 +17,37 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Regular expressions, matched by RE2/J in linear time so that no pattern can stall an event loop.
- * Back references and lookaround constraints, which need backtracking, are refused.
+ * Regular expressions. RE2/J finds one match in at most the product of the lengths of the text and
+ * the pattern in steps. Back references and lookaround constraints, which need backtracking, are
+ * refused.
  */
 final class RegexFunctions {
   private record Source(String pattern, boolean ignoresCase) {}
+
+  /** Counts the matcher's steps: for each character that it reads, one for each instruction. */
+  private record CountedText(String text, int programSize, StepCounter steps)
+      implements CharSequence {
+    @Override
+    public char charAt(int index) {
+      steps.addSteps(programSize);
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
 
   private static final int MAX_PATTERN_LENGTH = 1000;
   private static final int MAX_REPETITION_PRODUCT = 10_000;
@@ -41,38 +67,42 @@ final class RegexFunctions {
       for (String operator : List.of("~", "!~", "~*", "!~*")) {
         registry.addImmutable(
             Signature.of(operator, BOOLEAN, type, TEXT),
-            arguments ->
-                createMatcher(arguments, operator.endsWith("*")).find()
-                    != operator.startsWith("!"));
+            LongCall.limitSteps(
+                (arguments, steps) ->
+                    createMatcher(arguments, operator.endsWith("*"), steps).find()
+                        != operator.startsWith("!")));
       }
     }
     registry.addImmutable(
         Signature.of("substring", TEXT, TEXT, TEXT),
-        arguments -> {
-          Matcher matcher = createMatcher(arguments, false);
-          return matcher.find() ? matcher.group(Math.min(1, matcher.groupCount())) : null;
-        });
+        LongCall.limitSteps(
+            (arguments, steps) -> {
+              Matcher matcher = createMatcher(arguments, false, steps);
+              return matcher.find() ? matcher.group(Math.min(1, matcher.groupCount())) : null;
+            }));
     registry.addImmutable(
         Signature.of("regexp_match", TEXT_ARRAY, TEXT, TEXT),
-        arguments -> {
-          Matcher matcher = createMatcher(arguments, false);
-          return matcher.find()
-              ? IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
-                  .mapToObj(matcher::group)
-                  .toList()
-              : null;
-        });
+        LongCall.limitSteps(
+            (arguments, steps) -> {
+              Matcher matcher = createMatcher(arguments, false, steps);
+              return matcher.find()
+                  ? IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
+                      .mapToObj(matcher::group)
+                      .toList()
+                  : null;
+            }));
     registry.addImmutable(
-        Signature.of("regexp_replace", TEXT, TEXT, TEXT, TEXT), RegexFunctions::replaceMatches);
+        Signature.of("regexp_replace", TEXT, TEXT, TEXT, TEXT),
+        LongCall.limitSteps(RegexFunctions::replaceMatches));
     registry.addImmutable(
         Signature.of("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT),
-        RegexFunctions::replaceMatches);
+        LongCall.limitSteps(RegexFunctions::replaceMatches));
   }
 
-  private static Matcher createMatcher(Arguments arguments, boolean ignoresCase) {
-    return COMPILED_PATTERNS
-        .get(new Source(arguments.getText(1), ignoresCase))
-        .matcher(arguments.getText(0));
+  private static Matcher createMatcher(
+      Arguments arguments, boolean ignoresCase, StepCounter steps) {
+    Pattern pattern = COMPILED_PATTERNS.get(new Source(arguments.getText(1), ignoresCase));
+    return pattern.matcher(new CountedText(arguments.getText(0), pattern.programSize(), steps));
   }
 
   private static Pattern compilePattern(Source source) {
@@ -110,18 +140,19 @@ final class RegexFunctions {
     }
   }
 
-  private static String replaceMatches(Arguments arguments) {
+  private static String replaceMatches(Arguments arguments, StepCounter steps) {
     String text = arguments.getText(0);
     String flags = arguments.getOptionalText(3, "");
     if (!Strings.trim(flags, "gi", true, true).isEmpty()) {
       throw SqlException.createUnsupported("the regular expression flags \"" + flags + "\"");
     }
-    Matcher matcher = createMatcher(arguments, flags.contains("i"));
+    Matcher matcher = createMatcher(arguments, flags.contains("i"), steps);
     var output = new StringBuilder();
     int copiedEnd = 0;
     for (boolean isMatch = matcher.find();
         isMatch;
         isMatch = flags.contains("g") && matcher.find()) {
+      steps.addSteps(arguments.getText(2).length());
       appendReplacement(
           output.append(text, copiedEnd, matcher.start()), arguments.getText(2), matcher);
       copiedEnd = matcher.end();

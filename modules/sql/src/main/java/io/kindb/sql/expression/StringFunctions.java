@@ -13,6 +13,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.sql.type.TypeErrors;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -42,7 +43,10 @@ final class StringFunctions {
                 + "'");
     registry.addImmutable(
         Signature.of("repeat", TEXT, TEXT, INTEGER),
-        arguments -> Strings.repeat(arguments.getText(0), arguments.getLong(1)));
+        arguments -> {
+          recordResultLength(arguments, arguments.getText(0).length() * arguments.getLong(1));
+          return Strings.repeat(arguments.getText(0), arguments.getLong(1));
+        });
     registry.addImmutable(
         Signature.of("replace", TEXT, TEXT, TEXT, TEXT),
         arguments ->
@@ -103,7 +107,8 @@ final class StringFunctions {
       registry.addImmutable(
           Signature.of(name, INTEGER, TEXT, TEXT),
           arguments -> {
-            int index = arguments.getText(0).indexOf(arguments.getText(1));
+            int index =
+                new SubstringFinder(arguments.getText(1)).findIndex(arguments.getText(0), 0);
             return index < 0 ? 0L : arguments.getText(0).codePointCount(0, index) + 1L;
           });
     }
@@ -164,15 +169,22 @@ final class StringFunctions {
     }
     for (String name : List.of("lpad", "rpad")) {
       ScalarFunction.Body pad =
-          arguments ->
-              Strings.pad(
-                  arguments.getText(0),
-                  arguments.getLong(1),
-                  arguments.getOptionalText(2, " "),
-                  name.equals("lpad"));
+          arguments -> {
+            recordResultLength(arguments, arguments.getLong(1));
+            return Strings.pad(
+                arguments.getText(0),
+                arguments.getLong(1),
+                arguments.getOptionalText(2, " "),
+                name.equals("lpad"));
+          };
       registry.addImmutable(Signature.of(name, TEXT, TEXT, INTEGER), pad);
       registry.addImmutable(Signature.of(name, TEXT, TEXT, INTEGER, TEXT), pad);
     }
+  }
+
+  /** Reports the work before it is done, so that constant folding never builds a long result. */
+  private static void recordResultLength(Arguments arguments, long length) {
+    arguments.getContext().recordWork(Math.clamp(length, 0, ValueLimits.MAX_LENGTH));
   }
 
   private static String joinArguments(Arguments arguments, String delimiter, int firstIndex) {
@@ -198,17 +210,19 @@ final class StringFunctions {
   }
 
   private static String translateCharacters(Arguments arguments) {
-    String sources = arguments.getText(1);
+    int[] sources = arguments.getText(1).codePoints().toArray();
     int[] targets = arguments.getText(2).codePoints().toArray();
-    var output = new StringBuilder();
-    for (int character : arguments.getText(0).codePoints().toArray()) {
-      int offset = sources.indexOf(character);
-      if (offset < 0) {
-        output.appendCodePoint(character);
-      } else if (sources.codePointCount(0, offset) < targets.length) {
-        output.appendCodePoint(targets[sources.codePointCount(0, offset)]);
-      }
+    var targetsBySource = new Int2IntOpenHashMap();
+    for (int index = 0; index < sources.length; index++) {
+      targetsBySource.putIfAbsent(sources[index], index < targets.length ? targets[index] : -1);
     }
+    var output = new StringBuilder();
+    arguments
+        .getText(0)
+        .codePoints()
+        .map(character -> targetsBySource.getOrDefault(character, character))
+        .filter(character -> character >= 0)
+        .forEach(output::appendCodePoint);
     return output.toString();
   }
 

@@ -1,7 +1,9 @@
 package io.kindb.sql.expression;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /** String operations whose positions and lengths count code points, from 1. */
@@ -31,9 +33,10 @@ final class Strings {
   static List<String> split(String text, String delimiter) {
     var parts = new ArrayList<String>();
     int start = 0;
-    for (int end = text.indexOf(delimiter);
+    var finder = new SubstringFinder(delimiter);
+    for (int end = finder.findIndex(text, 0);
         end >= 0 && !delimiter.isEmpty();
-        end = text.indexOf(delimiter, start)) {
+        end = finder.findIndex(text, start)) {
       ValueLimits.checkElementCount(parts.size());
       parts.add(text.substring(start, end));
       start = end + delimiter.length();
@@ -52,15 +55,25 @@ final class Strings {
   }
 
   static String trim(String text, String characters, boolean trimsStart, boolean trimsEnd) {
+    IntPredicate isTrimmed = createMembershipTest(characters);
     int start = 0;
     int end = text.length();
-    while (trimsStart && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
+    while (trimsStart && start < end && isTrimmed.test(text.codePointAt(start))) {
       start += Character.charCount(text.codePointAt(start));
     }
-    while (trimsEnd && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+    while (trimsEnd && start < end && isTrimmed.test(text.codePointBefore(end))) {
       end -= Character.charCount(text.codePointBefore(end));
     }
     return text.substring(start, end);
+  }
+
+  private static IntPredicate createMembershipTest(String characters) {
+    if (characters.length() == 1) {
+      return character -> character == characters.charAt(0);
+    }
+    var members = new IntOpenHashSet();
+    characters.codePoints().forEach(members::add);
+    return members::contains;
   }
 
   static String repeat(String text, long count) {

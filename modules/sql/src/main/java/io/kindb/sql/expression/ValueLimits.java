@@ -2,11 +2,22 @@ package io.kindb.sql.expression;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Bounds the values that functions build, so that one call cannot exhaust a node's memory. */
+/**
+ * Bounds and measures the values of functions, so that no call exhausts a node's memory or time.
+ */
 final class ValueLimits {
-  private static final int MAX_LENGTH = 32 << 20;
+  static final int MAX_LENGTH = 32 << 20;
   private static final int MAX_ELEMENT_COUNT = 1 << 20;
+
+  /** The work on a smaller value is covered by the count of rows. */
+  private static final int MIN_RECORDED_WORK = 128;
+
+  /** Arithmetic is quadratic: with n digits it takes as long as n * n / this many characters. */
+  private static final int DIGIT_PRODUCTS_PER_CHARACTER = 1024;
 
   private ValueLimits() {}
 
@@ -24,6 +35,25 @@ final class ValueLimits {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "array size exceeds the maximum of " + MAX_ELEMENT_COUNT + " elements");
+    }
+  }
+
+  /** Reports the work of reading or building {@code value} to {@code context}. */
+  static void recordValue(@Nullable Object value, EvaluationContext context) {
+    if (value == null || value instanceof Long) {
+      return;
+    }
+    long characterCount =
+        switch (value) {
+          case String text -> text.length();
+          case byte[] bytes -> bytes.length;
+          case BigDecimal number ->
+              (long) number.precision() * number.precision() / DIGIT_PRODUCTS_PER_CHARACTER;
+          case List<?> elements -> elements.size();
+          default -> 0;
+        };
+    if (characterCount >= MIN_RECORDED_WORK) {
+      context.recordWork(characterCount);
     }
   }
 }

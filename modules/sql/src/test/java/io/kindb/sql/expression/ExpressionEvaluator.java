@@ -23,6 +23,7 @@ final class ExpressionEvaluator {
                 switch (method.getName()) {
                   case "getTimeZone" -> ZONE;
                   case "findCandidateCache" -> cache;
+                  case "recordWork" -> null;
                   default -> throw new AssertionError("unexpected call of " + method);
                 });
   }
