@@ -30,6 +30,9 @@ public final class SimulatorCommand implements Callable<Integer> {
   @Option(names = "--details", description = "Prints each failure in full, as for a single seed.")
   private boolean printsDetails;
 
+  @Option(names = "--statements", description = "Logs each statement and each replayed commit.")
+  private boolean printsStatements;
+
   private final RunStatistics statistics = new RunStatistics();
   private long passCount;
   private long failureCount;
@@ -38,6 +41,9 @@ public final class SimulatorCommand implements Callable<Integer> {
   public Integer call() {
     // The log of one replayed seed helps to debug it; that of many seeds would be interleaved.
     System.setProperty("org.slf4j.simpleLogger.log.io.kindb", seedCount == 1 ? "info" : "off");
+    if (printsStatements) {
+      System.setProperty("org.slf4j.simpleLogger.log.io.kindb.simulator", "debug");
+    }
     var nextSeed = new AtomicLong(firstSeed);
     IntStream.rangeClosed(0, ForkJoinPool.getCommonPoolParallelism())
         .parallel()

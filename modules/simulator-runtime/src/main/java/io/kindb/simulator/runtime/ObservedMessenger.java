@@ -1,5 +1,6 @@
 package io.kindb.simulator.runtime;
 
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
@@ -7,15 +8,22 @@ import io.kindb.runtime.Service;
 import io.kindb.runtime.Topic;
 import java.util.function.IntConsumer;
 
-/** Reports the calls that a loop serves to the simulation's {@link CallObserver}. */
-record ObservedMessenger(Messenger delegate, Simulation simulation, SimulatedNode node)
+/**
+ * Delays the calls that a loop serves, and reports them to the simulation's {@link CallObserver}.
+ */
+record ObservedMessenger(
+    Messenger delegate, Simulation simulation, SimulatedNode node, EventLoop loop)
     implements Messenger {
   @Override
   public <Q, R> void serve(Service<Q, R> service, RequestHandler<Q, R> handler) {
     delegate.serve(
         service,
         (sourceNodeId, request) -> {
-          Promise<R> response = handler.handleRequest(sourceNodeId, request);
+          long delayMillis = simulation.drawCallDelayMillis(request);
+          Promise<R> response =
+              delayMillis == 0
+                  ? handler.handleRequest(sourceNodeId, request)
+                  : loop.sleep(delayMillis).then(_ -> handler.handleRequest(sourceNodeId, request));
           simulation.getCallObserver().observeCall(node, sourceNodeId, request, response);
           return response;
         });

@@ -29,7 +29,7 @@ final class SimulatedLoop extends AbstractEventLoop {
     super(index, random, process);
     this.simulation = simulation;
     this.process = process;
-    messenger = new ObservedMessenger(super.getMessenger(), simulation, process.getNode());
+    messenger = new ObservedMessenger(super.getMessenger(), simulation, process.getNode(), this);
   }
 
   @Override

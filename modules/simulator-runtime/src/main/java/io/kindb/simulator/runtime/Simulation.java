@@ -11,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -30,6 +31,7 @@ public final class Simulation {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private CallObserver callObserver = (_, _, _, _) -> {};
   private BiConsumer<String, RuntimeException> defectListener = Simulation::throwDefect;
+  private ToLongFunction<Object> callDelay = _ -> 0;
   private long nowNanos;
   private long scheduledEventCount;
   private long traceHash;
@@ -62,6 +64,20 @@ public final class Simulation {
   /** Replaces the failure of the simulation at {@link EventLoop#reportDefect}. */
   public void setDefectListener(BiConsumer<String, RuntimeException> listener) {
     defectListener = listener;
+  }
+
+  public void addCallObserver(CallObserver observer) {
+    CallObserver earlier = callObserver;
+    callObserver =
+        (server, sourceNodeId, request, response) -> {
+          earlier.observeCall(server, sourceNodeId, request, response);
+          observer.observeCall(server, sourceNodeId, request, response);
+        };
+  }
+
+  /** Makes nodes handle each request only after the milliseconds that {@code delay} returns. */
+  public void setCallDelay(ToLongFunction<Object> delay) {
+    callDelay = delay;
   }
 
   public long getSeed() {
@@ -144,6 +160,10 @@ public final class Simulation {
 
   private static void throwDefect(String activity, RuntimeException defect) {
     throw new AssertionError("defect in %s: %s".formatted(activity, defect), defect);
+  }
+
+  long drawCallDelayMillis(Object request) {
+    return callDelay.applyAsLong(request);
   }
 
   CallObserver getCallObserver() {

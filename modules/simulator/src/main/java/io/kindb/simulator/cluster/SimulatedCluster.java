@@ -3,11 +3,14 @@ package io.kindb.simulator.cluster;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.ControlOptions;
 import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.state.Effect;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
@@ -21,12 +24,16 @@ import io.kindb.simulator.runtime.Simulation;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.txn.ClusterView;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,10 +58,14 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> machines = new ArrayList<>();
   private final Map<Integer, RunningNode> runningNodes = new TreeMap<>();
   private final Set<Integer> removedNodeIndexes = new TreeSet<>();
+  private final List<Consumer<Effect>> effectListeners = new ArrayList<>();
+  private final CascadeThresholds thresholds;
   private final EventLoop adminLoop;
+  private int connectionCount;
   private int maxClusterVersionOfNewNodes = ClusterVersion.LATEST;
 
-  private SimulatedCluster(Simulation simulation, int nodeCount) {
+  private SimulatedCluster(Simulation simulation, int nodeCount, CascadeThresholds thresholds) {
+    this.thresholds = thresholds;
     this.simulation = simulation;
     for (int index = 0; index < nodeCount; index++) {
       addMachine();
@@ -66,7 +77,12 @@ public final class SimulatedCluster {
 
   /** Returns a new cluster, with three replicas of each partition, whose nodes all serve SQL. */
   public static SimulatedCluster start(long seed, int nodeCount, int partitionCount) {
-    var cluster = new SimulatedCluster(new Simulation(seed), nodeCount);
+    return start(seed, nodeCount, partitionCount, CascadeThresholds.DEFAULT);
+  }
+
+  public static SimulatedCluster start(
+      long seed, int nodeCount, int partitionCount, CascadeThresholds thresholds) {
+    var cluster = new SimulatedCluster(new Simulation(seed), nodeCount, thresholds);
     IntStream.range(0, nodeCount).forEach(cluster::startNode);
     AdminResponse response =
         cluster.simulation.await(
@@ -108,6 +124,23 @@ public final class SimulatedCluster {
     return running != null && running.ready ? running.node.getClusterView() : null;
   }
 
+  /** Returns a catalog version, or null if no running node holds it. */
+  public @Nullable Schema findSchema(long version) {
+    return listSchemas(registry -> registry.findSchema(version)).findFirst().orElse(null);
+  }
+
+  /** Returns the newest catalog version that a running node holds. */
+  public Schema getLatestSchema() {
+    return listSchemas(SchemaRegistry::findLatestSchema)
+        .max(Comparator.comparingLong(Schema::getVersion))
+        .orElseThrow();
+  }
+
+  /** {@code listener} sees each effect whenever a replica applies it. It must change nothing. */
+  public void addEffectListener(Consumer<Effect> listener) {
+    effectListeners.add(listener);
+  }
+
   /** Runs the simulation until every running node serves SQL. */
   public void waitUntilReady() {
     simulation.runUntil(() -> runningNodes.values().stream().allMatch(running -> running.ready));
@@ -124,7 +157,8 @@ public final class SimulatedCluster {
     return new SimulatedConnection(
         simulation,
         isReady(nodeIndex) ? runningNodes.get(nodeIndex) : null,
-        simulation.getRandom().nextInt(64));
+        simulation.getRandom().nextInt(64),
+        connectionCount++);
   }
 
   public void setMaxClusterVersionOfNewNodes(int version) {
@@ -149,12 +183,16 @@ public final class SimulatedCluster {
     SimulatedProcess process = machine.start();
     var options =
         new NodeOptions(
-            new ControlOptions(joinAddresses, ""),
-            REPLICATION_OPTIONS,
-            CascadeThresholds.DEFAULT,
-            HEAP_BYTES);
+            new ControlOptions(joinAddresses, ""), REPLICATION_OPTIONS, thresholds, HEAP_BYTES);
     var running = new RunningNode(process, new Node(process, process.getStorage(), options));
     runningNodes.put(nodeIndex, running);
+    for (EventLoop loop : process.getEventLoops()) {
+      running
+          .node
+          .getPartitionHost(loop)
+          .setEffectListener(
+              effect -> effectListeners.forEach(listener -> listener.accept(effect)));
+    }
     running
         .node
         .getExit()
@@ -220,6 +258,12 @@ public final class SimulatedCluster {
                 simulation.schedule(0, () -> response.complete(answer));
               }
             });
+  }
+
+  private Stream<Schema> listSchemas(Function<SchemaRegistry, @Nullable Schema> finder) {
+    return runningNodes.values().stream()
+        .flatMap(
+            running -> Stream.ofNullable(finder.apply(running.node.getClusterView().getSchemas())));
   }
 
   private void addMachine() {

@@ -10,20 +10,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A client's session on one process. It runs one query at a time, and ends with the process. */
 public final class SimulatedConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedConnection.class);
+
   private static final Map<String, String> STARTUP_PARAMETERS =
       new TreeMap<>(Map.of("user", "kindb", "database", "kindb"));
 
   private final Simulation simulation;
   private final @Nullable RunningNode node;
   private final int loopIndex;
+  private final int connectionId;
   private final ResultCollector collector = new ResultCollector();
   private @Nullable Session session;
 
   /** {@code node} is null if the connection was refused. */
-  SimulatedConnection(Simulation simulation, @Nullable RunningNode node, int loopIndex) {
+  SimulatedConnection(
+      Simulation simulation, @Nullable RunningNode node, int loopIndex, int connectionId) {
+    this.connectionId = connectionId;
     this.simulation = simulation;
     this.node = node;
     this.loopIndex = loopIndex;
@@ -49,6 +56,10 @@ public final class SimulatedConnection {
                 result,
                 SqlResult.createFailure(
                     new SqlException(SqlState.CONNECTION_FAILURE, "the node stopped")));
+    if (LOGGER.isDebugEnabled()) {
+      long startMillis = simulation.getNowMillis();
+      result.onValue(response -> logQuery(node, startMillis, sql, response));
+    }
     node.stopListeners.add(disconnect);
     EventLoop loop = node.process.getEventLoop(loopIndex);
     loop.execute(
@@ -87,6 +98,21 @@ public final class SimulatedConnection {
       session = running.node.getSessionFactory(loop).openSession(STARTUP_PARAMETERS, collector);
     }
     return session;
+  }
+
+  private void logQuery(RunningNode running, long startMillis, String sql, SqlResult result) {
+    LOGGER.debug(
+        "{} to {} ms, {}, connection {}: {} -> {} {} {}",
+        startMillis,
+        simulation.getNowMillis(),
+        running.process.getNode().getAddress(),
+        connectionId,
+        sql,
+        result.error() == null
+            ? result.commandTag()
+            : result.getSqlState() + " " + result.error().getMessage(),
+        result.rows(),
+        result.notices());
   }
 
   private void deliverResult(Promise<SqlResult> promise, SqlResult result) {

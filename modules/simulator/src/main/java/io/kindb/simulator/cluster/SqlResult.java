@@ -36,6 +36,7 @@ public record SqlResult(
   public boolean isTransientFailure() {
     return isOutcomeUnknown()
         || getSqlState() == SqlState.SERIALIZATION_FAILURE
+        || getSqlState() == SqlState.LOCK_NOT_AVAILABLE
         || getSqlState() == SqlState.CANNOT_CONNECT_NOW;
   }
 

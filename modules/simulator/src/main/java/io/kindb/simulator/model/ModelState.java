@@ -17,9 +17,6 @@ record ModelState(List<RowState> rows, List<Action> actions) {
   /** Returns the state after the cascade of the call {@code callId} is complete. */
   ModelState completeCascade(int callId) {
     return new ModelState(
-        rows.stream()
-            .map(row -> row.cascadeCallId() == callId ? row.completeCascades() : row)
-            .toList(),
-        actions);
+        rows.stream().map(row -> row.completeCascades(id -> id == callId)).toList(), actions);
   }
 }

@@ -46,9 +46,7 @@ final class Transition {
     return switch (operation) {
       case Operation.Insert insert -> applyInsert(insert, outcome);
       case Operation.InsertIfAbsent(Operation.Insert insert) ->
-          outcome instanceof Outcome.NoRow
-              ? !rows.get(insert.row()).equals(RowState.ABSENT)
-              : applyInsert(insert, outcome);
+          outcome instanceof Outcome.NoRow ? isConflict(insert) : applyInsert(insert, outcome);
       case Operation.SetTag update -> applySetTag(update, outcome);
       case Operation.SetReference update -> applySetReference(update, outcome);
       case Operation.Delete(int row) -> applyDelete(row, outcome);
@@ -60,7 +58,7 @@ final class Transition {
           observeChildren(list, ((Outcome.Children) outcome).rows());
       case Operation.SetAction(int column, Action action) -> setAction(column, action);
       case Operation.ObserveNoCascades _ -> {
-        rows.replaceAll(RowState::completeCascades);
+        rows.replaceAll(row -> row.completeCascades(_ -> true));
         yield true;
       }
     };
@@ -93,6 +91,15 @@ final class Transition {
     return slots.allMatch(slot -> setReference(row, slot, insert.parents().get(slot), true));
   }
 
+  /** A doomed row is a conflict only if the proposed row could not be live either. */
+  private boolean isConflict(Operation.Insert insert) {
+    RowState holder = rows.get(insert.row());
+    return holder.isLive()
+        || (holder.isDoomed()
+            && IntStream.range(0, ModelSchema.COLUMNS_PER_TABLE)
+                .anyMatch(slot -> mayViolate(insert.row(), slot, insert.parents().get(slot))));
+  }
+
   private boolean applySetTag(Operation.SetTag update, Outcome outcome) {
     int row = update.row();
     if (outcome instanceof Outcome.ForeignKeyViolation) {
@@ -114,7 +121,7 @@ final class Transition {
     boolean keepsStaleReference =
         update.parent() != NO_ROW
             && state.actions().get(schema.getColumn(row, update.slot())) != Action.NONE
-            && rows.get(row).staleParents().get(update.slot()) == update.parent();
+            && rows.get(row).getStaleParent(update.slot()) == update.parent();
     return setTag(row, update.tag())
         && (rows.get(row).isDoomed()
             || (keepsStaleReference && !rows.get(update.parent()).isLive())
@@ -143,17 +150,20 @@ final class Transition {
             && rows.get(parent).isDoomed()
             && (joinsCascade || action == Action.SET_NULL);
     if (!acceptsDoomedParent) {
-      rows.set(row, child.isLive() ? child.withReference(slot, parent, NO_ROW) : child);
+      rows.set(row, child.isLive() ? child.withReference(slot, parent) : child);
       return parent == NO_ROW
           || parent == row
           || action == Action.NONE
           || rows.get(parent).isLive();
     }
-    rows.set(
-        row,
-        joinsCascade || child.isDoomed()
-            ? child.markDoomed(RowState.NO_CALL)
-            : child.withReference(slot, NO_ROW, parent).withCascadeCall(RowState.NO_CALL));
+    int cascadeCallId = rows.get(parent).cascadeCallId();
+    if (child.isLive()) {
+      rows.set(
+          row,
+          joinsCascade
+              ? child.markDoomed(cascadeCallId)
+              : child.withStaleReference(slot, parent, cascadeCallId));
+    }
     return true;
   }
 
@@ -173,18 +183,13 @@ final class Transition {
         || isBlocked(closure, roots)) {
       return false;
     }
-    // This cascade may overtake the earlier ones, which then complete before their rows are gone.
-    rows.replaceAll(row -> row.withCascadeCall(RowState.NO_CALL));
     closure.forEach(row -> rows.set(row, rows.get(row).markDoomed(callId)));
     roots.forEach(root -> rows.set(root, RowState.ABSENT));
     for (Reference reference : listReferences()) {
       if (reference.action == Action.SET_NULL && closure.contains(reference.parent)) {
         RowState child = rows.get(reference.child);
-        int owner =
-            child.staleParents().equals(RowState.NO_PARENTS) ? callId : child.cascadeCallId();
         rows.set(
-            reference.child,
-            child.withReference(reference.slot, NO_ROW, reference.parent).withCascadeCall(owner));
+            reference.child, child.withStaleReference(reference.slot, reference.parent, callId));
       }
     }
     return true;
@@ -237,8 +242,8 @@ final class Transition {
     for (int slot = 0; expected.isLive() && slot < ModelSchema.COLUMNS_PER_TABLE; slot++) {
       int parent = found.parents().get(slot);
       if (parent == expected.parents().get(slot)) {
-        rows.set(row, rows.get(row).withReference(slot, parent, NO_ROW));
-      } else if (parent == NO_ROW || parent != expected.staleParents().get(slot)) {
+        rows.set(row, rows.get(row).withReference(slot, parent));
+      } else if (parent == NO_ROW || parent != expected.getStaleParent(slot)) {
         return false;
       }
     }
@@ -252,8 +257,7 @@ final class Transition {
         .allMatch(
             row -> {
               RowState child = rows.get(row);
-              boolean optional =
-                  child.isDoomed() || child.staleParents().get(slot) == list.parent();
+              boolean optional = child.isDoomed() || child.getStaleParent(slot) == list.parent();
               return optional
                   || children.contains(row) == (child.parents().get(slot) == list.parent());
             });

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 
 /** A client that sends one request at a time, and moves to another node when its node fails. */
 final class Client {
-  private static final List<String> CASCADE_WAITS = List.of("0", "100ms", "5s");
+  private static final List<String> CASCADE_WAITS = List.of("0", "100ms", "5s", "60s");
   private static final long RETRY_DELAY_MILLIS = 100;
 
   private final SimulatedCluster cluster;

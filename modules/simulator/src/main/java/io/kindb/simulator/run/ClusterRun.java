@@ -6,26 +6,24 @@ import io.kindb.control.AdminRequest;
 import io.kindb.control.AdminResponse;
 import io.kindb.control.NodeStatus;
 import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
-import io.kindb.simulator.model.HistoryChecker;
 import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.ToIntFunction;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one seed. Clients work under faults until enough has happened. Then the faults stop, and the
  * cluster must finish its cascades and moves, pass its own audit, and forget every transaction; and
- * the clients' history must be linearizable.
+ * each workload must pass its checks.
  */
 public final class ClusterRun {
   /** Equal seeds give equal results. */
@@ -33,45 +31,29 @@ public final class ClusterRun {
 
   private static final int MIN_OPERATION_COUNT = 1_000;
   private static final int MIN_RACE_OPERATION_COUNT = 1_500;
-  private static final int ROW_CLIENT_COUNT = 6;
-  private static final int TRANSFER_CLIENT_COUNT = 2;
   private static final long MAX_FAULT_PHASE_MILLIS = 120_000;
   private static final long CASCADE_DEADLINE_MILLIS = 60_000;
   private static final long POLL_MILLIS = 100;
 
   private final Scenario scenario;
-  private final WorkloadProfile profile;
   private final SimulatedCluster cluster;
   private final Simulation simulation;
-  private final RandomGenerator random;
   private final RunStatistics statistics = new RunStatistics();
-  private final GeneratedSchema schema;
-  private final RowSpaces spaces;
-  private final RowWorkload rows;
-  private final TenantLedger tenantLedger = new TenantLedger();
-  private final CounterWorkload counters;
   private final FaultInjector faults;
-  private final TenantWorkload tenants;
+  private final List<Workload> workloads;
   private boolean clientsStopped;
 
   private ClusterRun(long seed, Scenario scenario) {
     this.scenario = scenario;
     var sizes = new SplittableRandom(seed);
     int partitionCount = sizes.nextInt(4, 17);
-    cluster = SimulatedCluster.start(seed, sizes.nextInt(3, 5), partitionCount);
+    cluster =
+        SimulatedCluster.start(
+            seed, sizes.nextInt(3, 5), partitionCount, drawThresholds(new Choices(sizes)));
     new RarePathCounter(cluster, partitionCount, statistics).start();
     simulation = cluster.getSimulation();
-    random = simulation.getRandom();
-    profile =
-        scenario == Scenario.RACES || random.nextBoolean()
-            ? WorkloadProfile.drawContendedProfile(random)
-            : WorkloadProfile.drawBroadProfile(random);
-    schema = GeneratedSchema.generateSchema(random, profile);
-    spaces = new RowSpaces(simulation, schema, profile.spaceCount());
-    rows = new RowWorkload(random, profile, schema.model(), spaces, statistics);
-    counters = new CounterWorkload(cluster, statistics);
-    faults = new FaultInjector(cluster, statistics, counters::startReads);
-    tenants = new TenantWorkload(cluster, faults, tenantLedger, statistics);
+    faults = new FaultInjector(cluster, statistics);
+    workloads = WorkloadMix.drawWorkloads(scenario, cluster, faults, statistics);
   }
 
   /** Throws if the run violates a promise or an internal invariant. */
@@ -80,34 +62,29 @@ public final class ClusterRun {
     run.createTables();
     run.runClients();
     run.checkRecovery();
-    run.spaces.getAllSpaces().forEach(space -> HistoryChecker.checkHistory(space.history()));
     run.statistics.addCount("simulated seconds", run.simulation.getNowMillis() / 1000);
     return new Result(run.simulation.getTraceHash(), run.statistics);
   }
 
+  private static CascadeThresholds drawThresholds(Choices choices) {
+    CascadeThresholds defaults = CascadeThresholds.DEFAULT;
+    return new CascadeThresholds(
+        choices.drawNumber(3, 12, defaults.maxLocalCost(), defaults.maxLocalCost()),
+        choices.drawNumber(1, 8, defaults.minSubtreeRowCount()),
+        choices.drawNumber(1, 8, defaults.maxPointRemovalCount()));
+  }
+
   private void createTables() {
     SimulatedConnection connection = cluster.connect(0);
-    schema.listCreateStatements().forEach(connection::query);
-    if (scenario == Scenario.FAULTS) {
-      TransferWorkload.listCreateStatements().forEach(connection::query);
-      CounterWorkload.listCreateStatements().forEach(connection::query);
-      tenants.listCreateStatements().forEach(connection::query);
-    }
+    workloads.forEach(workload -> workload.createTables(connection));
   }
 
   private void runClients() {
-    var changes = new SchemaChangeWorkload(random, profile, schema, spaces, statistics);
     var clients = new ArrayList<Promise<Unit>>();
-    // A run under faults lasts several seconds, however soon its clients have done enough.
-    int maxPauseMillis = scenario == Scenario.FAULTS ? 200 : profile.maxPauseMillis();
-    startClients(ROW_CLIENT_COUNT, maxPauseMillis, rows::runOperation, clients);
-    startClients(1, 4_000, changes::runChange, clients);
+    for (Workload workload : workloads) {
+      workload.listClientRoles().forEach(role -> startClients(role, clients));
+    }
     if (scenario == Scenario.FAULTS) {
-      var transfers = new TransferWorkload(random, statistics);
-
-      startClients(TRANSFER_CLIENT_COUNT, 400, transfers::runOperation, clients);
-      startClients(1, 1_500, tenants::runOperation, clients);
-      startClients(1, 400, counters::runIncrement, clients);
       faults.start();
     } else {
       faults.startBaseConditions();
@@ -119,15 +96,12 @@ public final class ClusterRun {
     waitUntil("every statement is answered", Promise.all(clients)::isDone, MAX_FAULT_PHASE_MILLIS);
   }
 
-  private void startClients(
-      int count,
-      int maxPauseMillis,
-      Function<Client, Promise<Unit>> action,
-      List<Promise<Unit>> clients) {
-    for (int index = 0; index < count; index++) {
+  private void startClients(Workload.ClientRole role, List<Promise<Unit>> clients) {
+    for (int index = 0; index < role.count(); index++) {
       var client = new Client(cluster);
       clients.add(
-          client.repeatAction(() -> clientsStopped, maxPauseMillis, () -> action.apply(client)));
+          client.repeatAction(
+              () -> clientsStopped, role.maxPauseMillis(), () -> role.action().apply(client)));
     }
   }
 
@@ -164,10 +138,7 @@ public final class ClusterRun {
                 .filter(index -> cluster.isReady(index) && !faults.mayStop(index))
                 .min()
                 .orElseThrow());
-    rows.readFinalState(connection);
-    if (scenario == Scenario.FAULTS) {
-      tenantLedger.checkFinalState(connection);
-    }
+    workloads.forEach(workload -> workload.checkFinalState(connection));
     waitUntil(
         "the audit compares every replica", () -> runAudit(connection), CASCADE_DEADLINE_MILLIS);
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Increments counters, and reads them through any node. A read must include every increment that
  * was acknowledged before it began (I6), and no increment may apply twice (I5).
  */
-final class CounterWorkload {
+final class CounterWorkload implements Workload {
   private static final int COUNTER_COUNT = 4;
 
   private final SimulatedCluster cluster;
@@ -27,21 +27,29 @@ final class CounterWorkload {
   private final long[] minValues = new long[COUNTER_COUNT];
   private final long[] maxValues = new long[COUNTER_COUNT];
 
-  CounterWorkload(SimulatedCluster cluster, RunStatistics statistics) {
+  CounterWorkload(SimulatedCluster cluster, FaultInjector faults, RunStatistics statistics) {
     this.cluster = cluster;
     this.statistics = statistics;
     random = cluster.getSimulation().getRandom();
+    faults.addWakeListener(this::startReads);
   }
 
-  static List<String> listCreateStatements() {
-    return List.of(
-        "CREATE TABLE counters (id integer PRIMARY KEY, value bigint NOT NULL)",
-        "INSERT INTO counters SELECT id, 0 FROM generate_series(0, %d) id"
-            .formatted(COUNTER_COUNT - 1));
+  @Override
+  public void createTables(SimulatedConnection connection) {
+    List.of(
+            "CREATE TABLE counters (id integer PRIMARY KEY, value bigint NOT NULL)",
+            "INSERT INTO counters SELECT id, 0 FROM generate_series(0, %d) id"
+                .formatted(COUNTER_COUNT - 1))
+        .forEach(connection::query);
+  }
+
+  @Override
+  public List<ClientRole> listClientRoles() {
+    return List.of(new ClientRole(1, 400, this::runIncrement));
   }
 
   /** Some increments race with others of the same counter, which must queue for its row. */
-  Promise<Unit> runIncrement(Client client) {
+  private Promise<Unit> runIncrement(Client client) {
     int id = random.nextInt(COUNTER_COUNT);
     var increments = new ArrayList<>(List.of(runIncrement(id, false, client::execute)));
     for (int count = random.nextInt(6) == 0 ? random.nextInt(1, 5) : 0; count > 0; count--) {
@@ -80,7 +88,7 @@ final class CounterWorkload {
   /**
    * Reads each counter alone, so that a deposed leader on the node needs no other node to answer.
    */
-  void startReads(int nodeIndex) {
+  private void startReads(int nodeIndex) {
     for (int id = 0; id < COUNTER_COUNT; id++) {
       startRead(nodeIndex, "WHERE id IN (%d)".formatted(id));
     }

@@ -1,11 +1,13 @@
 package io.kindb.simulator.run;
 
 import io.kindb.control.AdminRequest;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.runtime.NetworkConditions;
 import io.kindb.simulator.runtime.SimulatedNetwork;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.Simulation;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,7 +39,7 @@ final class FaultInjector {
   private final Simulation simulation;
   private final RandomGenerator random;
   private final RunStatistics statistics;
-  private final IntConsumer wakeListener;
+  private final List<IntConsumer> wakeListeners = new ArrayList<>();
   private final NetworkConditions baseConditions;
   private final int initialNodeCount;
   private final RollingUpgrade upgrade;
@@ -46,9 +48,7 @@ final class FaultInjector {
   private int decommissionedIndex = -1;
   private boolean stopped;
 
-  /** {@code wakeListener} gets the index of a node that wakes with outdated leaderships. */
-  FaultInjector(SimulatedCluster cluster, RunStatistics statistics, IntConsumer wakeListener) {
-    this.wakeListener = wakeListener;
+  FaultInjector(SimulatedCluster cluster, RunStatistics statistics) {
     this.cluster = cluster;
     this.statistics = statistics;
     simulation = cluster.getSimulation();
@@ -75,9 +75,24 @@ final class FaultInjector {
     scheduleFault(random.nextInt(500, 5_000));
   }
 
-  /** Applies only the delays, losses and duplicates that the network has between faults. */
+  /**
+   * Applies only the delays, losses and duplicates that the network has between faults. Some runs
+   * also delay cascade steps, so that clients meet doomed rows.
+   */
   void startBaseConditions() {
     simulation.getNetwork().setConditions(baseConditions);
+    int maxStepDelayMillis = new Choices(random).drawNumber(0, 0, 20, 120);
+    simulation.setCallDelay(
+        request ->
+            request instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.ApplySteps
+                ? random.nextInt(maxStepDelayMillis + 1)
+                : 0);
+  }
+
+  /** {@code listener} gets the index of a node that wakes with outdated leaderships. */
+  void addWakeListener(IntConsumer listener) {
+    wakeListeners.add(listener);
   }
 
   /** Injects a fault during the statement that is about to be sent, or during its cascade. */
@@ -185,7 +200,7 @@ final class FaultInjector {
           random.nextInt(MAX_FAULT_MILLIS),
           () -> {
             resumeNode(nodeIndex);
-            wakeListener.accept(nodeIndex);
+            wakeListeners.forEach(listener -> listener.accept(nodeIndex));
             simulation.getNetwork().heal();
           });
     }

@@ -121,6 +121,24 @@ record GeneratedSchema(
     };
   }
 
+  /** The statement returns the row's {@code id}, which is the tag only if it was inserted. */
+  String formatUpsert(Operation.Insert insert, long firstKey) {
+    return formatStatement(insert, firstKey)
+        + " ON CONFLICT (%s) DO UPDATE SET tag = excluded.tag RETURNING id"
+            .formatted(formatColumns(model.getTable(insert.row()), "k"));
+  }
+
+  /** Returns a query that starts to read the children of {@code parent}, and fails meanwhile. */
+  String formatFailingQuery(int column, int parent, long firstKey) {
+    int table = column / ModelSchema.COLUMNS_PER_TABLE;
+    return "SELECT k FROM (VALUES ('%s'), ('invalid')) v (parent) JOIN t%d ON %sr%d = parent::bigint"
+        .formatted(
+            formatKey(parent, firstKey),
+            table,
+            formatTenantMatch(parent, firstKey),
+            column % ModelSchema.COLUMNS_PER_TABLE);
+  }
+
   /** Returns the row of {@code table} that has the SQL value {@code key}. */
   int parseRow(int table, @Nullable Object key, long firstKey) {
     return key == null

@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.Effect;
 import io.kindb.replication.snapshot.SnapshotRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -54,7 +55,12 @@ final class RarePathCounter implements CallObserver {
   /** Must be called before the first move. */
   void start() {
     placements.addAll(listPlacements());
-    cluster.getSimulation().setCallObserver(this);
+    cluster.getSimulation().addCallObserver(this);
+    cluster.addEffectListener(
+        effect ->
+            countIf(
+                effect instanceof Effect.Cleanup cleanup && !cleanup.ranges().isEmpty(),
+                "path: range deletion on a replica"));
     countMoves();
   }
 
@@ -67,6 +73,7 @@ final class RarePathCounter implements CallObserver {
             observeSteps(partitionId, new StepRoute(sourceNodeId, server), apply, response);
         case PartitionRequest.Prepare prepare -> observePrepare(prepare, response);
         case PartitionRequest.RecoverVote(TransactionId id) -> observeRecovery(id, response);
+        case PartitionRequest.Pin _ -> statistics.countEvent("path: partition pinned");
         default -> {}
       }
       response.onComplete((value, _) -> countRefusal(value));

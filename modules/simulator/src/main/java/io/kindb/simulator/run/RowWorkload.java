@@ -1,12 +1,16 @@
 package io.kindb.simulator.run;
 
+import static io.kindb.runtime.Invariants.checkInvariant;
+
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.model.HistoryChecker;
 import io.kindb.simulator.model.ModelSchema;
 import io.kindb.simulator.model.Operation;
 import io.kindb.simulator.model.Outcome;
+import io.kindb.simulator.runtime.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,28 +19,49 @@ import java.util.random.RandomGenerator;
 /**
  * Random reads, writes and transactions on the generated schema, recorded for the history checker.
  */
-final class RowWorkload {
+final class RowWorkload implements Workload {
+  private static final int CLIENT_COUNT = 6;
+
+  /** A run under faults lasts several seconds, however soon its clients have done enough. */
+  private static final int MAX_PAUSE_UNDER_FAULTS_MILLIS = 200;
+
   private final RandomGenerator random;
   private final WorkloadProfile profile;
+  private final GeneratedSchema schema;
   private final ModelSchema model;
   private final RowSpaces spaces;
   private final RunStatistics statistics;
+  private final int maxPauseMillis;
   private long nextTag = 1;
 
-  RowWorkload(
-      RandomGenerator random,
-      WorkloadProfile profile,
-      ModelSchema model,
-      RowSpaces spaces,
-      RunStatistics statistics) {
-    this.random = random;
-    this.profile = profile;
-    this.model = model;
-    this.spaces = spaces;
+  RowWorkload(Scenario scenario, Simulation simulation, RunStatistics statistics) {
     this.statistics = statistics;
+    random = simulation.getRandom();
+    profile =
+        scenario == Scenario.RACES || random.nextBoolean()
+            ? WorkloadProfile.drawContendedProfile(random)
+            : WorkloadProfile.drawBroadProfile(random);
+    schema = GeneratedSchema.generateSchema(random, profile);
+    model = schema.model();
+    spaces = new RowSpaces(simulation, schema, profile.spaceCount());
+    maxPauseMillis =
+        scenario == Scenario.FAULTS ? MAX_PAUSE_UNDER_FAULTS_MILLIS : profile.maxPauseMillis();
   }
 
-  Promise<Unit> runOperation(Client client) {
+  @Override
+  public void createTables(SimulatedConnection connection) {
+    schema.listCreateStatements().forEach(connection::query);
+  }
+
+  @Override
+  public List<ClientRole> listClientRoles() {
+    var changes = new SchemaChangeWorkload(random, profile, schema, spaces, statistics);
+    return List.of(
+        new ClientRole(CLIENT_COUNT, maxPauseMillis, this::runOperation),
+        new ClientRole(1, 4_000, changes::runChange));
+  }
+
+  private Promise<Unit> runOperation(Client client) {
     RowSpace space = spaces.drawSpace();
     if (random.nextInt(100) < profile.transactionPercent()) {
       return runTransaction(client, space);
@@ -50,6 +75,10 @@ final class RowWorkload {
             : choice < 20
                 ? new Operation.ListChildren(column, drawParent(column))
                 : drawLikelyWrite(space, List.of());
+    if (operation instanceof Operation.InsertIfAbsent(Operation.Insert insert)
+        && random.nextBoolean()) {
+      return runUpsert(client, space, insert);
+    }
     Consumer<Outcome> call = beginCall(space, operation);
     return client
         .execute(space.formatStatement(operation))
@@ -60,8 +89,41 @@ final class RowWorkload {
             });
   }
 
+  /**
+   * ON CONFLICT DO UPDATE is either an insert, or else two calls: one finds the row live, and one
+   * updates it. A concurrent delete may doom the row in between, as it may before any update.
+   */
+  private Promise<Unit> runUpsert(Client client, RowSpace space, Operation.Insert insert) {
+    Consumer<Outcome> insertCall = beginCall(space, insert);
+    Consumer<Outcome> conflictCall =
+        space.history().beginCall(new Operation.InsertIfAbsent(insert));
+    Consumer<Outcome> updateCall =
+        space.history().beginCall(new Operation.SetTag(insert.row(), insert.tag(), false));
+    return client
+        .execute(schema.formatUpsert(insert, space.firstKey()))
+        .map(
+            result -> {
+              Outcome outcome = recordOutcome(space, insert, result);
+              checkInvariant(
+                  !(outcome instanceof Outcome.DuplicateKey || outcome instanceof Outcome.NoRow),
+                  "the upsert of %s had the outcome %s",
+                  insert,
+                  outcome);
+              boolean updated =
+                  outcome instanceof Outcome.Applied
+                      && !result.rows().equals(List.of(List.of(insert.tag())));
+              var refused = new Outcome.Refused();
+              insertCall.accept(updated ? refused : outcome);
+              conflictCall.accept(updated ? new Outcome.NoRow() : refused);
+              updateCall.accept(updated || outcome instanceof Outcome.Unknown ? outcome : refused);
+              statistics.addCount("statement: ON CONFLICT DO UPDATE", updated ? 1 : 0);
+              return Unit.VALUE;
+            });
+  }
+
   /** Reads every row after the cascades have ended, which pins the final state. */
-  void readFinalState(SimulatedConnection connection) {
+  @Override
+  public void checkFinalState(SimulatedConnection connection) {
     for (RowSpace space : spaces.getAllSpaces()) {
       space
           .history()
@@ -74,6 +136,7 @@ final class RowWorkload {
             space.parseOutcome(
                 read, connection.awaitResult(space.formatStatement(read)).requireSuccess()));
       }
+      HistoryChecker.checkHistory(space.history());
     }
   }
 
@@ -104,10 +167,28 @@ final class RowWorkload {
 
   private Promise<SqlResult> runUndoneWrite(
       Client client, RowSpace space, List<Operation.Write> appliedWrites) {
+    var writes = new ArrayList<>(appliedWrites);
     return client
         .execute("SAVEPOINT undone")
-        .then(_ -> runBlockWrite(client, space, new ArrayList<>(appliedWrites)))
+        .then(
+            savepoint ->
+                random.nextInt(4) == 0
+                    ? Promise.of(savepoint)
+                    : runBlockWrite(client, space, writes))
+        .then(
+            result ->
+                result.error() == null && !writes.isEmpty() && random.nextBoolean()
+                    ? runFailingQuery(client, space, writes.getLast().row())
+                    : Promise.of(result))
         .then(_ -> client.execute("ROLLBACK TO SAVEPOINT undone"));
+  }
+
+  /** If the block has deleted {@code parent}, the query abandons the expansion of that cascade. */
+  private Promise<SqlResult> runFailingQuery(Client client, RowSpace space, int parent) {
+    int column = Math.max(0, model.parentTables().lastIndexOf(model.getTable(parent)));
+    String sql = schema.formatFailingQuery(column, parent, space.firstKey());
+    statistics.countEvent("statement: query that fails during a read");
+    return client.execute(sql);
   }
 
   /** Until a block has changed a row, its statements must fail as single statements would. */

@@ -1,8 +1,10 @@
 package io.kindb.simulator.run;
 
+import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.model.Operation;
 import io.kindb.simulator.model.Outcome;
 import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -12,6 +14,9 @@ public final class RunStatistics {
   static final String SCHEMA_CHANGE = "schema change";
   static final String POWER_LOSS = "fault: power loss";
   static final String MOVE = "path: move completed";
+
+  private static final List<String> SCHEMA_CHANGE_KINDS =
+      List.of("ADD PRIMARY KEY", "DEFERRABLE", "FOREIGN KEY", "NOT VALID", "TRUNCATE", "VALIDATE");
 
   private final SortedMap<String, Long> countsByName = new TreeMap<>();
 
@@ -33,6 +38,18 @@ public final class RunStatistics {
 
   void countEvent(String name) {
     addCount(name, 1);
+  }
+
+  /** Counts an answered DDL statement, also under the name of its kind. */
+  void countSchemaChange(String sql, SqlResult result) {
+    if (result.error() != null) {
+      countEvent("schema change refused or rolled back");
+      return;
+    }
+    countEvent(SCHEMA_CHANGE);
+    SCHEMA_CHANGE_KINDS.stream()
+        .filter(sql::contains)
+        .forEach(kind -> countEvent(SCHEMA_CHANGE + ": " + kind));
   }
 
   void countOutcome(Operation operation, Outcome outcome) {

@@ -31,27 +31,28 @@ final class SchemaChangeWorkload {
 
   Promise<Unit> runChange(Client client) {
     if (random.nextInt(3) == 0) {
+      String sql = drawNeutralChange();
       return client
-          .executeUntilAnswered(drawNeutralChange())
-          .map(result -> countChange(result.requireSuccess()));
+          .executeUntilAnswered(sql)
+          .map(result -> countChange(sql, result.requireSuccess()));
     }
     var change =
         new Operation.SetAction(
             random.nextInt(schema.initialActions().size()), profile.drawAction(random));
+    String sql = schema.formatStatement(change, 0);
     spaces.beginChange(change);
     return client
-        .executeUntilAnswered(schema.formatStatement(change, 0))
+        .executeUntilAnswered(sql)
         .map(
             result -> {
               boolean applied = result.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION;
               spaces.finishChange(applied);
-              return countChange(applied ? result.requireSuccess() : result);
+              return countChange(sql, applied ? result.requireSuccess() : result);
             });
   }
 
-  private Unit countChange(SqlResult result) {
-    statistics.countEvent(
-        result.error() == null ? RunStatistics.SCHEMA_CHANGE : "schema change rolled back");
+  private Unit countChange(String sql, SqlResult result) {
+    statistics.countSchemaChange(sql, result);
     return Unit.VALUE;
   }
 

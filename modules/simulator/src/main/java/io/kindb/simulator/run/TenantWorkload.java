@@ -18,51 +18,58 @@ import java.util.random.RandomGenerator;
  * a tenant with all its rows, across many partitions, so a tenant is either whole or absent. One
  * client runs this workload.
  */
-final class TenantWorkload {
+final class TenantWorkload implements Workload {
   private static final int MAX_PRESENT_COUNT = 3;
   private static final int MAX_INVOICE_DELAY_MILLIS = 20;
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final FaultInjector faults;
-  private final TenantLedger ledger;
+  private final TenantLedger ledger = new TenantLedger();
   private final RunStatistics statistics;
 
   /** Whether all rows of a tenant are in one partition. */
   private final boolean colocated;
 
-  TenantWorkload(
-      SimulatedCluster cluster,
-      FaultInjector faults,
-      TenantLedger ledger,
-      RunStatistics statistics) {
+  TenantWorkload(SimulatedCluster cluster, FaultInjector faults, RunStatistics statistics) {
     this.cluster = cluster;
     this.faults = faults;
-    this.ledger = ledger;
     this.statistics = statistics;
     random = cluster.getSimulation().getRandom();
     colocated = random.nextInt(4) == 0;
   }
 
-  List<String> listCreateStatements() {
+  @Override
+  public void createTables(SimulatedConnection connection) {
     String keyPrefix = colocated ? "tenant_id, " : "";
-    return List.of(
-        "CREATE TABLE tenants (id bigint PRIMARY KEY)",
-        """
+    List.of(
+            "CREATE TABLE tenants (id bigint PRIMARY KEY)",
+            """
         CREATE TABLE projects (id bigint, tenant_id bigint NOT NULL REFERENCES tenants ON DELETE CASCADE,
           PRIMARY KEY (%sid))"""
-            .formatted(keyPrefix),
-        """
+                .formatted(keyPrefix),
+            """
         CREATE TABLE tasks (id bigint, tenant_id bigint, project_id bigint NOT NULL, PRIMARY KEY (%1$sid),
           FOREIGN KEY (%1$sproject_id) REFERENCES projects ON DELETE CASCADE)"""
-            .formatted(keyPrefix),
-        """
+                .formatted(keyPrefix),
+            """
         CREATE TABLE invoices (id bigint, tenant_id bigint, task_id bigint NOT NULL, PRIMARY KEY (%1$sid),
           FOREIGN KEY (%1$stask_id) REFERENCES tasks ON DELETE RESTRICT)"""
-            .formatted(keyPrefix));
+                .formatted(keyPrefix))
+        .forEach(connection::query);
   }
 
-  Promise<Unit> runOperation(Client client) {
+  @Override
+  public List<ClientRole> listClientRoles() {
+    return List.of(new ClientRole(1, 1_500, this::runOperation));
+  }
+
+  @Override
+  public void checkFinalState(SimulatedConnection connection) {
+    ledger.checkFinalState(connection);
+  }
+
+  private Promise<Unit> runOperation(Client client) {
     List<Tenant> present = ledger.listPresentTenants();
     int index = random.nextInt(MAX_PRESENT_COUNT + 1);
     if (index >= present.size()) {

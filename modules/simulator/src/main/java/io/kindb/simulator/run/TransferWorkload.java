@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -14,7 +15,7 @@ import java.util.stream.IntStream;
 /**
  * Moves money between accounts in different partitions. Every read must see the same total (I6).
  */
-final class TransferWorkload {
+final class TransferWorkload implements Workload {
   private static final int ACCOUNT_COUNT = 6;
   private static final long BALANCE = 100;
 
@@ -26,15 +27,22 @@ final class TransferWorkload {
     this.statistics = statistics;
   }
 
-  static List<String> listCreateStatements() {
-    return List.of(
-        "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL)",
-        IntStream.rangeClosed(1, ACCOUNT_COUNT)
-            .mapToObj(id -> "(%d, %d)".formatted(id, BALANCE))
-            .collect(Collectors.joining(", ", "INSERT INTO accounts VALUES ", "")));
+  @Override
+  public void createTables(SimulatedConnection connection) {
+    List.of(
+            "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL)",
+            IntStream.rangeClosed(1, ACCOUNT_COUNT)
+                .mapToObj(id -> "(%d, %d)".formatted(id, BALANCE))
+                .collect(Collectors.joining(", ", "INSERT INTO accounts VALUES ", "")))
+        .forEach(connection::query);
   }
 
-  Promise<Unit> runOperation(Client client) {
+  @Override
+  public List<ClientRole> listClientRoles() {
+    return List.of(new ClientRole(2, 400, this::runOperation));
+  }
+
+  private Promise<Unit> runOperation(Client client) {
     int source = 1 + random.nextInt(ACCOUNT_COUNT);
     int target = 1 + source % ACCOUNT_COUNT;
     String allIds =

@@ -52,7 +52,7 @@ record WorkloadProfile(
   /** Many rows and mostly single statements, which builds deep subtrees. */
   static WorkloadProfile drawBroadProfile(RandomGenerator random) {
     return new WorkloadProfile(
-        random.nextInt(2, 6), random.nextInt(3, 6), BROAD_ACTIONS, 2, 200, 8, 0, 20, 60, 1, 0);
+        random.nextInt(2, 6), random.nextInt(3, 6), BROAD_ACTIONS, 2, 200, 8, 0, 20, 60, 1, 10);
   }
 
   /** Few rows, and many transaction blocks that stay open while other clients write. */

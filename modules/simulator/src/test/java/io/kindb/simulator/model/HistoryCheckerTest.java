@@ -75,6 +75,29 @@ class HistoryCheckerTest {
     assertRejected(history, new Operation.ReadRow(2), new Outcome.RowFound(2, List.of(-1, -1)));
   }
 
+  @Test
+  void rejectsDescendantAfterCompleteCascadeThatAnotherDeleteOvertook() {
+    History history = createChain(Action.CASCADE);
+    Consumer<Outcome> delete = history.beginCall(new Operation.Delete(0));
+    recordCall(history, new Operation.ReadRow(0), new Outcome.NoRow());
+    recordCall(history, new Operation.Delete(1), STILL_CASCADING);
+    delete.accept(APPLIED);
+    assertRejected(history, new Operation.ReadRow(2), GRANDCHILD);
+  }
+
+  @Test
+  void acceptsDoomedConflictOnlyForRowWithoutLiveParent() {
+    History history = createChain(Action.CASCADE);
+    recordCall(history, new Operation.Delete(0), STILL_CASCADING);
+    recordCall(history, createInsertIfAbsent(1), new Outcome.NoRow());
+    HistoryChecker.checkHistory(history);
+    assertRejected(history, createInsertIfAbsent(ModelSchema.NO_ROW), new Outcome.NoRow());
+  }
+
+  private static Operation createInsertIfAbsent(int parent) {
+    return new Operation.InsertIfAbsent(new Operation.Insert(2, 3, List.of(parent, -1)));
+  }
+
   private static History createChain(Action lastAction) {
     var schema = new ModelSchema(3, 1, List.of(0, 0, 0, 0, 1, 0));
     var history =

@@ -1,0 +1,80 @@
+package io.kindb.simulator.replay;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live rows of one table. It also remembers what cascades have deleted and nulled, because the
+ * database does that later, and a commit may meanwhile write the earlier state again.
+ */
+final class ReplayedTable {
+  /** A row that a cascade has deleted, with the foreign keys of that cascade's catalog version. */
+  record DoomedRow(ReplayedRow row, List<ReplayedEdge> edges) {}
+
+  private record ClearedReference(ReplayedRow row, ReplayedEdge edge) {}
+
+  private final Map<ByteBuffer, ReplayedRow> liveRowsByKey = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, DoomedRow> doomedRowsByUid = new LinkedHashMap<>();
+  private final Map<Long, List<ClearedReference>> clearedReferencesByUid = new HashMap<>();
+
+  List<ReplayedRow> listLiveRows() {
+    return List.copyOf(liveRowsByKey.values());
+  }
+
+  @Nullable ReplayedRow findLiveRow(ByteBuffer key) {
+    return liveRowsByKey.get(key);
+  }
+
+  @Nullable ReplayedRow findLiveParent(ReplayedEdge edge, ReplayedRow child) {
+    for (ReplayedRow row : liveRowsByKey.values()) {
+      if (edge.isParent(row, child)) {
+        return row;
+      }
+    }
+    return null;
+  }
+
+  @Nullable DoomedRow findDoomedRow(long uid) {
+    return doomedRowsByUid.get(uid);
+  }
+
+  /** Returns the last of the doomed rows that satisfy {@code predicate}. */
+  @Nullable DoomedRow findDoomedRow(Predicate<ReplayedRow> predicate) {
+    return doomedRowsByUid.sequencedValues().reversed().stream()
+        .filter(doomed -> predicate.test(doomed.row))
+        .findFirst()
+        .orElse(null);
+  }
+
+  void putDoomedRow(DoomedRow doomed) {
+    doomedRowsByUid.putLast(doomed.row.getUid(), doomed);
+  }
+
+  /** A reference that a cascade has nulled stays NULL, unless the write has set it again. */
+  void putRow(ReplayedRow row) {
+    ReplayedRow stored = row;
+    for (ClearedReference cleared : clearedReferencesByUid.getOrDefault(row.getUid(), List.of())) {
+      if (cleared.row.hasSameReference(row, cleared.edge.childColumns())) {
+        stored = stored.withNulls(cleared.edge.nulledColumns());
+      }
+    }
+    liveRowsByKey.put(row.key(), stored);
+  }
+
+  @Nullable ReplayedRow removeRow(ByteBuffer key) {
+    return liveRowsByKey.remove(key);
+  }
+
+  void clearReference(ReplayedEdge edge, ReplayedRow row) {
+    clearedReferencesByUid
+        .computeIfAbsent(row.getUid(), _ -> new ArrayList<>())
+        .add(new ClearedReference(row, edge));
+    liveRowsByKey.put(row.key(), row.withNulls(edge.nulledColumns()));
+  }
+}

@@ -1,0 +1,240 @@
+package io.kindb.simulator.run;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+import static io.kindb.simulator.run.ConstraintSchema.getTableName;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.replay.ReplayChecker;
+import io.kindb.simulator.run.ConstraintStatements.Statement;
+import io.kindb.simulator.run.ConstraintStatements.Target;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Concurrent SQL on schemas that the linearizability model cannot express: ON UPDATE actions,
+ * deferrable and NOT VALID keys, shared columns, wide rows, TRUNCATE and table rewrites. A {@link
+ * ReplayChecker} compares what clients see with a replay of the commits.
+ */
+final class ConstraintWorkload implements Workload {
+  private static final int CLIENT_COUNT = 6;
+  private static final int INITIAL_INSERTS_PER_TABLE = 8;
+
+  /** SQLSTATE classes: a row is affected twice, a constraint is violated, a block has failed. */
+  private static final Set<String> STATEMENT_ERROR_CLASSES = Set.of("21", "23", "25");
+
+  /** SQLSTATE classes: unsupported, violated by a row, has dependents, invalid in this catalog. */
+  private static final Set<String> SCHEMA_CHANGE_ERROR_CLASSES = Set.of("0A", "23", "2B", "42");
+
+  private final Simulation simulation;
+  private final Choices choices;
+  private final RunStatistics statistics;
+  private final ConstraintSchema schema;
+  private final ConstraintStatements statements;
+  private final ReplayChecker checker;
+  private final int maxPauseMillis;
+  private final int blockPercent;
+  private final int maxStatementPauseMillis;
+
+  ConstraintWorkload(Scenario scenario, SimulatedCluster cluster, RunStatistics statistics) {
+    this.statistics = statistics;
+    simulation = cluster.getSimulation();
+    choices = new Choices(simulation.getRandom());
+    schema = new ConstraintSchema(choices);
+    statements = new ConstraintStatements(choices, schema);
+    checker = new ReplayChecker(cluster);
+    maxPauseMillis = scenario == Scenario.FAULTS ? 300 : choices.drawNumber(10, 30, 100);
+    blockPercent = choices.drawNumber(10, 30, 60);
+    maxStatementPauseMillis = choices.drawNumber(0, 10, 40);
+  }
+
+  /** Rows that precede the foreign keys leave dangling references under NOT VALID. */
+  @Override
+  public void createTables(SimulatedConnection connection) {
+    schema.listCreateStatements().forEach(connection::query);
+    boolean preloaded = choices.drawChance(33);
+    int insertCount = preloaded ? INITIAL_INSERTS_PER_TABLE * schema.getTableCount() : 0;
+    for (int count = 0; count < insertCount; count++) {
+      String sql = statements.drawInsert(count % schema.getTableCount()).sql();
+      checkResult(sql, connection.awaitResult(sql), STATEMENT_ERROR_CLASSES);
+    }
+    for (int index = 0; index < schema.getReferences().size(); index++) {
+      String sql = schema.drawForeignKeyChange(index, preloaded);
+      checkResult(sql, connection.awaitResult(sql), SCHEMA_CHANGE_ERROR_CLASSES);
+    }
+  }
+
+  @Override
+  public List<ClientRole> listClientRoles() {
+    return List.of(
+        new ClientRole(CLIENT_COUNT, maxPauseMillis, this::runOperation),
+        new ClientRole(1, maxPauseMillis / 2, this::scanTable),
+        new ClientRole(1, choices.drawNumber(1_500, 4_000), this::changeSchema));
+  }
+
+  @Override
+  public void checkFinalState(SimulatedConnection connection) {
+    Map<String, Long> countsByName =
+        checker.checkRun(
+            connection,
+            IntStream.range(0, schema.getTableCount())
+                .mapToObj(ConstraintSchema::getTableName)
+                .toList());
+    countsByName.forEach((name, count) -> statistics.addCount("replay: " + name, count));
+  }
+
+  private Promise<Unit> runOperation(Client client) {
+    if (choices.drawChance(blockPercent)) {
+      return runBlock(client);
+    }
+    Statement statement = statements.drawStatement(statements.drawTarget());
+    return runStatement(client, "", statement)
+        .map(
+            result -> {
+              if (result.error() == null && result.getRowCount() > 0) {
+                expectTags(List.of(statement), true);
+              } else if (!result.isOutcomeUnknown()) {
+                expectTags(List.of(statement), false);
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  /** The statements of a block mostly follow references from one row to the next. */
+  private Promise<Unit> runBlock(Client client) {
+    var keptStatements = new ArrayList<Statement>();
+    Promise<SqlResult> lastResult =
+        execute(
+            client,
+            choices.drawText(
+                "BEGIN",
+                "BEGIN",
+                "BEGIN; SET CONSTRAINTS ALL DEFERRED",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ"));
+    Target target = statements.drawTarget();
+    for (int count = 2 + choices.drawIndex(5); count > 0; count--) {
+      Statement statement = statements.drawStatement(target);
+      lastResult =
+          lastResult.then(
+              previous ->
+                  previous.error() != null
+                      ? Promise.of(previous)
+                      : runBlockStatement(client, statement, keptStatements));
+      target = choices.drawChance(70) ? statements.drawNeighbor(target) : statements.drawTarget();
+    }
+    return lastResult
+        .then(result -> execute(client, result.error() == null ? "COMMIT" : "ROLLBACK"))
+        .map(
+            result -> {
+              if (result.commandTag().equals("COMMIT")) {
+                statistics.countEvent("statement: COMMIT");
+              } else if (!result.isOutcomeUnknown()) {
+                expectTags(keptStatements, false);
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  /** A failed statement is rolled back to its savepoint, so that long blocks reach their commit. */
+  private Promise<SqlResult> runBlockStatement(
+      Client client, Statement statement, List<Statement> keptStatements) {
+    return client
+        .pause(maxStatementPauseMillis)
+        .then(_ -> runStatement(client, "SAVEPOINT step; ", statement))
+        .then(
+            result -> {
+              if (result.error() == null && !choices.drawChance(10)) {
+                keptStatements.add(statement);
+                return Promise.of(result);
+              }
+              expectTags(List.of(statement), false);
+              statistics.countEvent("statement: ROLLBACK TO");
+              return execute(client, "ROLLBACK TO step");
+            });
+  }
+
+  private Promise<SqlResult> runStatement(Client client, String prefix, Statement statement) {
+    return execute(client, prefix + statement.sql())
+        .map(
+            result -> {
+              if (!result.isTransientFailure()) {
+                statistics.countEvent(RunStatistics.OPERATION);
+              }
+              if (result.error() == null && result.getRowCount() > 0) {
+                statistics.countEvent("statement: " + statement.kind());
+              }
+              return result;
+            });
+  }
+
+  private void expectTags(List<Statement> writes, boolean committed) {
+    writes.stream()
+        .filter(write -> write.tag() != ConstraintStatements.NO_TAG)
+        .forEach(write -> checker.expectTag(write.tag(), committed, write.sql()));
+  }
+
+  private Promise<Unit> scanTable(Client client) {
+    int table = choices.drawIndex(schema.getTableCount());
+    long startNanos = simulation.getNowNanos();
+    return execute(client, "SELECT tenant, id, code, a, b, uid FROM " + getTableName(table))
+        .map(
+            result -> {
+              if (!result.isTransientFailure()) {
+                statements.recordRows(table, result.requireSuccess().rows());
+                checker.recordScan(
+                    getTableName(table),
+                    startNanos,
+                    result.rows().stream().map(row -> (Long) row.getLast()).toList());
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  private Promise<Unit> changeSchema(Client client) {
+    String table = getTableName(choices.drawIndex(schema.getTableCount()));
+    boolean truncates = choices.drawChance(6);
+    String sql =
+        truncates
+            ? "TRUNCATE %s CASCADE".formatted(table)
+            : schema.drawChange(statements.hasWideRows());
+    long startNanos = simulation.getNowNanos();
+    return client
+        .executeUntilAnswered(sql)
+        .map(
+            result -> {
+              checkResult(sql, result, SCHEMA_CHANGE_ERROR_CLASSES);
+              if (truncates) {
+                result.requireSuccess();
+                checker.recordTruncation(table, startNanos);
+              }
+              statistics.countSchemaChange(sql, result);
+              return Unit.VALUE;
+            });
+  }
+
+  private Promise<SqlResult> execute(Client client, String sql) {
+    return client.execute(sql).map(result -> checkResult(sql, result, STATEMENT_ERROR_CLASSES));
+  }
+
+  private SqlResult checkResult(String sql, SqlResult result, Set<String> errorClasses) {
+    SqlState state = result.getSqlState();
+    checkInvariant(
+        result.error() == null
+            || result.isTransientFailure()
+            || errorClasses.contains(state.getCode().substring(0, 2))
+            || (state == SqlState.PROGRAM_LIMIT_EXCEEDED && statements.hasWideRows()),
+        "%s failed with %s: %s",
+        sql,
+        state,
+        result.error());
+    return result;
+  }
+}

@@ -1,0 +1,39 @@
+package io.kindb.simulator.run;
+
+import io.kindb.simulator.cluster.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Draws the workloads of a seed. Leaving some out keeps the seed short, and gives the others more
+ * of the cluster's schema changes, which run one at a time.
+ */
+final class WorkloadMix {
+  private WorkloadMix() {}
+
+  static List<Workload> drawWorkloads(
+      Scenario scenario, SimulatedCluster cluster, FaultInjector faults, RunStatistics statistics) {
+    var choices = new Choices(cluster.getSimulation().getRandom());
+    var workloads = new ArrayList<Workload>();
+    workloads.add(
+        choices.drawChance(55)
+            ? new RowWorkload(scenario, cluster.getSimulation(), statistics)
+            : new ConstraintWorkload(scenario, cluster, statistics));
+    if (scenario == Scenario.FAULTS) {
+      workloads.add(new TransferWorkload(choices.random(), statistics));
+      workloads.add(new CounterWorkload(cluster, faults, statistics));
+      if (choices.drawChance(70)) {
+        workloads.add(new TenantWorkload(cluster, faults, statistics));
+      }
+      if (choices.drawChance(35)) {
+        workloads.add(new SubqueryWorkload(choices, statistics));
+      }
+      if (choices.drawChance(25)) {
+        workloads.add(new SequenceWorkload(choices, statistics));
+      }
+    }
+    workloads.forEach(
+        workload -> statistics.countEvent("workload: " + workload.getClass().getSimpleName()));
+    return workloads;
+  }
+}
