@@ -108,12 +108,13 @@ final class SequenceCommands {
   }
 
   /** Changes the sequence's type, and each bound that was at the limit of the previous type. */
-  void widenSequence(int sequenceId, DataType newType) {
+  void changeSequenceType(int sequenceId, DataType newType) {
     Sequence sequence = draft.getSequence(sequenceId);
     long previousLimit = getMaxValue(sequence.dataType());
     long minimum =
         sequence.minimum() == ~previousLimit ? ~getMaxValue(newType) : sequence.minimum();
     long maximum = sequence.maximum() == previousLimit ? getMaxValue(newType) : sequence.maximum();
+    checkBounds(newType, minimum, maximum, sequence.start());
     draft.putSequence(
         new Sequence(
             sequenceId,
@@ -134,6 +135,26 @@ final class SequenceCommands {
     long maximum = Objects.requireNonNullElse(options.maximum(), increment > 0 ? maxValue : -1);
     long start = Objects.requireNonNullElse(options.start(), increment > 0 ? minimum : maximum);
     checkOption(increment != 0, "INCREMENT must not be zero");
+    checkBounds(type, minimum, maximum, start);
+    long cacheSize = checkCacheSize(Objects.requireNonNullElse(options.cacheSize(), 1L));
+    var sequence =
+        new Sequence(draft.allocateId(), name, type, start, increment, minimum, maximum, cacheSize);
+    draft.putSequence(sequence);
+    return sequence;
+  }
+
+  private @Nullable Sequence resolveSequence(QualifiedName name, boolean ifExists) {
+    return switch (draft.resolveRelation(name, ifExists)) {
+      case null -> null;
+      case CatalogRelation.OfSequence(Sequence sequence) -> sequence;
+      case CatalogRelation other ->
+          throw CatalogDraft.createWrongKindError(other, RelationKind.SEQUENCE);
+    };
+  }
+
+  private static void checkBounds(DataType type, long minimum, long maximum, long start) {
+    long maxValue = getMaxValue(type);
+    long minValue = ~maxValue;
     checkOption(
         maximum <= maxValue,
         "MAXVALUE (%d) is out of range for sequence data type %s"
@@ -151,20 +172,6 @@ final class SequenceCommands {
     checkOption(
         start <= maximum,
         "START value (%d) cannot be greater than MAXVALUE (%d)".formatted(start, maximum));
-    long cacheSize = checkCacheSize(Objects.requireNonNullElse(options.cacheSize(), 1L));
-    var sequence =
-        new Sequence(draft.allocateId(), name, type, start, increment, minimum, maximum, cacheSize);
-    draft.putSequence(sequence);
-    return sequence;
-  }
-
-  private @Nullable Sequence resolveSequence(QualifiedName name, boolean ifExists) {
-    return switch (draft.resolveRelation(name, ifExists)) {
-      case null -> null;
-      case CatalogRelation.OfSequence(Sequence sequence) -> sequence;
-      case CatalogRelation other ->
-          throw CatalogDraft.createWrongKindError(other, RelationKind.SEQUENCE);
-    };
   }
 
   private static long checkCacheSize(long cacheSize) {

@@ -39,7 +39,7 @@ final class TypeChangeCommand {
     ColumnType newType = ColumnTypes.resolveType(action.type());
     if (column.identity() != Column.Identity.NONE) {
       ColumnTypes.checkIdentityType(newType);
-      new SequenceCommands(draft).widenSequence(column.sequenceId(), newType.dataType());
+      new SequenceCommands(draft).changeSequenceType(column.sequenceId(), newType.dataType());
     }
     draft.editColumn(tableId, column.id(), builder -> builder.type = newType);
     var reference = new ColumnReference(null, column.name());

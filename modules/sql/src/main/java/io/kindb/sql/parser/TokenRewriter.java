@@ -1,9 +1,11 @@
 package io.kindb.sql.parser;
 
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALTER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BEGIN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COMMA;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COMMITTED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COPY;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CREATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFERRABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FORMAT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ISOLATION;
@@ -38,6 +40,7 @@ final class TokenRewriter {
         expandParameterShorthand(tokens);
         separateTransactionModes(tokens);
       }
+      case CREATE, ALTER -> ConstraintAttributeOrder.sortClauses(tokens);
       case COPY -> unquoteCopyFormat(tokens);
       default -> {}
     }
