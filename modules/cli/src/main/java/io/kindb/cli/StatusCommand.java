@@ -46,6 +46,10 @@ final class StatusCommand extends HostCommand {
             node.leaderCount(),
             node.maxClusterVersion());
       }
+      for (NodeStatus node : status.nodes()) {
+        node.problems()
+            .forEach(problem -> printLine("Node %d is degraded: %s", node.nodeId(), problem));
+      }
     }
   }
 }

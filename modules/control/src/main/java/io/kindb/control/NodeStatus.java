@@ -1,6 +1,7 @@
 package io.kindb.control;
 
 import io.kindb.runtime.NodeAddress;
+import java.util.List;
 
 /**
  * One node of the cluster. If it did not answer, its version and counts are 0.
@@ -9,6 +10,7 @@ import io.kindb.runtime.NodeAddress;
  * @param replicaCount the partition replicas that the node holds now
  * @param metadataVoter whether the node is assigned to the metadata group
  * @param maxClusterVersion the newest cluster version that the node has reported to support
+ * @param problems why a live node is degraded, such as {@code slow disk}
  */
 public record NodeStatus(
     int nodeId,
@@ -19,4 +21,5 @@ public record NodeStatus(
     int replicaCount,
     int leaderCount,
     boolean metadataVoter,
-    int maxClusterVersion) {}
+    int maxClusterVersion,
+    List<String> problems) {}

@@ -58,6 +58,8 @@ public interface ReplicaHost {
   /** Returns the status of every replica on this loop, ordered by group id. */
   List<GroupStatus> listReplicas();
 
+  HealthView getHealthView();
+
   /** Returns false if {@code nodeId} shares a group with this node and has stopped answering. */
   boolean isPeerAlive(int nodeId);
 }

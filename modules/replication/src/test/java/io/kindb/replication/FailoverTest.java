@@ -112,11 +112,15 @@ final class FailoverTest {
   @Test
   void isNotDisruptedByAFollowerThatCannotHearTheLeader() {
     network.block(first.machine, third.machine);
-    simulation.runFor(10_000);
+    simulation.runFor(2_000);
+    assertLeadershipUnchanged();
+    simulation.runFor(8_000);
     cluster.writeToAllGroups();
     network.heal();
     cluster.awaitConvergence();
-    assertLeadershipUnchanged();
+    assertThat(cluster.getGroupIds())
+        .as("one transfer to the voter that reaches both others, and no other election")
+        .allMatch(groupId -> second.isLeading(groupId) && second.getStatus(groupId).term() == 3);
   }
 
   @Test

@@ -11,6 +11,12 @@ final class NodeActivity {
   /** Set by the first route that times the node out, so that the others need not wait as well. */
   boolean silent;
 
+  /**
+   * Set when the node has lost one leadership, until it is seen to have any. It may have given up
+   * all because it is degraded, so routes ask another replica for the leader.
+   */
+  boolean mayHaveResigned;
+
   void recordResponse(long nowMillis) {
     lastResponseMillis = nowMillis;
     silent = false;

@@ -8,6 +8,7 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -73,6 +74,11 @@ final class PartitionRoute {
   private final Map<Integer, Long> pingMillisByNodeId = new HashMap<>();
 
   private int leaderNodeId;
+  private NodeActivity leaderActivity = new NodeActivity();
+
+  /** Whether {@code leaderNodeId} is only a replica that is expected to name the leader. */
+  private boolean expectsRedirect;
+
   private boolean leaderMissing;
 
   /** No request has an earlier deadline. */
@@ -101,9 +107,29 @@ final class PartitionRoute {
   int getLeaderNodeId() {
     if (leaderNodeId == Network.NO_NODE) {
       int[] replicaNodeIds = cluster.getReplicaNodeIds(partitionId);
-      leaderNodeId = replicaNodeIds.length == 0 ? Network.NO_NODE : replicaNodeIds[0];
+      setPresumedLeader(replicaNodeIds.length == 0 ? Network.NO_NODE : replicaNodeIds[0], false);
+    }
+    if (leaderActivity.mayHaveResigned && deliveries.isEmpty()) {
+      Arrays.stream(cluster.getReplicaNodeIds(partitionId))
+          .filter(nodeId -> !activities.apply(nodeId).mayHaveResigned)
+          .findFirst()
+          .ifPresent(nodeId -> setPresumedLeader(nodeId, true));
     }
     return leaderNodeId;
+  }
+
+  private void setPresumedLeader(int nodeId, boolean isRedirectExpected) {
+    leaderNodeId = nodeId;
+    leaderActivity = activities.apply(nodeId);
+    expectsRedirect = isRedirectExpected;
+  }
+
+  private void setReportedLeader(int nodeId) {
+    if (nodeId != leaderNodeId && !expectsRedirect) {
+      leaderActivity.mayHaveResigned = true;
+    }
+    setPresumedLeader(nodeId, false);
+    leaderActivity.mayHaveResigned = false;
   }
 
   boolean isLeaderMissing() {
@@ -119,9 +145,10 @@ final class PartitionRoute {
     var delivery =
         new Delivery(
             new PartitionRequest.Envelope(partitionId, request), deadlineMillis, background);
+    boolean isLeaderUnknown = leaderMissing || getLeaderNodeId() == Network.NO_NODE;
     deliveries.add(delivery);
     nextDeadlineMillis = Math.min(nextDeadlineMillis, deadlineMillis);
-    if (leaderMissing || getLeaderNodeId() == Network.NO_NODE) {
+    if (isLeaderUnknown) {
       searchLeader();
     } else {
       callLeader(delivery);
@@ -146,7 +173,7 @@ final class PartitionRoute {
   private boolean checkSilence(long nowMillis) {
     Delivery oldest = findOldestForegroundDelivery();
     long waitMillis = oldest == null ? 0 : nowMillis - oldest.callMillis;
-    NodeActivity activity = activities.apply(leaderNodeId);
+    NodeActivity activity = leaderActivity;
     if (waitMillis < SILENCE_MILLIS / 2) {
       return activity.silent;
     }
@@ -215,6 +242,7 @@ final class PartitionRoute {
   private void handleResponse(Delivery delivery, int nodeId, @Nullable PartitionResponse response) {
     if (response != null && !(response instanceof PartitionResponse.NotLeader)) {
       pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
+      expectsRedirect &= nodeId != leaderNodeId;
       deliveries.remove(delivery);
       delivery.result.complete(response);
     } else if (!delivery.result.isDone() && nodeId == delivery.nodeId) {
@@ -231,7 +259,7 @@ final class PartitionRoute {
       callLeader(delivery);
     } else if (suggestedNodeId != Network.NO_NODE
         && delivery.redirectCount++ < MAX_REDIRECT_COUNT) {
-      leaderNodeId = suggestedNodeId;
+      setReportedLeader(suggestedNodeId);
       callLeader(delivery);
     } else {
       searchLeader();
@@ -289,7 +317,7 @@ final class PartitionRoute {
   }
 
   private void adoptLeader(int nodeId) {
-    leaderNodeId = nodeId;
+    setReportedLeader(nodeId);
     leaderMissing = false;
     for (Delivery delivery : List.copyOf(deliveries)) {
       if (delivery.nodeId != leaderNodeId && !delivery.result.isDone()) {

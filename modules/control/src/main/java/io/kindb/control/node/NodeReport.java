@@ -17,7 +17,11 @@ import java.util.List;
  * @param ledPartitions the partitions that it leads; empty unless they were requested
  */
 record NodeReport(
-    long catalogVersion, int replicaCount, int leaderCount, List<GroupStatus> ledPartitions) {
+    long catalogVersion,
+    int replicaCount,
+    int leaderCount,
+    List<GroupStatus> ledPartitions,
+    List<String> problems) {
   static final Service<Request, NodeReport> SERVICE =
       new Service<>(46, RecordCodec.create(Request.class), RecordCodec.create(NodeReport.class));
 
@@ -44,7 +48,8 @@ record NodeReport(
                   schemas.getLatestVersion(),
                   replicas.size(),
                   led.size(),
-                  request.includePartitions() ? led : List.of());
+                  request.includePartitions() ? led : List.of(),
+                  replication.getHost(runtime.getEventLoop(0)).getHealthView().listProblems());
             });
   }
 }

@@ -93,7 +93,7 @@ final class PollingInspector implements ClusterInspector {
         member.state() == Member.State.LEAVING
             ? "decommissioning"
             : report == null ? "unreachable" : "live";
-    NodeReport counts = report == null ? new NodeReport(0, 0, 0, List.of()) : report;
+    NodeReport counts = report == null ? new NodeReport(0, 0, 0, List.of(), List.of()) : report;
     return new NodeStatus(
         member.nodeId(),
         member.descriptor().address(),
@@ -103,7 +103,8 @@ final class PollingInspector implements ClusterInspector {
         counts.replicaCount(),
         counts.leaderCount(),
         topology.listMetadataNodeIds().contains(member.nodeId()),
-        member.descriptor().maxClusterVersion());
+        member.descriptor().maxClusterVersion(),
+        counts.problems());
   }
 
   /** If two nodes claim a partition, the one with the higher term is its leader. */

@@ -11,6 +11,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Topic;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,9 +23,10 @@ import java.util.Objects;
  * Brings the replicas of one event loop in line with their assignments.
  *
  * <p>A group's leader reconfigures the group and reports when a move is done. A preferred leader
- * asks for the leadership, so it gets it only while it is running, caught up and not shutting down.
- * A replica that is no longer assigned asks the assigned nodes whether it may be deleted. Each of
- * these is safe on a stale image: the group refuses an assignment that precedes its latest move.
+ * asks for the leadership, so it gets it only while it is running, healthy, caught up and not
+ * shutting down. A replica that is no longer assigned asks the assigned nodes whether it may be
+ * deleted. Each of these is safe on a stale image: the group refuses an assignment that precedes
+ * its latest move.
  */
 final class ReplicaAgent {
   private static final Topic<LeadershipRequest> LEADERSHIP_TOPIC =
@@ -36,6 +38,7 @@ final class ReplicaAgent {
   private static final int MAX_LEADERSHIP_REQUEST_COUNT = 32;
 
   private static final long MAX_APPLY_LAG = 64;
+  static final long WARM_UP_MILLIS = 15_000;
 
   /** Asks a group's leader to transfer the leadership to the sender. The shard is the group id. */
   record LeadershipRequest(int groupId) {}
@@ -47,6 +50,7 @@ final class ReplicaAgent {
   private final ImageWatcher watcher;
   private final MetadataClient client;
   private final Map<Integer, Long> moveCountsInProgress = new HashMap<>();
+  private final long startMillis;
   private boolean shuttingDown;
 
   ReplicaAgent(
@@ -62,6 +66,7 @@ final class ReplicaAgent {
     this.store = store;
     this.watcher = watcher;
     this.client = client;
+    startMillis = loop.getMonotonicMillis();
   }
 
   /**
@@ -145,7 +150,18 @@ final class ReplicaAgent {
         && status.role() == GroupStatus.Role.FOLLOWER
         && status.leaderNodeId() != Network.NO_NODE
         && status.lastLogIndex() - status.appliedIndex() <= MAX_APPLY_LAG
-        && isInPlace(status, assignment);
+        && isInPlace(status, assignment)
+        && isWarmEnoughToLead(status.groupId())
+        && host.getHealthView().listBetterLeaders(status.configuration()).isEmpty();
+  }
+
+  /**
+   * A new process takes its leaderships evenly over the warm-up time. Only traffic makes the JVM
+   * compile a leader's code, so waiting without any leadership would not warm it.
+   */
+  private boolean isWarmEnoughToLead(int groupId) {
+    return loop.getMonotonicMillis() - startMillis
+        >= Math.floorMod(HashCommon.mix(groupId), WARM_UP_MILLIS);
   }
 
   private void handOverLeadership(int groupId, int requesterNodeId) {

@@ -1,6 +1,7 @@
 package io.kindb.replication.host;
 
 import io.kindb.replication.GroupStatus;
+import io.kindb.replication.HealthView;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.ReplicaHost;
 import io.kindb.replication.peer.PeerMonitor;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * calls that change a running replica take effect in a later task.
  */
 public final class LoopHost implements ReplicaHost {
+  private static final long HEALTH_CHECK_INTERVAL_MILLIS = 500;
   private static final long HANDOVER_POLL_MILLIS = 10;
   private static final long RESTORE_POLL_MILLIS = 500;
   private static final long MEMBERSHIP_QUERY_INTERVAL_MILLIS = 250;
@@ -55,6 +57,7 @@ public final class LoopHost implements ReplicaHost {
             services.node.options().maxConcurrentSnapshots(),
             slots)
         .start();
+    loop.schedule(HEALTH_CHECK_INTERVAL_MILLIS, this::leaveLeadershipsIfDegraded);
   }
 
   /** Closes all replicas for good, because the store is invalid. */
@@ -144,6 +147,11 @@ public final class LoopHost implements ReplicaHost {
   }
 
   @Override
+  public HealthView getHealthView() {
+    return services.links.getHealthView();
+  }
+
+  @Override
   public boolean isPeerAlive(int nodeId) {
     return !services.links.hasFailed(nodeId);
   }
@@ -162,6 +170,20 @@ public final class LoopHost implements ReplicaHost {
     return services.isStopped
         || services.snapshotLoader.getPendingCount() > 0
         || slots.listReplicas().stream().anyMatch(r -> r.getRaft().isRestoreIncomplete());
+  }
+
+  /** Passes each leadership to a voter that would serve it better, if this node has a problem. */
+  private void leaveLeadershipsIfDegraded() {
+    HealthView health = getHealthView();
+    if (health.hasProblem()) {
+      for (GroupStatus status : listReplicas()) {
+        GroupReplica replica = findReplica(status.groupId());
+        if (replica != null && status.role() == GroupStatus.Role.LEADER) {
+          transferToAny(replica, health.listBetterLeaders(status.configuration()));
+        }
+      }
+    }
+    loop.schedule(HEALTH_CHECK_INTERVAL_MILLIS, this::leaveLeadershipsIfDegraded);
   }
 
   /** Returns whether this loop still leads a group that another voter could take over. */

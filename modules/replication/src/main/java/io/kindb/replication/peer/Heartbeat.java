@@ -1,5 +1,6 @@
 package io.kindb.replication.peer;
 
+import io.kindb.replication.NodeHealth;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Topic;
 
@@ -13,6 +14,8 @@ import io.kindb.runtime.Topic;
  *     own history
  * @param isHearing whether the sender has recently heard from the boot in {@code recordedMark}
  * @param isNeeded whether the sender has a group with the recipient
+ * @param tick counts the sender's heartbeat intervals
+ * @param echoedTick the latest {@code tick} that the sender has received from the recipient
  */
 record Heartbeat(
     long sequence,
@@ -21,6 +24,9 @@ record Heartbeat(
     StoreMark recordedMark,
     StoreMark verifiedMark,
     boolean isHearing,
-    boolean isNeeded) {
+    boolean isNeeded,
+    long tick,
+    long echoedTick,
+    NodeHealth health) {
   static final Topic<Heartbeat> TOPIC = new Topic<>(1, RecordCodec.create(Heartbeat.class));
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class PeerBoot {
   final long bootId;
   final int loopCount;
+  volatile boolean isDegraded;
   private final AtomicLong walPosition;
   private volatile boolean hasReceived;
 

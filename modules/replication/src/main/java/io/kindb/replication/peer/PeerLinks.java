@@ -1,5 +1,6 @@
 package io.kindb.replication.peer;
 
+import io.kindb.replication.HealthView;
 import io.kindb.replication.raft.RaftMessage;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
@@ -65,6 +66,10 @@ public final class PeerLinks {
     }
   }
 
+  public HealthView getHealthView() {
+    return monitor.getHealthView();
+  }
+
   public boolean isUp(int nodeId) {
     return liveLinks.containsKey(nodeId);
   }
@@ -101,11 +106,17 @@ public final class PeerLinks {
     return bulkTransfer.send(nodeId, shard, MessageBatch.CODEC.encode(batch), lastPayload);
   }
 
-  /** Prefers a peer that has not been slow lately, then one that gets a packet anyway. */
+  /**
+   * Prefers a peer that is healthy and has not been slow lately, then one that gets a packet
+   * anyway.
+   */
   public long getConfirmationCost(int nodeId) {
     PeerLink link = liveLinks.get(nodeId);
     if (link == null) {
       return Long.MAX_VALUE;
+    }
+    if (link.boot.isDegraded) {
+      return Long.MAX_VALUE - 1;
     }
     return link.slowAtMillis != 0 ? Math.abs(link.slowAtMillis) + 2 : link.isFlushRequested ? 0 : 1;
   }

@@ -2,6 +2,7 @@ package io.kindb.replication.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.replication.HealthView;
 import io.kindb.replication.InvalidStoreException;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.replication.store.RecoveredStore;
@@ -39,6 +40,7 @@ public final class PeerMonitor {
   private final PeerMarkFile markFile;
   private final Consumer<InvalidStoreException> invalidStoreListener;
   private final LoopWatchdog watchdog;
+  private final HealthMonitor healthMonitor;
   private final List<PeerLinks> loopLinks = new ArrayList<>();
   private final SortedMap<Integer, PeerState> peers = new TreeMap<>();
   private long heartbeatSequence;
@@ -58,6 +60,7 @@ public final class PeerMonitor {
     timeoutTicks = (int) Math.ceilDiv(options.failureTimeoutMillis(), intervalMillis);
     watchdog = new LoopWatchdog(runtime.getEventLoops(), 2 * timeoutTicks);
     wal = store.wal();
+    healthMonitor = new HealthMonitor(runtime.getNetwork().getLocalNodeId(), wal);
     identity = store.identity();
     this.invalidStoreListener = invalidStoreListener;
     markFile = new PeerMarkFile(runtime.getDisk());
@@ -83,6 +86,11 @@ public final class PeerMonitor {
   public void stop() {
     peers.keySet().forEach(this::handleDisconnect);
     isRunning = false;
+  }
+
+  /** Thread-safe. */
+  HealthView getHealthView() {
+    return healthMonitor.getView();
   }
 
   /** Returns this node's current mark. Thread-safe. */
@@ -145,10 +153,11 @@ public final class PeerMonitor {
       return;
     }
     checkLoops();
+    healthMonitor.countTick(++tickCount, peers);
     for (int nodeId : List.copyOf(peers.keySet())) {
       tickPeer(nodeId, requireNonNull(peers.get(nodeId)));
     }
-    if (++tickCount % SAVE_INTERVAL_TICKS == 0) {
+    if (tickCount % SAVE_INTERVAL_TICKS == 0) {
       var marks = new TreeMap<Integer, StoreMark>();
       peers.forEach((nodeId, peer) -> marks.put(nodeId, peer.getRecordedMark()));
       markFile.saveMarks(loop, marks);
@@ -204,7 +213,10 @@ public final class PeerMonitor {
             peer.getRecordedMark(),
             peer.getVerifiedMark(),
             peer.isHearing(),
-            peer.referenceCount > 0);
+            peer.referenceCount > 0,
+            tickCount,
+            peer.linkHealth.getReceivedTick(),
+            healthMonitor.getReportedHealth());
     loop.getMessenger().send(Heartbeat.TOPIC, nodeId, 0, heartbeat);
   }
 }

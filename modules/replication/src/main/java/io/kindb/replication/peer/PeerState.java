@@ -20,6 +20,8 @@ final class PeerState {
 
   boolean isFailurePublished;
 
+  final LinkHealth linkHealth = new LinkHealth();
+
   private final StoreMark storedMark;
   private @Nullable PeerBoot boot;
   private StoreMark verifiedMark = StoreMark.NONE;
@@ -73,6 +75,8 @@ final class PeerState {
     }
     if (heartbeat.sequence() > lastSequence) {
       lastSequence = heartbeat.sequence();
+      linkHealth.handleHeartbeat(heartbeat);
+      boot.isDegraded = heartbeat.health().isDegraded();
       boot.recordMessage(heartbeat.senderMark().walPosition());
       isAnswerDue |= !isHearing || (isHeard && !heartbeat.isHearing());
       isHearing = true;

@@ -24,6 +24,8 @@ public final class WriteAheadLog implements AutoCloseable {
     void visitRecord(long position, ByteReader content);
   }
 
+  public static final long NOT_SYNCING = -1;
+
   static final long NO_SYNC_NEEDED = -1;
 
   private static final long SYNC_INTERVAL_NANOS_PER_RECORD = 20_000;
@@ -73,6 +75,11 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Returns the end of the last synced frame. It never decreases, also across restarts. */
   public long getDurablePosition() {
     return durablePosition;
+  }
+
+  /** Returns the position of the frame that is being written, or {@link #NOT_SYNCING}. */
+  public synchronized long getSyncingPosition() {
+    return isSyncing ? durablePosition : NOT_SYNCING;
   }
 
   /** Returns the position below which records can no longer be read. */

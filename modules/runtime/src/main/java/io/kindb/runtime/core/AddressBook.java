@@ -4,6 +4,7 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,14 @@ public final class AddressBook implements Network {
   /** Returns null if the address is unknown, or if this node has no identity to connect with. */
   @Nullable NodeAddress findPeerAddress(int nodeId) {
     return getLocalNodeId() == NO_NODE ? null : addressesByNodeId.get(nodeId);
+  }
+
+  /** Returns the ids of all other nodes with a known address, in ascending order. */
+  List<Integer> listPeerNodeIds() {
+    return addressesByNodeId.keySet().stream()
+        .filter(nodeId -> nodeId != getLocalNodeId())
+        .sorted()
+        .toList();
   }
 
   Hello createHello(int loopIndex, int destinationNodeId) {

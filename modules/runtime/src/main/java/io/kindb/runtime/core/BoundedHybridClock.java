@@ -15,22 +15,29 @@ import java.util.function.LongSupplier;
  * A hybrid clock whose upper bound is kept on disk.
  *
  * <p>Invariant: no timestamp is returned or observed above the durable bound. The bound is extended
- * in the background when the clock is halfway to it, so a caller blocks on the disk only after a
- * forward jump of the clock or a long idle period.
+ * in the background well before the clock reaches it, and further while the disk is slow. So a
+ * caller blocks on the disk only after a forward jump of the clock, a long idle period, or a sudden
+ * stall of the disk for several seconds.
  */
 public final class BoundedHybridClock implements HybridClock {
   private static final String FILE_NAME = "clock";
   private static final int FORMAT_VERSION = 1;
-  private static final long WALL_CLOCK_MARGIN = 2_000_000L << LOGICAL_BITS;
+  private static final long WALL_CLOCK_MARGIN = 4_000_000L << LOGICAL_BITS;
 
   /** Smaller than the other margin, because each restart advances the clock by the margin. */
   private static final long TIMESTAMP_MARGIN = 500_000L << LOGICAL_BITS;
+
+  /** The margin is at least this many times the duration of the previous extension. */
+  private static final int MARGIN_PER_WRITE_DURATION = 8;
+
+  private static final long MAX_MARGIN = 60_000_000L << LOGICAL_BITS;
 
   private final Disk disk;
   private final LongSupplier wallClockMicros;
   private final Executor blockingExecutor;
   private final AtomicLong lastTimestamp;
   private final AtomicBoolean extensionScheduled = new AtomicBoolean();
+  private long timestampMargin = TIMESTAMP_MARGIN;
   private volatile long durableBound;
   private volatile long extensionThreshold;
 
@@ -81,15 +88,21 @@ public final class BoundedHybridClock implements HybridClock {
     }
     long physical = wallClockMicros.getAsLong() << LOGICAL_BITS;
     long bound =
-        Math.max(
-            durableBound, Math.max(physical + WALL_CLOCK_MARGIN, timestamp + TIMESTAMP_MARGIN));
+        Math.max(durableBound, Math.max(physical + WALL_CLOCK_MARGIN, timestamp + timestampMargin));
     var writer = new ByteWriter();
     writer.writeByte(FORMAT_VERSION);
     writer.writeLong(bound);
     writer.writeLong(~bound);
     disk.replaceFile(FILE_NAME, writer.toByteArray());
     durableBound = bound;
-    extensionThreshold = timestamp + (bound - timestamp) / 2;
+    extensionThreshold = timestamp + (bound - timestamp) / 4;
+    long writeDuration = (wallClockMicros.getAsLong() << LOGICAL_BITS) - physical;
+    timestampMargin =
+        MARGIN_PER_WRITE_DURATION
+            * Math.clamp(
+                writeDuration,
+                TIMESTAMP_MARGIN / MARGIN_PER_WRITE_DURATION,
+                MAX_MARGIN / MARGIN_PER_WRITE_DURATION);
   }
 
   private static long readBound(Disk disk) {

@@ -38,6 +38,7 @@ public final class LoopMessenger implements Messenger {
   private final PendingCalls pendingCalls;
   private final HandOffQueue handOffQueue;
   private final FramePacer framePacer;
+  private final CallRoutes callRoutes;
   private final ConnectionPool connectionPool = new ConnectionPool(this);
   private final Int2ObjectOpenHashMap<Subscription<?>> subscriptionsById =
       new Int2ObjectOpenHashMap<>();
@@ -50,6 +51,7 @@ public final class LoopMessenger implements Messenger {
     this.pendingCalls = new PendingCalls(loop);
     this.framePacer = new FramePacer(loop, context.getMaxFramesPerSecond());
     this.handOffQueue = new HandOffQueue(loop);
+    this.callRoutes = new CallRoutes(this, connectionPool);
   }
 
   @Override
@@ -89,7 +91,7 @@ public final class LoopMessenger implements Messenger {
       Service<Q, R> service, int nodeId, int shard, Q request, long timeoutMillis) {
     if (nodeId != context.getNetwork().getLocalNodeId()) {
       return callRemote(
-          service, connectionPool.getConnection(nodeId), shard, request, timeoutMillis);
+          service, callRoutes.selectConnection(nodeId), shard, request, timeoutMillis);
     }
     var response = new Promise<R>();
     long callId = pendingCalls.addCall(service, response, null, timeoutMillis);
@@ -149,6 +151,7 @@ public final class LoopMessenger implements Messenger {
         }
       }
       case RESPONSE, FAILURE -> {
+        callRoutes.recordResponse(connection.getPeerNodeId());
         PendingCalls.Call<?> call = pendingCalls.removeCall(envelope.replyTag());
         if (call != null) {
           finishRemoteCall(call, connection, envelope);
@@ -157,7 +160,7 @@ public final class LoopMessenger implements Messenger {
     }
   }
 
-  private <Q, R> Promise<R> callRemote(
+  <Q, R> Promise<R> callRemote(
       Service<Q, R> service, Connection connection, int shard, Q request, long timeoutMillis) {
     var response = new Promise<R>();
     long callId = pendingCalls.addCall(service, response, connection, timeoutMillis);

@@ -96,6 +96,10 @@ final class Metrics {
       if (node.nodeId() == localNodeId) {
         addGauge("kindb_replicas", "Partition replicas on this node.", node.replicaCount());
         addGauge("kindb_leaders", "Partitions that this node leads.", node.leaderCount());
+        addGauge(
+            "kindb_node_problems",
+            "Reasons why this node is degraded, as in kindb.nodes.",
+            node.problems().size());
       }
     }
     addStateCounts(

@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether and when each frame arrives. */
 public final class SimulatedNetwork {
+  private static final long RETRANSMISSION_TIMEOUT_NANOS = 200_000_000;
+
   private final Simulation simulation;
   private final RandomGenerator random;
   private final List<BitSet> blockedDestinationsBySource = new ArrayList<>();
   private NetworkConditions conditions = NetworkConditions.RELIABLE;
   private final Map<Integer, Long> idleTimeNanosByNodeIndex = new HashMap<>();
+  private final Map<Integer, Double> retransmissionProbabilitiesByNodeIndex = new HashMap<>();
   private long frameCostNanos;
   private long frameCount;
 
@@ -33,6 +36,11 @@ public final class SimulatedNetwork {
   /** Makes each node send and receive one frame at a time, each in {@code costMicros}. */
   public void setFrameCostMicros(long costMicros) {
     frameCostNanos = 1_000 * costMicros;
+  }
+
+  /** Makes {@code source} lose packets, each of which delays its connection as it does in TCP. */
+  public void setRetransmissionProbability(SimulatedNode source, double probability) {
+    retransmissionProbabilitiesByNodeIndex.put(source.getIndex(), probability);
   }
 
   /** Drops every frame from {@code source} to {@code destination}, in this direction only. */
@@ -95,6 +103,10 @@ public final class SimulatedNetwork {
     if (frameCostNanos > 0) {
       queueDelayNanos = enqueueFrame(source) - simulation.getNowNanos();
       delivery = () -> simulation.scheduleAt(enqueueFrame(destination), reception);
+    }
+    while (drawOutcome(
+        retransmissionProbabilitiesByNodeIndex.getOrDefault(source.getIndex(), 0.0))) {
+      queueDelayNanos += RETRANSMISSION_TIMEOUT_NANOS;
     }
     long arrivalNanos = Math.max(previousArrivalNanos, drawArrivalNanos() + queueDelayNanos);
     if (drawOutcome(conditions.duplicateProbability())) {

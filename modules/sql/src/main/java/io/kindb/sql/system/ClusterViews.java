@@ -50,7 +50,11 @@ final class ClusterViews {
         .addColumn("catalog_version", BIGINT, NodeStatus::catalogVersion)
         .addColumn("replica_count", INTEGER, NodeStatus::replicaCount)
         .addColumn("leader_count", INTEGER, NodeStatus::leaderCount)
-        .addColumn("metadata_voter", BOOLEAN, NodeStatus::metadataVoter);
+        .addColumn("metadata_voter", BOOLEAN, NodeStatus::metadataVoter)
+        .addColumn(
+            "problems",
+            TEXT,
+            node -> node.problems().isEmpty() ? null : String.join(", ", node.problems()));
   }
 
   private static RelationDefinition<?> definePartitions() {

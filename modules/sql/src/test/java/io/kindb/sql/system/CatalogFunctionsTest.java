@@ -133,7 +133,16 @@ class CatalogFunctionsTest {
       return Promise.of(
           List.of(
               new NodeStatus(
-                  1, new NodeAddress("127.0.0.1", 5433), "a", "live", 1, 1, 1, true, 2)));
+                  1,
+                  new NodeAddress("127.0.0.1", 5433),
+                  "a",
+                  "live",
+                  1,
+                  1,
+                  1,
+                  true,
+                  2,
+                  List.of())));
     }
 
     @Override

@@ -1,0 +1,118 @@
+package io.kindb.replication.peer;
+
+import io.kindb.replication.HealthView;
+import io.kindb.replication.NodeHealth;
+import io.kindb.replication.wal.WriteAheadLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects that this node works, but badly. A slow link has two ends, so a node blames itself only
+ * if most of its links are slow. See journal/gray-failures.md.
+ */
+final class HealthMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
+
+  /** Of the last 32 ticks, those that one sync of the log must span. */
+  private static final int SLOW_DISK_BLOCKED_TICKS = 12;
+
+  /** A problem is reported for this long after its last sign, so that leaders do not oscillate. */
+  private static final int RECOVERY_TICKS = 150;
+
+  private final int localNodeId;
+  private final WriteAheadLog wal;
+  private long syncingPosition = WriteAheadLog.NOT_SYNCING;
+  private int blockedTickBits;
+  private long diskRecoveryTick;
+  private long linkRecoveryTick;
+  private NodeHealth reportedHealth = NodeHealth.INITIAL;
+  private volatile HealthView view;
+
+  HealthMonitor(int localNodeId, WriteAheadLog wal) {
+    this.localNodeId = localNodeId;
+    this.wal = wal;
+    view = new HealthView(localNodeId, NodeHealth.INITIAL, new TreeMap<>(), List.of());
+  }
+
+  /** Thread-safe. */
+  HealthView getView() {
+    return view;
+  }
+
+  /** Returns what heartbeats state. */
+  NodeHealth getReportedHealth() {
+    return reportedHealth;
+  }
+
+  void countTick(long tick, SortedMap<Integer, PeerState> peers) {
+    var steadyNodeIds = new ArrayList<Integer>();
+    var linkedNodeIds = new ArrayList<Integer>();
+    var healthByNodeId = new TreeMap<Integer, NodeHealth>();
+    int slowLinkCount = 0;
+    for (var entry : peers.entrySet()) {
+      LinkHealth link = entry.getValue().linkHealth;
+      link.countTick(tick, entry.getValue().getLiveBoot() != null);
+      healthByNodeId.put(entry.getKey(), link.getPeerHealth());
+      if (link.isSteadilyUp()) {
+        steadyNodeIds.add(entry.getKey());
+      }
+      if (!link.isSteadilyDown()) {
+        linkedNodeIds.add(entry.getKey());
+        slowLinkCount += link.isSlow() ? 1 : 0;
+      }
+    }
+    if (2 * slowLinkCount > linkedNodeIds.size()) {
+      linkRecoveryTick = tick + RECOVERY_TICKS;
+    }
+    if (sampleDisk()) {
+      diskRecoveryTick = tick + RECOVERY_TICKS;
+    }
+    boolean hasSlowDisk = tick < diskRecoveryTick;
+    boolean hasSlowLinks = tick < linkRecoveryTick;
+    reportedHealth = new NodeHealth(hasSlowDisk, hasSlowLinks, steadyNodeIds);
+    publishView(
+        new HealthView(
+            localNodeId,
+            new NodeHealth(hasSlowDisk, hasSlowLinks, linkedNodeIds),
+            healthByNodeId,
+            listMissingNodeIds(peers)));
+  }
+
+  /** Returns whether the disk is slow. */
+  private boolean sampleDisk() {
+    long position = wal.getSyncingPosition();
+    boolean isBlocked = position != WriteAheadLog.NOT_SYNCING && position == syncingPosition;
+    syncingPosition = position;
+    blockedTickBits = (blockedTickBits << 1) | (isBlocked ? 1 : 0);
+    return Integer.bitCount(blockedTickBits) >= SLOW_DISK_BLOCKED_TICKS;
+  }
+
+  private static List<Integer> listMissingNodeIds(SortedMap<Integer, PeerState> peers) {
+    return peers.entrySet().stream()
+        .filter(entry -> entry.getValue().linkHealth.isSteadilyDown())
+        .map(entry -> entry.getKey())
+        .filter(
+            nodeId ->
+                peers.values().stream()
+                    .filter(peer -> peer.linkHealth.isSteadilyUp())
+                    .anyMatch(
+                        peer -> peer.linkHealth.getPeerHealth().linkedNodeIds().contains(nodeId)))
+        .toList();
+  }
+
+  private void publishView(HealthView newView) {
+    List<String> problems = newView.listProblems();
+    if (!problems.equals(view.listProblems())) {
+      if (problems.isEmpty()) {
+        LOGGER.info("this node is healthy again");
+      } else {
+        LOGGER.warn("this node is degraded: {}", String.join(", ", problems));
+      }
+    }
+    view = newView;
+  }
+}
