@@ -51,9 +51,7 @@ public final class CallResolver {
             ? "operator does not exist: " + formatCall(name, types)
             : "function " + formatCall(name, types) + " does not exist";
     return new SqlException(SqlState.UNDEFINED_FUNCTION, message)
-        .withField(
-            SqlException.Field.HINT,
-            "You might need to add explicit type casts. KinDB has a subset of PostgreSQL's functions and operators.");
+        .withField(SqlException.Field.HINT, "You might need to add explicit type casts.");
   }
 
   private <T> Resolution<T> resolve(
@@ -79,7 +77,7 @@ public final class CallResolver {
   private Signature chooseOverload(String name, List<Signature> signatures, List<SqlType> types) {
     List<Signature> best = OverloadResolver.findBestOverloads(signatures, types, isOperator(name));
     if (best.isEmpty()) {
-      throw registry.isUnsupported(name, types)
+      throw PostgresOverloads.acceptsCall(name, types)
           ? SqlException.createUnsupported(
               (isOperator(name) ? "the operator " : "the function ") + formatCall(name, types))
           : createUndefinedError(name, types);

@@ -34,14 +34,10 @@ final class DateTimeFunctions {
     registerIntervalArithmetic(registry);
     registry.addImmutable(
         Signature.of("timezone", TIMESTAMP, TEXT, TIMESTAMPTZ),
-        arguments ->
-            DateTimes.convertToLocal(
-                arguments.getLong(1), TimeZones.getZone(arguments.getText(0))));
+        arguments -> TimeZones.convertToLocal(arguments.getLong(1), arguments.getText(0)));
     registry.addImmutable(
         Signature.of("timezone", TIMESTAMPTZ, TEXT, TIMESTAMP),
-        arguments ->
-            DateTimes.convertToInstant(
-                arguments.getLong(1), TimeZones.getZone(arguments.getText(0))));
+        arguments -> TimeZones.convertToInstant(arguments.getLong(1), arguments.getText(0)));
     registry.addImmutable(
         Signature.of("to_timestamp", TIMESTAMPTZ, DOUBLE),
         arguments -> convertUnixSeconds(arguments.getDouble(0)));

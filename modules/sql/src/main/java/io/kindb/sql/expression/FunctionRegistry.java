@@ -3,11 +3,9 @@ package io.kindb.sql.expression;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -21,15 +19,6 @@ public final class FunctionRegistry {
   private final Map<String, List<ScalarFunction>> scalarFunctions = new HashMap<>();
   private final Map<String, List<AggregateFunction>> aggregates = new HashMap<>();
   private final Map<String, List<SetFunction>> setFunctions = new HashMap<>();
-  private final Set<String> unsupportedNames = new HashSet<>();
-
-  /**
-   * Makes a call of these PostgreSQL functions fail with 0A000 if no overload matches. An entry
-   * {@code name(type)} covers only the calls that have an argument of that type.
-   */
-  public void markUnsupported(List<String> names) {
-    unsupportedNames.addAll(names);
-  }
 
   public void add(ScalarFunction function) {
     addOverload(scalarFunctions, function.signature(), function);
@@ -69,12 +58,6 @@ public final class FunctionRegistry {
 
   public boolean isSetFunction(String name) {
     return setFunctions.containsKey(name);
-  }
-
-  boolean isUnsupported(String name, List<SqlType> argumentTypes) {
-    return unsupportedNames.contains(name)
-        || argumentTypes.stream()
-            .anyMatch(type -> unsupportedNames.contains(name + "(" + type.getInternalName() + ")"));
   }
 
   List<ScalarFunction> getScalarFunctions(String name) {

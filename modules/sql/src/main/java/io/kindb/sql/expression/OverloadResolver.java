@@ -62,7 +62,7 @@ final class OverloadResolver {
     return TypeCoercer.findCommonType(elementTypes);
   }
 
-  private static boolean acceptsTypes(Signature signature, List<SqlType> types) {
+  static boolean acceptsTypes(Signature signature, List<SqlType> types) {
     return signature.acceptsArgumentCount(types.size())
         && IntStream.range(0, types.size())
             .allMatch(index -> acceptsType(signature.getParameterType(index), types.get(index)))

@@ -10,15 +10,18 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFAULT
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFERRED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DISCARD;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EQUAL;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.HOUR;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INTERVAL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ISOLATION;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEVEL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LOCAL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINUS;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINUTE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.PLANS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.PLUS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.PREPARE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RESET;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_interval_field;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_names_references;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_session_local_option;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_set_action;
@@ -147,9 +150,21 @@ final class SessionConverter {
   }
 
   private static String convertTimeZone(SyntaxNode node) {
-    if (node.peekToken() == INTERVAL) {
-      throw node.createUnsupportedError("SET TIME ZONE INTERVAL");
+    if (!node.acceptTokens(INTERVAL)) {
+      return node.readNextRule(SessionConverter::convertSettingValue);
     }
-    return node.readNextRule(SessionConverter::convertSettingValue);
+    String offset = node.readText();
+    node.readOptionalRule(
+        RULE_interval_field,
+        fields -> {
+          // The fields truncate the interval, so they are accepted where they change nothing.
+          fields.requireTokens(HOUR);
+          if (!offset.matches(
+              fields.acceptTokens(TO, MINUTE) ? "[+-]?\\d+:\\d+(:00)?" : "[+-]?\\d+:00")) {
+            throw fields.createUnsupportedError("this time zone interval with fields");
+          }
+          return fields;
+        });
+    return "INTERVAL " + SqlFormatter.quoteString(offset);
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.TimeZones;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ enum Setting {
   INTEGER_DATETIMES("integer_datetimes", "on", true, null),
   INTERVAL_STYLE("IntervalStyle", "postgres", true, SettingParsers.acceptOnly("postgres")),
   IS_SUPERUSER("is_superuser", "on", true, null),
+  /** A hint without effect, like {@link #WORK_MEM}. Drivers and poolers send both at startup. */
+  JIT("jit", "off", false, SettingParsers::normalizeBoolean),
   LC_COLLATE("lc_collate", "C", false, null),
   /** Applies to advisory locks, since no statement waits for another lock that a client holds. */
   LOCK_TIMEOUT("lock_timeout", "0", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
@@ -57,6 +60,8 @@ enum Setting {
   SERVER_VERSION("server_version", "15.0 (KinDB)", true, null),
   SERVER_VERSION_NUM("server_version_num", "150000", false, null),
   SESSION_AUTHORIZATION("session_authorization", "kindb", true, SettingParsers.acceptOnly("kindb")),
+  SESSION_REPLICATION_ROLE(
+      "session_replication_role", "origin", false, SettingParsers.acceptOnly("origin")),
   STANDARD_CONFORMING_STRINGS(
       "standard_conforming_strings", "on", true, SettingParsers.acceptOnlyBoolean("on")),
   STATEMENT_TIMEOUT(
@@ -71,10 +76,13 @@ enum Setting {
   TCP_KEEPALIVES_IDLE("tcp_keepalives_idle", "60", false, ConnectionSettings::normalizeSeconds),
   TCP_KEEPALIVES_INTERVAL(
       "tcp_keepalives_interval", "10", false, ConnectionSettings::normalizeSeconds),
-  TIME_ZONE("TimeZone", "UTC", true, SettingParsers::normalizeTimeZone),
+  TIME_ZONE("TimeZone", "UTC", true, TimeZones::normalizeSetting),
+  TRANSACTION_DEFERRABLE(
+      "transaction_deferrable", "off", false, SettingParsers.acceptOnlyBoolean("off")),
   TRANSACTION_ISOLATION("transaction_isolation", "", false, SettingParsers::normalizeIsolation),
   TRANSACTION_READ_ONLY("transaction_read_only", "", false, SettingParsers::normalizeBoolean),
   TRANSACTION_TIMEOUT("transaction_timeout", "0", false, SettingParsers.acceptOnly("0")),
+  WORK_MEM("work_mem", "4MB", false, SettingParsers::normalizeMemory),
   XML_OPTION("xmloption", "content", false, SettingParsers.acceptOnly("content", "document"));
 
   private final String sqlName;

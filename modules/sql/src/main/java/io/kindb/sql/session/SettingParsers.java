@@ -1,6 +1,5 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.type.TimeZones;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -14,8 +13,10 @@ import java.util.stream.Stream;
  * the message is a hint for the client.
  */
 final class SettingParsers {
-  private static final Pattern DURATION =
-      Pattern.compile("\\s*(\\d{1,15}(?:\\.\\d+)?)\\s*([a-z]*)\\s*");
+  private static final Pattern QUANTITY =
+      Pattern.compile("\\s*(\\d{1,15}(?:\\.\\d+)?)\\s*([a-zA-Z]*)\\s*");
+  private static final List<String> MEMORY_UNITS = List.of("B", "kB", "MB", "GB", "TB");
+  private static final int MIN_MEMORY_KILOBYTES = 64;
   private static final List<String> SCHEMA_NAMES = List.of("", "$user", "public", "pg_catalog");
 
   private enum DurationUnit {
@@ -65,7 +66,7 @@ final class SettingParsers {
   }
 
   static long parseDurationMillis(String text) {
-    Matcher matcher = DURATION.matcher(text);
+    Matcher matcher = QUANTITY.matcher(text);
     if (matcher.matches()) {
       String symbol = matcher.group(2).isEmpty() ? "ms" : matcher.group(2);
       for (DurationUnit unit : DurationUnit.values()) {
@@ -95,6 +96,27 @@ final class SettingParsers {
     };
   }
 
+  /** Validates an amount of memory, and prints it in the largest unit that divides it. */
+  static String normalizeMemory(String text) {
+    Matcher matcher = QUANTITY.matcher(text);
+    int unitIndex =
+        matcher.matches()
+            ? MEMORY_UNITS.indexOf(matcher.group(2).isEmpty() ? "kB" : matcher.group(2))
+            : -1;
+    long amount =
+        unitIndex < 0
+            ? 0
+            : Math.round(Double.parseDouble(matcher.group(1)) * Math.pow(1024, unitIndex - 1));
+    if (amount < MIN_MEMORY_KILOBYTES || amount > Integer.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "Give at least 64kB and less than 2TB, with the unit B, kB, MB, GB or TB.");
+    }
+    for (unitIndex = 1; amount % 1024 == 0; unitIndex++) {
+      amount /= 1024;
+    }
+    return amount + MEMORY_UNITS.get(unitIndex);
+  }
+
   static String normalizeVersion(String text) {
     if (!text.matches("\\d{1,18}")) {
       throw new IllegalArgumentException("Give a non-negative integer.");
@@ -105,7 +127,10 @@ final class SettingParsers {
   /** SQL_ASCII asks for no conversion, so that client receives UTF-8 too. */
   static String normalizeEncoding(String text) {
     return acceptOnly("UTF8", "SQL_ASCII")
-        .apply(text.replaceFirst("(?i)^('?utf-?8'?|unicode)$", "UTF8"));
+        .apply(
+            text.replaceAll("[^a-zA-Z0-9]", "")
+                .replaceFirst("(?i)^unicode$", "UTF8")
+                .replaceFirst("(?i)^sqlascii$", "SQL_ASCII"));
   }
 
   static String normalizeDateStyle(String text) {
@@ -127,13 +152,5 @@ final class SettingParsers {
       }
     }
     return text;
-  }
-
-  /** A plain number counts hours east of Greenwich, whereas a POSIX zone name counts them west. */
-  static String normalizeTimeZone(String text) {
-    String name =
-        text.matches("[+-]?\\d{1,2}") ? "UTC%+d".formatted(-Integer.parseInt(text)) : text;
-    TimeZones.getZone(name);
-    return name;
   }
 }

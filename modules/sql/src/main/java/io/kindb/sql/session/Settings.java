@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.PostgresList;
 import io.kindb.sql.type.TimeZones;
 import java.time.ZoneId;
 import java.util.EnumMap;
@@ -32,7 +33,7 @@ final class Settings {
     minCatalogVersion = Long.parseLong(getValue(Setting.MIN_CATALOG_VERSION));
     statementTimeoutMillis =
         SettingParsers.parseDurationMillis(getValue(Setting.STATEMENT_TIMEOUT));
-    timeZone = TimeZones.getZone(getValue(Setting.TIME_ZONE));
+    timeZone = TimeZones.getNamedZone(getValue(Setting.TIME_ZONE));
   }
 
   String getValue(Setting setting) {
@@ -41,6 +42,9 @@ final class Settings {
 
   @Nullable String findValue(String name) {
     Setting setting = Setting.findByName(name);
+    if (setting == null) {
+      refuseUnsupportedName(name);
+    }
     return setting == null ? customValues.get(name.toLowerCase(Locale.ROOT)) : getValue(setting);
   }
 
@@ -52,6 +56,7 @@ final class Settings {
       values.put(setting, setting.normalizeValue(text));
       return new Settings(values, customValues);
     }
+    refuseUnsupportedName(name);
     if (!name.contains(".")) {
       throw createUnrecognizedError(name);
     }
@@ -63,6 +68,12 @@ final class Settings {
           "a session can have at most " + MAX_CUSTOM_SETTING_COUNT + " custom parameters");
     }
     return new Settings(changedValues, values);
+  }
+
+  private static void refuseUnsupportedName(String name) {
+    if (PostgresList.SETTINGS.containsName(name.toLowerCase(Locale.ROOT))) {
+      throw SqlException.createUnsupported("the configuration parameter \"" + name + "\"");
+    }
   }
 
   static SqlException createUnrecognizedError(String name) {

@@ -2,10 +2,11 @@ package io.kindb.sql.type;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.DateTimeTokenizer.Token;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.EnumSet;
-import java.util.Locale;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -13,109 +14,189 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses one interval, in PostgreSQL's form ({@code 1 day 02:00 ago}) or ISO 8601's ({@code
- * P1DT2H}).
+ * Parses one interval, in PostgreSQL's form ({@code 1 day 02:00 ago}) or ISO 8601's ({@code P1DT2H}
+ * or {@code P0000-00-01T02:00:00}).
  */
 final class IntervalParser {
-  private static final String NUMBER = "[+-]?(?:\\d{1,20}(?:\\.\\d{0,20})?|\\.\\d{1,20})";
+  private static final int MAX_ISO_LENGTH = 256;
+  private static final String ISO_NUMBER = "(-?(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d{1,2})?)";
+  private static final Pattern NUMBER = Pattern.compile("[+-]?(?:\\d+\\.?\\d*|\\.\\d+)");
   private static final Pattern CLOCK_TIME =
-      Pattern.compile("\\s*([+-]?)(\\d{1,18}):(\\d\\d?)(?::(\\d\\d?(?:\\.\\d{0,20})?))?");
-  private static final Pattern YEARS_AND_MONTHS =
-      Pattern.compile("\\s*([+-]?)(\\d{1,9})-(\\d\\d?)");
-  private static final Pattern QUANTITY = Pattern.compile("\\s*(" + NUMBER + ")\\s*([a-z]*),?");
-  private static final Pattern ISO_QUANTITY = Pattern.compile("(t?)(" + NUMBER + ")([ymwdhs])");
+      Pattern.compile("([+-]?)(\\d+):(\\d*)(?::(\\d*))?(\\.\\d*)?");
+  private static final Pattern YEARS_AND_MONTHS = Pattern.compile("([+-]?)(\\d+)-(\\d+)");
+  private static final Pattern ISO_QUANTITY = Pattern.compile("\\G" + ISO_NUMBER + "([A-Z])");
 
-  private final String originalText;
+  /** The date or time part of ISO 8601: its units, and its two formats without designators. */
+  private record IsoPart(
+      String designators, List<TimeField> units, Pattern basic, Pattern extended) {
+    IsoPart(String designators, List<TimeField> units, String basic, String separator) {
+      this(
+          designators,
+          units,
+          Pattern.compile(basic),
+          Pattern.compile("N(?:_N(?:_N)?)?".replace("_", separator).replace("N", ISO_NUMBER)));
+    }
+  }
+
+  private static final IsoPart ISO_DATE =
+      new IsoPart(
+          "YMDW",
+          List.of(TimeField.YEAR, TimeField.MONTH, TimeField.DAY, TimeField.WEEK),
+          "(\\d{4})(\\d\\d)(\\d\\d)",
+          "-");
+  private static final IsoPart ISO_TIME =
+      new IsoPart(
+          "HMS",
+          List.of(TimeField.HOUR, TimeField.MINUTE, TimeField.SECOND),
+          "(\\d\\d)(\\d\\d)(\\d\\d)",
+          ":");
+
+  private final String text;
   private final Set<TimeField> seenUnits = EnumSet.noneOf(TimeField.class);
-  private final Matcher matcher = QUANTITY.matcher("");
-  private String remaining;
-  private Interval result = Interval.ZERO;
+  private int years;
+  private int months;
+  private int days;
+  private long micros;
 
-  IntervalParser(String originalText) {
-    this.originalText = originalText;
-    remaining = originalText.trim().toLowerCase(Locale.ROOT);
+  IntervalParser(String text) {
+    this.text = text;
   }
 
   Interval parseInterval() {
-    boolean isNegated = remaining.endsWith(" ago");
-    remaining = remaining.replaceFirst("^@", "").replaceFirst(" ago$", "").trim();
     try {
-      if (remaining.startsWith("p")) {
+      if (text.startsWith("P")) {
         readIsoParts();
       } else {
-        do {
-          readPart();
-        } while (!remaining.isEmpty());
+        readTokens();
       }
     } catch (ArithmeticException _) {
       throw createFieldRangeError();
     }
-    return isNegated ? result.negate() : result;
-  }
-
-  private void readPart() {
-    if (consumeIf(CLOCK_TIME)) {
-      var minutes = new BigDecimal(matcher.group(1) + matcher.group(3));
-      var seconds =
-          new BigDecimal(matcher.group(1) + Objects.requireNonNullElse(matcher.group(4), "0"));
-      if (Math.abs(minutes.intValue()) > 59 || Math.abs(seconds.intValue()) > 60) {
-        throw createFieldRangeError();
-      }
-      addQuantity(new BigDecimal(matcher.group(1) + matcher.group(2)), TimeField.HOUR);
-      addQuantity(minutes, TimeField.MINUTE);
-      addQuantity(seconds, TimeField.SECOND);
-    } else if (consumeIf(YEARS_AND_MONTHS)) {
-      addQuantity(new BigDecimal(matcher.group(1) + matcher.group(2)), TimeField.YEAR);
-      addQuantity(new BigDecimal(matcher.group(1) + matcher.group(3)), TimeField.MONTH);
-    } else if (consumeIf(QUANTITY)) {
-      addQuantity(new BigDecimal(matcher.group(1)), resolveUnit(matcher.group(2)));
-    } else {
-      throw createSyntaxError();
+    long totalMonths = years * 12L + months;
+    if (totalMonths != (int) totalMonths) {
+      throw Interval.createRangeError();
     }
-  }
-
-  /** A number without a unit counts days before a clock time, and seconds at the end. */
-  private @Nullable TimeField resolveUnit(String name) {
-    if (!name.isEmpty()) {
-      return TimeField.findByName(name);
-    }
-    if (remaining.isEmpty()) {
-      return TimeField.SECOND;
-    }
-    return CLOCK_TIME.matcher(remaining).lookingAt() ? TimeField.DAY : null;
-  }
-
-  private void readIsoParts() {
-    remaining = remaining.substring(1);
-    boolean isInTimePart = false;
-    do {
-      if (!consumeIf(ISO_QUANTITY)) {
-        throw createSyntaxError();
-      }
-      isInTimePart |= !matcher.group(1).isEmpty();
-      boolean isMonth = !isInTimePart && matcher.group(3).equals("m");
-      addQuantity(
-          new BigDecimal(matcher.group(2)),
-          isMonth ? TimeField.MONTH : TimeField.findByName(matcher.group(3)));
-    } while (!remaining.isEmpty());
+    return new Interval((int) totalMonths, days, micros);
   }
 
   /**
-   * If the remaining text starts with {@code pattern}, skips it and leaves its groups in the
-   * matcher.
+   * Reads backwards, so a unit precedes its amount. A last number without a unit counts seconds.
    */
-  private boolean consumeIf(Pattern pattern) {
-    boolean matches = matcher.usePattern(pattern).reset(remaining).lookingAt();
-    if (matches) {
-      remaining = remaining.substring(matcher.end());
+  private void readTokens() {
+    TimeField unit = TimeField.SECOND;
+    boolean isNegated = false;
+    for (Token token : DateTimeTokenizer.splitText(SqlType.INTERVAL, text).reversed()) {
+      if (token.kind() != DateTimeTokenizer.Kind.WORD) {
+        unit = readAmount(token.text(), unit);
+      } else if (token.text().equals("ago")) {
+        isNegated = true;
+        unit = null;
+      } else {
+        unit = TimeField.findByName(token.text());
+        checkSyntax(unit != null);
+      }
     }
-    return matches;
+    checkSyntax(!seenUnits.isEmpty());
+    if (isNegated) {
+      years = Math.negateExact(years);
+      months = Math.negateExact(months);
+      days = Math.negateExact(days);
+      micros = Math.negateExact(micros);
+    }
   }
 
-  private void addQuantity(BigDecimal amount, @Nullable TimeField unit) {
-    if (unit == null || !seenUnits.add(unit)) {
-      throw createSyntaxError();
+  /** Returns the unit of a preceding number that has none of its own. */
+  private TimeField readAmount(String amountText, @Nullable TimeField unit) {
+    Matcher clockTime = CLOCK_TIME.matcher(amountText);
+    if (clockTime.matches()) {
+      readClockTime(clockTime);
+      return TimeField.DAY;
     }
+    Matcher yearsAndMonths = YEARS_AND_MONTHS.matcher(amountText);
+    if (yearsAndMonths.matches()) {
+      var monthCount = new BigDecimal(yearsAndMonths.group(1) + yearsAndMonths.group(3));
+      checkBelow(monthCount, 12);
+      claimUnits(TimeField.MONTH);
+      addQuantity(
+          new BigDecimal(yearsAndMonths.group(1) + yearsAndMonths.group(2))
+              .multiply(BigDecimal.valueOf(12))
+              .add(monthCount),
+          TimeField.MONTH);
+      return TimeField.MONTH;
+    }
+    if (unit == null || !NUMBER.matcher(amountText).matches()) {
+      throw TypeErrors.createInvalidText(SqlType.INTERVAL, text);
+    }
+    var amount = new BigDecimal(amountText);
+    addQuantity(amount, unit);
+    claimUnits(unit);
+    if (unit == TimeField.SECOND && amount.remainder(BigDecimal.ONE).signum() != 0) {
+      claimUnits(TimeField.MILLISECOND, TimeField.MICROSECOND);
+    }
+    return unit == TimeField.HOUR ? TimeField.DAY : unit;
+  }
+
+  /** Reads {@code h:mm}, {@code h:mm:ss.fff} or {@code m:ss.fff}. */
+  private void readClockTime(Matcher time) {
+    String sign = time.group(1) + "0";
+    boolean omitsHours = time.group(4) == null && time.group(5) != null;
+    var minutes = new BigDecimal(sign + time.group(omitsHours ? 2 : 3));
+    var seconds =
+        new BigDecimal(
+            sign
+                + Objects.requireNonNullElse(time.group(omitsHours ? 3 : 4), "")
+                + Objects.requireNonNullElse(time.group(5), ""));
+    checkBelow(minutes, 60);
+    checkBelow(seconds, 61);
+    claimUnits(
+        TimeField.HOUR,
+        TimeField.MINUTE,
+        TimeField.SECOND,
+        TimeField.MILLISECOND,
+        TimeField.MICROSECOND);
+    // As in PostgreSQL, the time replaces the fractions of the days, weeks and months that follow
+    // it.
+    micros = 0;
+    addQuantity(new BigDecimal(sign + (omitsHours ? "" : time.group(2))), TimeField.HOUR);
+    addQuantity(minutes, TimeField.MINUTE);
+    addQuantity(seconds, TimeField.SECOND);
+  }
+
+  private void readIsoParts() {
+    checkSyntax(text.length() > 1 && text.length() <= MAX_ISO_LENGTH);
+    String[] parts = text.substring(1).split("T", -1);
+    readIsoPart(parts[0], ISO_DATE);
+    for (int index = 1; index < parts.length; index++) {
+      readIsoPart(parts[index], ISO_TIME);
+    }
+  }
+
+  private void readIsoPart(String partText, IsoPart part) {
+    for (Pattern format : List.of(part.basic, part.extended)) {
+      Matcher fields = format.matcher(partText);
+      if (fields.matches()) {
+        for (int group = 1; group <= 3 && fields.group(group) != null; group++) {
+          addQuantity(new BigDecimal(fields.group(group)), part.units.get(group - 1));
+        }
+        return;
+      }
+    }
+    int end = 0;
+    for (Matcher quantity = ISO_QUANTITY.matcher(partText); quantity.find(); end = quantity.end()) {
+      int unitIndex = part.designators.indexOf(quantity.group(2));
+      checkSyntax(unitIndex >= 0);
+      addQuantity(new BigDecimal(quantity.group(1)), part.units.get(unitIndex));
+    }
+    checkSyntax(end == partText.length());
+  }
+
+  private void claimUnits(TimeField... units) {
+    for (TimeField unit : units) {
+      checkSyntax(seenUnits.add(unit));
+    }
+  }
+
+  private void addQuantity(BigDecimal amount, TimeField unit) {
     switch (unit) {
       case MICROSECOND -> addMicros(amount, 1);
       case MILLISECOND -> addMicros(amount, 1000);
@@ -125,46 +206,57 @@ final class IntervalParser {
       case DAY -> addDays(amount, 1);
       case WEEK -> addDays(amount, 7);
       case MONTH -> {
-        result = result.add(new Interval(amount.toBigInteger().intValueExact(), 0, 0));
+        months = Math.addExact(months, amount.toBigInteger().intValueExact());
         addDays(amount.remainder(BigDecimal.ONE), Interval.DAYS_PER_MONTH);
       }
-      case YEAR -> addMonths(amount, 12);
-      case DECADE -> addMonths(amount, 120);
-      case CENTURY -> addMonths(amount, 1200);
-      case MILLENNIUM -> addMonths(amount, 12_000);
-      default -> throw createSyntaxError();
+      case YEAR -> addYears(amount, 1);
+      case DECADE -> addYears(amount, 10);
+      case CENTURY -> addYears(amount, 100);
+      case MILLENNIUM -> addYears(amount, 1000);
+      default -> throw TypeErrors.createInvalidText(SqlType.INTERVAL, text);
     }
   }
 
-  private void addMonths(BigDecimal amount, long monthsPerUnit) {
-    result =
-        result.add(new Interval(Math.toIntExact(multiplyAndRound(amount, monthsPerUnit)), 0, 0));
+  private void addYears(BigDecimal amount, int yearsPerUnit) {
+    years =
+        Math.addExact(
+            years, Math.multiplyExact(amount.toBigInteger().intValueExact(), yearsPerUnit));
+    months =
+        Math.addExact(
+            months,
+            (int) Math.rint(amount.remainder(BigDecimal.ONE).doubleValue() * yearsPerUnit * 12));
   }
 
   private void addDays(BigDecimal amount, long daysPerUnit) {
-    BigDecimal days = amount.multiply(BigDecimal.valueOf(daysPerUnit));
-    result = result.add(new Interval(0, days.toBigInteger().intValueExact(), 0));
-    addMicros(days.remainder(BigDecimal.ONE), DateTimes.MICROS_PER_DAY);
+    BigDecimal dayCount = amount.multiply(BigDecimal.valueOf(daysPerUnit));
+    days = Math.addExact(days, dayCount.toBigInteger().intValueExact());
+    addMicros(dayCount.remainder(BigDecimal.ONE), DateTimes.MICROS_PER_DAY);
   }
 
   private void addMicros(BigDecimal amount, long microsPerUnit) {
-    result = result.add(new Interval(0, 0, multiplyAndRound(amount, microsPerUnit)));
+    micros =
+        Math.addExact(
+            micros,
+            amount
+                .multiply(BigDecimal.valueOf(microsPerUnit))
+                .setScale(0, RoundingMode.HALF_DOWN)
+                .longValueExact());
   }
 
-  private static long multiplyAndRound(BigDecimal amount, long factor) {
-    return amount
-        .multiply(BigDecimal.valueOf(factor))
-        .setScale(0, RoundingMode.HALF_EVEN)
-        .longValueExact();
+  private void checkBelow(BigDecimal amount, int limit) {
+    if (amount.abs().compareTo(BigDecimal.valueOf(limit)) >= 0) {
+      throw createFieldRangeError();
+    }
   }
 
-  private SqlException createSyntaxError() {
-    return TypeErrors.createInvalidText(SqlType.INTERVAL, originalText);
+  private void checkSyntax(boolean valid) {
+    if (!valid) {
+      throw TypeErrors.createInvalidText(SqlType.INTERVAL, text);
+    }
   }
 
   private SqlException createFieldRangeError() {
     return new SqlException(
-        SqlState.INTERVAL_FIELD_OVERFLOW,
-        "interval field value out of range: \"" + originalText + "\"");
+        SqlState.INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"");
   }
 }

@@ -8,7 +8,6 @@ import io.kindb.sql.ast.TypeName;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.Set;
 
 /**
  * A type with its modifier, which is encoded as PostgreSQL's {@code atttypmod} and is -1 if absent.
@@ -22,41 +21,6 @@ public record ModifiedType(SqlType type, int modifier) {
   private static final int MAX_NUMERIC_PRECISION = 1000;
   private static final int MAX_TIMESTAMP_PRECISION = 6;
   private static final int NUMERIC_SCALE_BITS = 11;
-  private static final Set<String> UNSUPPORTED_TYPE_NAMES =
-      Set.of(
-          "time",
-          "timetz",
-          "money",
-          "inet",
-          "cidr",
-          "macaddr",
-          "macaddr8",
-          "bit",
-          "varbit",
-          "xml",
-          "point",
-          "line",
-          "lseg",
-          "box",
-          "path",
-          "polygon",
-          "circle",
-          "tsvector",
-          "tsquery",
-          "jsonpath",
-          "int4range",
-          "int8range",
-          "numrange",
-          "tsrange",
-          "tstzrange",
-          "daterange",
-          "pg_lsn",
-          "tid",
-          "xid",
-          "xid8",
-          "regprocedure",
-          "regoper",
-          "regconfig");
 
   public static ModifiedType of(ColumnType columnType) {
     return new ModifiedType(SqlType.of(columnType.dataType()), columnType.modifier());
@@ -66,7 +30,7 @@ public record ModifiedType(SqlType type, int modifier) {
   public static ModifiedType resolve(TypeName name) {
     SqlType type = SqlType.findByInternalName(name.name());
     if (type == null) {
-      throw UNSUPPORTED_TYPE_NAMES.contains(name.name())
+      throw PostgresList.TYPES.containsName(name.name())
           ? SqlException.createUnsupported("the type " + name.name())
           : new SqlException(
               SqlState.UNDEFINED_OBJECT, "type \"" + name.name() + "\" does not exist");
