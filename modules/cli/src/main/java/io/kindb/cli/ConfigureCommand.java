@@ -4,6 +4,8 @@ import io.kindb.cli.client.AdminClient;
 import io.kindb.cli.client.CommandException;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.ClusterSettings;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,16 +28,26 @@ final class ConfigureCommand extends HostCommand {
       description = "Silence after which a node's replicas are re-created elsewhere.")
   @Nullable Integer deadNodeTimeoutSeconds;
 
+  @Option(
+      names = "--cascade-wait",
+      paramLabel = "MILLISECONDS",
+      description = "How long a DELETE waits for its cascade, on new connections; at most 60000.")
+  @Nullable Integer cascadeWaitMillis;
+
   @Override
   void execute() throws InterruptedException {
     checkRange("--replicas", replicaCount, 1, ClusterSettings.MAX_REPLICA_COUNT);
     checkRange("--moves-per-minute", movesPerMinute, 0, Integer.MAX_VALUE);
     checkRange("--dead-node-timeout", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);
-    if (replicaCount == null && movesPerMinute == null && deadNodeTimeoutSeconds == null) {
+    checkRange("--cascade-wait", cascadeWaitMillis, 0, ClusterSettings.MAX_CASCADE_WAIT_MILLIS);
+    if (Stream.of(replicaCount, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis)
+        .allMatch(Objects::isNull)) {
       throw new CommandException("no setting was given; see 'kindb configure --help'");
     }
     try (AdminClient client = openAdminClient()) {
-      client.send(new AdminRequest.Configure(replicaCount, movesPerMinute, deadNodeTimeoutSeconds));
+      client.send(
+          new AdminRequest.Configure(
+              replicaCount, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis));
     }
     printLine("Changed the settings.");
   }

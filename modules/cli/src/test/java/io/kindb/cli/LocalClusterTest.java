@@ -46,7 +46,7 @@ class LocalClusterTest {
     cluster.start();
     assertThat(cluster.getNodeStatus(2).get("sql_port").asInt())
         .isEqualTo(cluster.getAddress(2).port());
-    cluster.execute("SET cascade_wait = '60s'; DELETE FROM projects WHERE id = 1");
+    cluster.execute("DELETE FROM projects WHERE id = 1");
     assertThatThrownBy(() -> cluster.execute("INSERT INTO tasks VALUES (12, 1)"))
         .isInstanceOfSatisfying(
             SQLException.class,

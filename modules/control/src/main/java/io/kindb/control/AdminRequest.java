@@ -42,13 +42,15 @@ public sealed interface AdminRequest {
   record Configure(
       @Nullable Integer replicaCount,
       @Nullable Integer movesPerMinute,
-      @Nullable Integer deadNodeTimeoutSeconds)
+      @Nullable Integer deadNodeTimeoutSeconds,
+      @Nullable Integer cascadeWaitMillis)
       implements AdminRequest {
     public ClusterSettings applyTo(ClusterSettings settings) {
       return new ClusterSettings(
           Objects.requireNonNullElse(replicaCount, settings.replicaCount()),
           Objects.requireNonNullElse(movesPerMinute, settings.movesPerMinute()),
-          Objects.requireNonNullElse(deadNodeTimeoutSeconds, settings.deadNodeTimeoutSeconds()));
+          Objects.requireNonNullElse(deadNodeTimeoutSeconds, settings.deadNodeTimeoutSeconds()),
+          cascadeWaitMillis != null ? cascadeWaitMillis : settings.cascadeWaitMillis());
     }
   }
 }

@@ -1,6 +1,9 @@
 package io.kindb.control;
 
+import io.kindb.runtime.Since;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster-wide settings, which an operator can change at any time.
@@ -8,11 +11,17 @@ import java.util.Optional;
  * @param replicaCount the replicas of each partition, once the cluster has that many nodes
  * @param movesPerMinute the limit on replica moves that are started; 0 suspends them
  * @param deadNodeTimeoutSeconds the silence after which a node's replicas are re-created elsewhere
+ * @param cascadeWaitMillis the {@code cascade_wait} of new sessions, or null for the longest
  */
-public record ClusterSettings(int replicaCount, int movesPerMinute, int deadNodeTimeoutSeconds) {
-  public static final ClusterSettings DEFAULT = new ClusterSettings(3, 1200, 300);
+public record ClusterSettings(
+    int replicaCount,
+    int movesPerMinute,
+    int deadNodeTimeoutSeconds,
+    @Since(2) @Nullable Integer cascadeWaitMillis) {
+  public static final ClusterSettings DEFAULT = new ClusterSettings(3, 1200, 300, null);
 
   public static final int MAX_REPLICA_COUNT = 7;
+  public static final int MAX_CASCADE_WAIT_MILLIS = 60_000;
   private static final int MIN_DEAD_NODE_TIMEOUT_SECONDS = 5;
 
   /** Returns a message if a setting is out of range. */
@@ -30,10 +39,19 @@ public record ClusterSettings(int replicaCount, int movesPerMinute, int deadNode
           "the dead-node timeout is %d s, but must be at least %d s"
               .formatted(deadNodeTimeoutSeconds, MIN_DEAD_NODE_TIMEOUT_SECONDS));
     }
+    if (getCascadeWaitMillis() < 0 || getCascadeWaitMillis() > MAX_CASCADE_WAIT_MILLIS) {
+      return Optional.of(
+          "the cascade wait is %d ms, but must be from 0 to %d ms"
+              .formatted(getCascadeWaitMillis(), MAX_CASCADE_WAIT_MILLIS));
+    }
     return Optional.empty();
   }
 
+  public int getCascadeWaitMillis() {
+    return Objects.requireNonNullElse(cascadeWaitMillis, MAX_CASCADE_WAIT_MILLIS);
+  }
+
   public ClusterSettings withReplicaCount(int count) {
-    return new ClusterSettings(count, movesPerMinute, deadNodeTimeoutSeconds);
+    return new ClusterSettings(count, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis);
   }
 }

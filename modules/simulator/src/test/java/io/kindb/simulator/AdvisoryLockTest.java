@@ -132,7 +132,9 @@ class AdvisoryLockTest {
 
   @Test
   void lockOfDeadNodeEndsAndItsSessionIsRefusedWhenTheNodeReturns() {
-    cluster.getSimulation().await(cluster.callAdmin(new AdminRequest.Configure(null, null, 20)));
+    cluster
+        .getSimulation()
+        .await(cluster.callAdmin(new AdminRequest.Configure(null, null, 20, null)));
     holder.query("SELECT pg_advisory_lock(7)");
     cluster.getMachine(3).pause();
     cluster.getSimulation().runFor(10_000);

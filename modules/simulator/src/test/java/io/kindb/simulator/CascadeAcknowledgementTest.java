@@ -2,9 +2,11 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.control.AdminRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.runtime.NetworkConditions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +32,6 @@ class CascadeAcknowledgementTest extends TwoClientTestBase {
         INSERT INTO tasks SELECT n, CASE n WHEN 1 THEN 1 WHEN 50 THEN 2 END, nullif(n - 1, 0)
         FROM generate_series(1, %d) n"""
             .formatted(TASK_COUNT));
-    client.query("SET cascade_wait = '60s'");
     otherClient.query("SET cascade_wait = 0");
   }
 
@@ -99,7 +100,6 @@ class CascadeAcknowledgementTest extends TwoClientTestBase {
   @ValueSource(ints = {0, 1, 2})
   void overlapIsAwaitedAcrossAFailover(int crashedIndex) {
     SimulatedConnection survivor = cluster.connect((crashedIndex + 1) % 3);
-    survivor.query("SET cascade_wait = '60s'");
     otherClient.query("DELETE FROM tasks WHERE id = 5");
     Promise<SqlResult> delete = survivor.execute("DELETE FROM projects WHERE id = 1");
     simulation.runFor(300);
@@ -109,6 +109,48 @@ class CascadeAcknowledgementTest extends TwoClientTestBase {
 
     assertThat(simulation.await(delete).requireSuccess().notices()).isEmpty();
     assertThat(cluster.connect((crashedIndex + 2) % 3).query("SELECT id FROM tasks")).isEmpty();
+  }
+
+  @Test
+  void noDescendantOutlastsTheAcknowledgementWhilePartitionsMove() {
+    int newIndex = cluster.addNode();
+    cluster.waitUntilReady();
+    simulation.getNetwork().setConditions(new NetworkConditions(10_000, 10_000, 0, 0, 0, 0));
+    long initialCount = countReplicas(newIndex);
+    otherClient.query("DELETE FROM tasks WHERE id = 100");
+
+    awaitWholeCascade(client.execute("DELETE FROM projects WHERE id = 1"));
+
+    assertThat(countReplicas(newIndex)).isGreaterThan(initialCount);
+  }
+
+  @Test
+  void clusterSettingIsTheDefaultOfNewSessions() {
+    assertThat(showCascadeWait(client)).isEqualTo("1min");
+    simulation.await(cluster.callAdmin(new AdminRequest.Configure(null, null, null, 20)));
+    simulation.runFor(5_000);
+    SimulatedConnection newClient = cluster.connect(2);
+
+    assertThat(showCascadeWait(client)).isEqualTo("1min");
+    assertThat(newClient.awaitResult("DELETE FROM projects WHERE id = 1").notices()).hasSize(1);
+    newClient.query("SET cascade_wait = '5s'");
+    assertThat(showCascadeWait(newClient)).isEqualTo("5s");
+    newClient.query("RESET cascade_wait");
+    assertThat(showCascadeWait(newClient)).isEqualTo("20ms");
+  }
+
+  private long countReplicas(int nodeIndex) {
+    return (Long)
+        client
+            .query(
+                "SELECT replica_count::bigint FROM kindb.nodes WHERE node_id = "
+                    + cluster.getNodeId(nodeIndex))
+            .getFirst()
+            .getFirst();
+  }
+
+  private static Object showCascadeWait(SimulatedConnection connection) {
+    return connection.query("SHOW cascade_wait").getFirst().getFirst();
   }
 
   private void awaitWholeCascade(Promise<SqlResult> statement) {

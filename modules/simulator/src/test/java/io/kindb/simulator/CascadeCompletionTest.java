@@ -84,7 +84,6 @@ class CascadeCompletionTest extends TwoClientTestBase {
   }
 
   private void deleteWithCascade(String source) {
-    client.query("SET cascade_wait = '60s'");
     assertThat(client.awaitResult("DELETE FROM " + source).requireSuccess().notices()).isEmpty();
   }
 }

@@ -31,6 +31,10 @@ import java.util.stream.Stream;
 /** One workspace outside the data set, which the traffic mix neither uses nor checks. */
 public final class GiantWorkspace {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** The delete is acknowledged early, so that this is timed apart from its completion. */
+  private static final String CASCADE_WAIT = "100ms";
+
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(10);
   private static final int KEYS_PER_QUERY = 10_000;
   private static final Row WORKSPACE =
@@ -122,7 +126,7 @@ public final class GiantWorkspace {
   private DeleteTimes deleteRow(Row row) throws SQLException, InterruptedException {
     TableMapping mapping = requireNonNull(mappings.get(row.table()));
     RowStatement delete = mapping.getStatements().buildDelete();
-    try (var session = new Session(pool.database(), 0)) {
+    try (var session = new Session(pool.database().withDefaultCascadeWait(CASCADE_WAIT), 0)) {
       session.runWithRetry(_ -> session.getConnection());
       long startUnixMs = System.currentTimeMillis();
       long startNanos = System.nanoTime();

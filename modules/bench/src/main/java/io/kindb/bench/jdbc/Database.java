@@ -5,6 +5,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 
@@ -26,6 +27,20 @@ public record Database(
   /** Returns the default user and database of a loopback cluster. */
   public static Database createLocal(List<String> hosts) {
     return new Database(hosts, "kindb", "kindb", "", List.of());
+  }
+
+  /**
+   * Returns this database with {@code cascade_wait} set to {@code duration}, unless a session
+   * statement sets it or the server has no such setting.
+   */
+  public Database withDefaultCascadeWait(String duration) {
+    var statements = new ArrayList<>(sessionStatements);
+    statements.addFirst(
+        """
+        SELECT set_config('cascade_wait', '%s', false)
+        WHERE current_setting('cascade_wait', true) IS NOT NULL"""
+            .formatted(duration));
+    return new Database(hosts, name, user, password, statements);
   }
 
   /**

@@ -66,6 +66,6 @@ final class CascadeWait {
             "the delete has committed, and its cascade continues in the background")
         .withField(
             SqlException.Field.HINT,
-            "kindb.cascades lists running cascades. Raise cascade_wait to wait for them.");
+            "Its descendants stay readable until it is gone from kindb.cascades. cascade_wait limits the wait.");
   }
 }

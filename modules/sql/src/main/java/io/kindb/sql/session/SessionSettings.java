@@ -37,8 +37,8 @@ final class SessionSettings {
   }
 
   /** Applies a startup message, whose {@code options} may hold {@code -c name=value} switches. */
-  static Settings parseStartupParameters(Map<String, String> parameters) {
-    Settings settings = Settings.DEFAULTS;
+  static Settings parseStartupParameters(Settings defaults, Map<String, String> parameters) {
+    Settings settings = defaults;
     for (String option : parameters.getOrDefault("options", "").split("(?<!\\\\)\\s+")) {
       String[] parts =
           option.replaceFirst("^(-c|--)", "").replaceAll("\\\\(.)", "$1").split("=", 2);

@@ -44,7 +44,8 @@ final class SessionState implements SessionContext {
     Database database = engine.getServices().database();
     settings =
         new SessionSettings(
-            SessionSettings.parseStartupParameters(startupParameters), this::reportParameter);
+            SessionSettings.parseStartupParameters(engine.getClusterDefaults(), startupParameters),
+            this::reportParameter);
     advisoryLocks = new SessionLocks(database);
     block = new TransactionBlock(database, settings, advisoryLocks);
   }

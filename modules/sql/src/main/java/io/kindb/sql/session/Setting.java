@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 enum Setting {
   APPLICATION_NAME("application_name", "", true, UnaryOperator.identity()),
   BYTEA_OUTPUT("bytea_output", "hex", false, SettingParsers.acceptOnly("hex")),
-  CASCADE_WAIT("cascade_wait", "100ms", false, SettingParsers.acceptDuration(60_000)),
+  CASCADE_WAIT("cascade_wait", "1min", false, SettingParsers.acceptDuration(60_000)),
   CATALOG_VERSION("catalog_version", "", false, null),
   CHECK_FUNCTION_BODIES("check_function_bodies", "on", false, SettingParsers::normalizeBoolean),
   CLIENT_ENCODING("client_encoding", "UTF8", true, SettingParsers::normalizeEncoding),

@@ -14,6 +14,7 @@ import io.kindb.sql.plan.Command;
 import io.kindb.sql.plan.Planner;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
 /** The SQL layer of one event loop: it opens sessions, and holds what they share. */
@@ -26,13 +27,16 @@ public final class SqlEngine implements SessionFactory {
   private final SchemaRegistry schemas;
   private final StatementCache cache;
   private final DdlExecutor ddlExecutor;
+  private final IntSupplier clusterCascadeWaitMillis;
 
   public SqlEngine(
       ExecutionServices services,
       SessionDirectory directory,
       SchemaRegistry schemas,
       Planner planner,
-      DdlExecutor ddlExecutor) {
+      DdlExecutor ddlExecutor,
+      IntSupplier clusterCascadeWaitMillis) {
+    this.clusterCascadeWaitMillis = clusterCascadeWaitMillis;
     this.services = services;
     this.directory = directory;
     this.schemas = schemas;
@@ -68,6 +72,12 @@ public final class SqlEngine implements SessionFactory {
   @Override
   public Promise<Boolean> cancelStatement(CancelKey key) {
     return directory.sendSignal(new SessionDirectory.Signal(key.processId(), false, key));
+  }
+
+  /** Returns the settings of a new session, before its startup parameters. */
+  Settings getClusterDefaults() {
+    return Settings.DEFAULTS.withValue(
+        Setting.CASCADE_WAIT.getSqlName(), Integer.toString(clusterCascadeWaitMillis.getAsInt()));
   }
 
   SessionDirectory getDirectory() {

@@ -22,7 +22,9 @@ final class ClientPool implements AutoCloseable {
   ClientPool(Database database, int clientCount, LongSupplier clockMicros) {
     idleClients = new ArrayBlockingQueue<>(clientCount, true);
     for (int index = 0; index < clientCount; index++) {
-      idleClients.add(new Client(database, index, REQUEST_TIMEOUT, clockMicros));
+      // Early acknowledgements let the history read families while their cascades run.
+      idleClients.add(
+          new Client(database.withDefaultCascadeWait("0"), index, REQUEST_TIMEOUT, clockMicros));
     }
   }
 
