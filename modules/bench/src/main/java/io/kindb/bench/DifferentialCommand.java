@@ -5,6 +5,8 @@ import io.kindb.bench.differential.DifferentialTester;
 import java.sql.SQLException;
 import java.util.Locale;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 
 /** {@code kindb bench differential}. */
 @Command(
@@ -14,14 +16,21 @@ import picocli.CommandLine.Command;
     showDefaultValues = true,
     sortOptions = false)
 final class DifferentialCommand extends ComparisonCommand {
+  @Option(
+      names = "--migration-percent",
+      converter = Converters.NonNegativeInteger.class,
+      description = "Share of the cases whose transactions also change the schema.")
+  int migrationPercent = 50;
+
   record DifferentialResult(int caseCount, DifferentialTester.Summary summary) implements Result {
     @Override
     public String formatText() {
       return String.format(
               Locale.ROOT,
-              "Compared %,d statements in %,d cases; PostgreSQL refused %,d of them.%n",
+              "Compared %,d statements in %,d cases; %,d were DDL, and PostgreSQL refused %,d.%n",
               summary.statementCount(),
               caseCount,
+              summary.schemaChangeCount(),
               summary.refusedStatementCount())
           + formatDifferences(summary.explainedCounts(), summary.findings());
     }
@@ -38,7 +47,11 @@ final class DifferentialCommand extends ComparisonCommand {
 
   @Override
   Result runComparison(ComparisonSettings settings) throws SQLException, InterruptedException {
-    var tester = new DifferentialTester(settings, this::writeFinding);
+    if (migrationPercent > 100) {
+      throw new ParameterException(
+          getCommandLine(), "--migration-percent %d exceeds 100".formatted(migrationPercent));
+    }
+    var tester = new DifferentialTester(settings, migrationPercent, this::writeFinding);
     try (var _ =
         new ProgressTimer(
             () ->

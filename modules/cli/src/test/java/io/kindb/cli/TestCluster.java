@@ -82,6 +82,18 @@ final class TestCluster {
     return result.output();
   }
 
+  /**
+   * Runs {@code kindb bench} on the first three nodes. It must pass, and its result is returned.
+   */
+  JsonNode runBenchmark(String arguments) throws IOException {
+    String command =
+        "bench %s --json --hosts %s,%s,%s"
+            .formatted(arguments, getAddress(0), getAddress(1), getAddress(2));
+    Result result = runCommand((Object[]) command.split(" "));
+    assertThat(result.exitStatus()).as(result.output()).isZero();
+    return new ObjectMapper().readTree(result.output().lines().toList().getLast());
+  }
+
   JsonNode getNodeStatus(int index) throws IOException {
     return new ObjectMapper()
         .readTree(runClusterCommand("status", "--json"))

@@ -76,8 +76,10 @@ public final class TestConnection implements AutoCloseable {
 
   /** Rolls back the transaction, if there is one. */
   public void endTransaction() throws SQLException {
-    if (getTransactionState() != TransactionState.IDLE) {
-      executeSql("ROLLBACK");
+    if (getTransactionState() != TransactionState.IDLE
+        && runStatement("ROLLBACK") instanceof Outcome.Failure failure
+        && getTransactionState() != TransactionState.IDLE) {
+      throw new SQLException("ROLLBACK failed: " + failure, failure.sqlState());
     }
   }
 

@@ -3,12 +3,14 @@ package io.kindb.bench.differential;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.bench.comparison.ChunkRemover;
-import io.kindb.bench.comparison.ResultRow;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** Removes statements and constraints from a case while it shows the same kind of difference. */
+/**
+ * Removes statements, tables and constraints from a case while it shows the same kind of
+ * difference.
+ */
 final class CaseMinimizer implements ChunkRemover.Reduction<TestStatement> {
   private final CaseRunner runner;
   private final String signature;
@@ -26,24 +28,10 @@ final class CaseMinimizer implements ChunkRemover.Reduction<TestStatement> {
       throws SQLException {
     var minimizer = new CaseMinimizer(runner, result, maxReplayCount);
     minimizer.replaceHistoryWithRows();
+    minimizer.removeSchemaObjects();
     ChunkRemover.removeChunks(minimizer);
-    minimizer.removeConstraints();
+    minimizer.removeSchemaObjects();
     return minimizer.smallest;
-  }
-
-  /** Most differences depend only on the current rows, which a few inserts can create. */
-  private void replaceHistoryWithRows() throws SQLException {
-    Difference difference = requireNonNull(smallest.unexplained());
-    var script = new ArrayList<TestStatement>();
-    for (TableSpec table : smallest.schema().tables()) {
-      for (ResultRow row : difference.contentsBefore().getRows(table.name())) {
-        script.add(table.createInsert(row));
-      }
-    }
-    script.add(difference.statement());
-    if (script.size() < smallest.script().size()) {
-      tryCandidate(smallest.schema(), script);
-    }
   }
 
   @Override
@@ -56,26 +44,58 @@ final class CaseMinimizer implements ChunkRemover.Reduction<TestStatement> {
     tryCandidate(smallest.schema(), candidate);
   }
 
-  private void removeConstraints() throws SQLException {
-    SchemaSpec original = smallest.schema();
-    tryCandidate(
-        new SchemaSpec(original.tables(), original.foreignKeys(), List.of()), smallest.script());
-    for (ForeignKeySpec key : original.foreignKeys()) {
-      var foreignKeys = new ArrayList<>(smallest.schema().foreignKeys());
-      foreignKeys.remove(key);
-      tryCandidate(
-          new SchemaSpec(original.tables(), foreignKeys, smallest.schema().indexStatements()),
-          smallest.script());
+  /** Most differences depend only on the last transaction and on the state before it. */
+  private void replaceHistoryWithRows() throws SQLException {
+    List<TestStatement> script = smallest.script();
+    Difference difference = requireNonNull(smallest.unexplained());
+    int begin = script.size() - difference.transaction().size();
+    // An observer's difference has the last statement in its transaction.
+    List<TestStatement> lastTransaction =
+        script.subList(
+            difference.statement().equals(script.getLast()) ? begin - 1 : begin, script.size());
+    SchemaSpec schema = smallest.committedState().schema();
+    List<TestStatement> inserts = schema.createInserts(smallest.committedState().contents());
+    if (!tryCandidate(schema, lastTransaction)
+        && inserts.size() + lastTransaction.size() < script.size()) {
+      tryCandidate(schema, Stream.concat(inserts.stream(), lastTransaction.stream()).toList());
     }
   }
 
-  private void tryCandidate(SchemaSpec schema, List<TestStatement> script) throws SQLException {
-    if (remainingReplayCount-- > 0) {
-      CaseResult result = runner.replayScript(schema, script);
-      Difference difference = result.unexplained();
-      if (difference != null && difference.getSignature().equals(signature)) {
-        smallest = result;
+  private void removeSchemaObjects() throws SQLException {
+    SchemaSpec original = smallest.schema();
+    if (!original.checkStatements().isEmpty() || !original.indexStatements().isEmpty()) {
+      tryCandidate(
+          new SchemaSpec(original.tables(), original.foreignKeys(), List.of(), List.of()),
+          smallest.script());
+    }
+    for (TableSpec table : original.tables()) {
+      SchemaSpec schema = smallest.schema();
+      if (schema.tables().size() > 1) {
+        tryCandidate(
+            schema.removeTable(table.name()),
+            smallest.script().stream()
+                .filter(
+                    statement ->
+                        statement.equals(smallest.script().getLast())
+                            || !statement.sql().contains(table.name()))
+                .toList());
       }
     }
+    for (ForeignKeySpec key : smallest.schema().foreignKeys()) {
+      tryCandidate(smallest.schema().removeForeignKey(key), smallest.script());
+    }
+  }
+
+  private boolean tryCandidate(SchemaSpec schema, List<TestStatement> script) throws SQLException {
+    if (remainingReplayCount-- <= 0) {
+      return false;
+    }
+    CaseResult result = runner.replayScript(schema, script);
+    Difference difference = result.unexplained();
+    boolean isReproduced = difference != null && difference.getSignature().equals(signature);
+    if (isReproduced) {
+      smallest = result;
+    }
+    return isReproduced;
   }
 }

@@ -7,12 +7,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The statements that a case ran and the differences that they showed.
  *
+ * @param schema the schema before the first statement
+ * @param committedState the state before the last statement's transaction
  * @param failedStatementCount how many statements the reference refused
  * @param unexplained the difference at the last statement, if no rule explains it
  */
 record CaseResult(
     SchemaSpec schema,
     List<TestStatement> script,
+    DatabaseState committedState,
     int failedStatementCount,
     List<Explanation> explanations,
     @Nullable Difference unexplained) {
@@ -20,7 +23,7 @@ record CaseResult(
   String formatScript(long seed, Difference difference) {
     var lines = new StringJoiner("\n", "", "\n");
     lines.add("-- Seed " + seed + ". " + difference.getSignature());
-    lines.add(schema.formatDrop() + ";");
+    lines.add(schema.formatDrop() + " CASCADE;");
     schema.formatCreate().forEach(sql -> lines.add(sql + ";"));
     script.forEach(statement -> lines.add(statement.sql() + ";"));
     difference.describeLines().forEach(line -> lines.add("-- " + line));

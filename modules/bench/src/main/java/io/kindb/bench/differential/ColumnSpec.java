@@ -1,7 +1,6 @@
 package io.kindb.bench.differential;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Collectors;
 
 /**
@@ -11,8 +10,7 @@ import java.util.stream.Collectors;
  */
 record ColumnSpec(String name, ValueType type, boolean notNull, String options) {
   String formatDefinition() {
-    String definition =
-        name + " " + type.name().toLowerCase(Locale.ROOT) + (notNull ? " NOT NULL" : "");
+    String definition = name + " " + type.formatName() + (notNull ? " NOT NULL" : "");
     return options.isEmpty() ? definition : definition + " " + options;
   }
 

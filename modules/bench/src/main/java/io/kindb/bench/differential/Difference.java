@@ -21,11 +21,24 @@ record Difference(
    * What a statement did on one system.
    *
    * @param contents the rows afterwards; null if they were not read
+   * @param schemaObjects the schema afterwards; null if it was not read
    */
-  record Effect(Outcome outcome, @Nullable Contents contents) {
+  record Effect(
+      Outcome outcome, @Nullable Contents contents, @Nullable List<String> schemaObjects) {
+    Effect(Outcome outcome, @Nullable Contents contents) {
+      this(outcome, contents, null);
+    }
+
     boolean matchesEffect(Effect other) {
       return outcome.matchesOutcome(other.outcome)
-          && (contents == null || other.contents == null || contents.equals(other.contents));
+          && (contents == null || other.contents == null || contents.equals(other.contents))
+          && matchesSchema(other);
+    }
+
+    boolean matchesSchema(Effect other) {
+      return schemaObjects == null
+          || other.schemaObjects == null
+          || schemaObjects.equals(other.schemaObjects);
     }
 
     boolean hasFailed() {
@@ -40,14 +53,28 @@ record Difference(
 
   /** Returns a short text that is equal for differences of the same kind. */
   String getSignature() {
-    return "%s: reference %s, subject %s"
-        .formatted(statement.sql().split(" ", 2)[0], reference.getStatus(), subject.getStatus());
+    return "%s: reference %s, subject %s%s"
+        .formatted(
+            statement.sql().split("[ :]", 2)[0],
+            reference.getStatus(),
+            subject.getStatus(),
+            reference.matchesSchema(subject) ? "" : ", another schema");
   }
 
   List<String> describeLines() {
     var lines =
         new ArrayList<>(
             List.of("reference: " + reference.outcome(), "subject:   " + subject.outcome()));
+    List<String> expectedObjects = reference.schemaObjects();
+    List<String> actualObjects = subject.schemaObjects();
+    if (expectedObjects != null && actualObjects != null) {
+      expectedObjects.stream()
+          .filter(line -> !actualObjects.contains(line))
+          .forEach(line -> lines.add("only in the reference: " + line));
+      actualObjects.stream()
+          .filter(line -> !expectedObjects.contains(line))
+          .forEach(line -> lines.add("only in the subject:   " + line));
+    }
     Contents expected = reference.contents();
     Contents actual = subject.contents();
     if (expected != null && actual != null && !expected.equals(actual)) {

@@ -144,7 +144,7 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
   }
 
   private static String formatKeyCondition(TableSpec table, ResultRow row) {
-    List<ColumnSpec> key = table.getPrimaryKey();
+    List<ColumnSpec> key = table.getIdentifyingColumns();
     return "(" + ColumnSpec.joinNames(key) + ") = " + table.formatTuple(row, key);
   }
 
@@ -158,20 +158,24 @@ record DifferenceClassifier(TestConnection connection, SchemaSpec schema, Differ
     }
     List<ResultRow> targetRows = experiment.selectRows(delete.table(), delete.condition());
     return schema.foreignKeys().stream()
-        .filter(
-            key ->
-                key.refusesDelete()
-                    && getRefusalState(key).equals(difference.subject().getStatus()))
+        .filter(key -> key.refusesDelete() && isNamedBySubject(key))
         .anyMatch(
             key ->
                 hasReferenceToRemovedRow(
                     key, after, key.table().equals(delete.table()) ? targetRows : List.of()));
   }
 
-  private static String getRefusalState(ForeignKeySpec key) {
+  /** Returns whether the subject's error is the refusal of exactly this key. */
+  private boolean isNamedBySubject(ForeignKeySpec key) {
+    if (!(difference.subject().outcome() instanceof Outcome.Failure failure)) {
+      return false;
+    }
     return key.onDelete().equals(ForeignKeySpec.RESTRICT)
-        ? FailureKind.FOREIGN_KEY_VIOLATION
-        : FailureKind.NOT_NULL_VIOLATION;
+        ? failure.sqlState().equals(FailureKind.FOREIGN_KEY_VIOLATION)
+            && failure.constraint().equals(key.name())
+        : failure.sqlState().equals(FailureKind.NOT_NULL_VIOLATION)
+            && failure.table().equals(key.table())
+            && key.columns().stream().anyMatch(column -> column.name().equals(failure.column()));
   }
 
   /** Rows that the statement names itself do not count: PostgreSQL never lets them refuse it. */

@@ -2,8 +2,10 @@ package io.kindb.bench.differential;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.bench.comparison.Choices;
 import io.kindb.bench.comparison.ComparisonSettings;
 import io.kindb.bench.comparison.Finding;
+import io.kindb.bench.comparison.Outcome;
 import io.kindb.bench.comparison.TestConnection;
 import io.kindb.bench.jdbc.ParallelTasks;
 import java.sql.SQLException;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -21,20 +24,28 @@ public final class DifferentialTester {
    */
   public record Summary(
       long statementCount,
+      long schemaChangeCount,
       long refusedStatementCount,
       SortedMap<Explanation, Integer> explainedCounts,
       List<Finding> findings) {}
 
   private final ComparisonSettings settings;
+  private final int migrationPercent;
   private final Consumer<Finding> findingListener;
   private final SortedMap<Explanation, Integer> explainedCounts = new TreeMap<>();
   private final List<Finding> findings = new ArrayList<>();
   private long statementCount;
+  private long schemaChangeCount;
   private long refusedStatementCount;
 
-  public DifferentialTester(ComparisonSettings settings, Consumer<Finding> findingListener) {
+  /**
+   * @param migrationPercent the share of the cases that change their schema
+   */
+  public DifferentialTester(
+      ComparisonSettings settings, int migrationPercent, Consumer<Finding> findingListener) {
 
     this.settings = settings;
+    this.migrationPercent = migrationPercent;
     this.findingListener = findingListener;
   }
 
@@ -49,20 +60,34 @@ public final class DifferentialTester {
     List<Finding> sorted =
         findings.stream().sorted(Comparator.comparingLong(Finding::seed)).toList();
     return new Summary(
-        statementCount, refusedStatementCount, new TreeMap<>(explainedCounts), sorted);
+        statementCount,
+        schemaChangeCount,
+        refusedStatementCount,
+        new TreeMap<>(explainedCounts),
+        sorted);
   }
 
   private void runCase(int caseIndex) throws SQLException {
     long seed = settings.firstSeed() + caseIndex;
     try (var referenceConnection = new TestConnection(settings.reference(), 0);
         var subjectConnection = new TestConnection(settings.subject(), caseIndex);
-        var experimentConnection = new TestConnection(settings.reference(), 0)) {
+        var experimentConnection = new TestConnection(settings.reference(), 0);
+        var observerConnection = new TestConnection(settings.subject(), caseIndex + 1)) {
+      boolean hasOnlineDdl =
+          !(observerConnection.runStatement("SHOW catalog_version") instanceof Outcome.Failure);
       var runner =
           new CaseRunner(
               new CaseRunner.Connections(
-                  referenceConnection, subjectConnection, experimentConnection));
+                  referenceConnection,
+                  subjectConnection,
+                  experimentConnection,
+                  hasOnlineDdl ? observerConnection : null),
+              seed);
       try {
-        CaseResult result = runner.runCase(seed, settings.statementsPerCase());
+        CaseResult result =
+            runner.runCase(
+                settings.statementsPerCase(),
+                new Choices(new SplittableRandom(~seed)).drawPercent(migrationPercent));
         recordResult(result);
         if (result.unexplained() != null) {
           CaseResult minimal =
@@ -79,6 +104,8 @@ public final class DifferentialTester {
 
   private synchronized void recordResult(CaseResult result) {
     statementCount += result.script().size();
+    schemaChangeCount +=
+        result.script().stream().filter(TestStatement.SchemaChange.class::isInstance).count();
     refusedStatementCount += result.failedStatementCount();
     result
         .explanations()

@@ -46,6 +46,7 @@ final class Experiment implements AutoCloseable {
         script.add(table.createInsert(row).sql());
       }
     }
+    schema.checkStatements().forEach(script::add);
     // NOT VALID, because inside a transaction the rows may violate a deferred constraint.
     shuffleList(schema.foreignKeys(), random)
         .forEach(key -> script.add(key.formatAdd() + " NOT VALID"));
@@ -54,7 +55,7 @@ final class Experiment implements AutoCloseable {
 
   /** The first orders ascend or descend by a key column, since a shuffle rarely gives those. */
   private static void sortByKey(TableSpec table, List<ResultRow> rows, int orderIndex) {
-    List<ColumnSpec> keyColumns = table.keys().stream().flatMap(List::stream).toList();
+    List<ColumnSpec> keyColumns = table.listKeys().stream().flatMap(List::stream).toList();
     if (orderIndex / 2 < keyColumns.size()) {
       List<ColumnSpec> column = List.of(keyColumns.get(orderIndex / 2));
       Comparator<String> numericOrder =

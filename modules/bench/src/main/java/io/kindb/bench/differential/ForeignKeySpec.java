@@ -45,7 +45,11 @@ record ForeignKeySpec(
    */
   boolean refusesDelete() {
     return onDelete.equals(RESTRICT)
-        || (onDelete.startsWith(SET_NULL) && columns.getLast().notNull());
+        || columns.stream().anyMatch(column -> column.notNull() && isSetToNull(column));
+  }
+
+  private boolean isSetToNull(ColumnSpec column) {
+    return onDelete.equals(SET_NULL) || List.of(onDelete.split("[(), ]+")).contains(column.name());
   }
 
   /** Returns the condition that joins a referencing row to its parent. */

@@ -6,7 +6,7 @@ import java.util.StringJoiner;
 /** Generates queries. One with a LIMIT always has a total order, so its result is determined. */
 record QueryGenerator(Choices choices, SchemaSpec schema, ValueGenerator values) {
   TestStatement generateQuery(TableSpec table) {
-    return switch (choices.drawInteger(0, 6)) {
+    return switch (choices.drawInteger(0, schema.foreignKeys().isEmpty() ? 3 : 6)) {
       case 0, 1 -> new TestStatement.Query(generateSelect(table), false);
       case 2 -> new TestStatement.Query(generateSelect(table) + generateOrderAndLimit(table), true);
       case 3 -> new TestStatement.Query(generateAggregate(table), false);
@@ -38,7 +38,7 @@ record QueryGenerator(Choices choices, SchemaSpec schema, ValueGenerator values)
               + choices.drawText("", " DESC", " NULLS FIRST"));
     }
     String direction = choices.drawText("", " DESC");
-    table.getPrimaryKey().forEach(column -> order.add(column.name() + direction));
+    table.getIdentifyingColumns().forEach(column -> order.add(column.name() + direction));
     return order + choices.drawText("", " LIMIT 1", " LIMIT 3", " LIMIT 5 OFFSET 2");
   }
 

@@ -44,7 +44,8 @@ final class SchemaGenerator {
         generator.addForeignKey(index);
       }
     }
-    return new SchemaSpec(generator.tables, generator.foreignKeys, generator.generateIndexes());
+    return new SchemaSpec(
+        generator.tables, generator.foreignKeys, List.of(), generator.generateIndexes());
   }
 
   private void addTable(boolean composite) {
@@ -54,11 +55,11 @@ final class SchemaGenerator {
     }
     primaryKey.add(new ColumnSpec("id", drawKeyType(), true, ""));
     var columns = new ArrayList<>(primaryKey);
-    var keys = new ArrayList<List<ColumnSpec>>(List.of(primaryKey));
+    var uniqueKeys = new ArrayList<List<ColumnSpec>>();
     if (choices.drawPercent(40)) {
       var code = new ColumnSpec("code", drawKeyType(), choices.drawPercent(30), "");
       columns.add(code);
-      keys.add(
+      uniqueKeys.add(
           composite && choices.drawPercent(50)
               ? List.of(primaryKey.getFirst(), code)
               : List.of(code));
@@ -77,7 +78,7 @@ final class SchemaGenerator {
               false,
               ""));
     }
-    tables.add(new TableSpec(namePrefix + "t" + tables.size(), columns, keys));
+    tables.add(new TableSpec(namePrefix + "t" + tables.size(), columns, primaryKey, uniqueKeys));
   }
 
   private ValueType drawKeyType() {
@@ -90,7 +91,7 @@ final class SchemaGenerator {
     boolean acyclic = tableIndex > 0 && choices.drawPercent(75);
     TableSpec table = tables.get(tableIndex);
     TableSpec parent = choices.drawElement(acyclic ? tables.subList(0, tableIndex) : tables);
-    List<ColumnSpec> parentColumns = choices.drawElement(parent.keys());
+    List<ColumnSpec> parentColumns = parent.drawKey(choices);
     List<ColumnSpec> sharedColumns = drawSharedColumns(table, parentColumns, acyclic);
     var ownColumns = new ArrayList<ColumnSpec>();
     boolean notNull = acyclic && choices.drawPercent(25);
@@ -102,7 +103,11 @@ final class SchemaGenerator {
     }
     tables.set(
         tableIndex,
-        new TableSpec(table.name(), concatenate(table.columns(), ownColumns), table.keys()));
+        new TableSpec(
+            table.name(),
+            concatenate(table.columns(), ownColumns),
+            table.primaryKey(),
+            table.uniqueKeys()));
     boolean nullable = !ownColumns.isEmpty() && (!notNull || choices.drawPercent(15));
     String setNull =
         sharedColumns.isEmpty()
@@ -126,7 +131,7 @@ final class SchemaGenerator {
   /** Returns the primary-key columns that the foreign key reuses: none, the tenant, or all. */
   private List<ColumnSpec> drawSharedColumns(
       TableSpec table, List<ColumnSpec> parentColumns, boolean acyclic) {
-    List<ColumnSpec> primaryKey = table.getPrimaryKey();
+    List<ColumnSpec> primaryKey = table.primaryKey();
     if (primaryKey.size() != parentColumns.size()) {
       return List.of();
     }

@@ -1,30 +1,74 @@
 package io.kindb.bench.differential;
 
 import io.kindb.bench.comparison.Choices;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.TransactionState;
 
-/** Generates the next statement of a case from the reference's current state. */
-record StatementGenerator(Choices choices, SchemaSpec schema) {
+/** Generates the next statement of a case from the reference's current state. Not thread-safe. */
+final class StatementGenerator {
   /** A table with fewer rows than this mostly gets inserts. */
   private static final int TARGET_ROW_COUNT = 8;
 
   private static final String SAVEPOINT = "SAVEPOINT before_change";
 
+  private final Choices choices;
+  private final String namePrefix;
+  private final boolean changesSchema;
+
+  /** The rest of the current migration. */
+  private final Queue<TestStatement> pendingStatements = new ArrayDeque<>();
+
+  StatementGenerator(Choices choices, String namePrefix, boolean changesSchema) {
+    this.choices = choices;
+    this.namePrefix = namePrefix;
+    this.changesSchema = changesSchema;
+  }
+
   /**
    * @param transaction the statements since BEGIN; empty outside a transaction
    */
   TestStatement generateStatement(
-      Contents contents, TransactionState state, List<TestStatement> transaction) {
+      DatabaseState database, TransactionState state, List<TestStatement> transaction) {
+    if (state == TransactionState.FAILED) {
+      discardMigration();
+    }
+    if (!pendingStatements.isEmpty()) {
+      return pendingStatements.remove();
+    }
     boolean hasSavepoint = transaction.contains(new TestStatement.Control(SAVEPOINT));
     String control =
         switch (state) {
-          case IDLE -> choices.drawPercent(6) ? generateBegin() : null;
+          case IDLE -> choices.drawPercent(changesSchema ? 15 : 6) ? generateBegin() : null;
           case OPEN -> generateTransactionControl(hasSavepoint);
           case FAILED -> generateRecovery(hasSavepoint);
         };
-    return control != null ? new TestStatement.Control(control) : generateDataStatement(contents);
+    if (control != null) {
+      return new TestStatement.Control(control);
+    }
+    boolean inTransaction = state != TransactionState.IDLE;
+    return changesSchema && choices.drawPercent(inTransaction ? 30 : 1)
+        ? startMigration(database, inTransaction)
+        : generateDataStatement(database.schema(), database.contents());
+  }
+
+  /** Omits the rest of the current migration, whose transaction cannot continue. */
+  void discardMigration() {
+    pendingStatements.clear();
+  }
+
+  private TestStatement startMigration(DatabaseState database, boolean inTransaction) {
+    SchemaSpec schema = database.schema();
+    // PostgreSQL refuses DDL on a table with pending checks.
+    if (inTransaction && schema.foreignKeys().stream().anyMatch(key -> !key.deferral().isEmpty())) {
+      pendingStatements.add(new TestStatement.Control("SET CONSTRAINTS ALL IMMEDIATE"));
+    }
+    pendingStatements.addAll(
+        new MigrationGenerator(choices, namePrefix, schema, database.catalog(), inTransaction)
+            .generateMigration());
+    return pendingStatements.remove();
   }
 
   private String generateBegin() {
@@ -55,7 +99,7 @@ record StatementGenerator(Choices choices, SchemaSpec schema) {
         : choices.drawText("ROLLBACK", "COMMIT");
   }
 
-  private TestStatement generateDataStatement(Contents contents) {
+  private TestStatement generateDataStatement(SchemaSpec schema, Contents contents) {
     var values = new ValueGenerator(choices, schema, contents);
     var writes = new WriteGenerator(choices, schema, values);
     TableSpec table = choices.drawElement(schema.tables());

@@ -1,19 +1,39 @@
 package io.kindb.bench.differential;
 
+import io.kindb.bench.comparison.Choices;
 import io.kindb.bench.comparison.ResultRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A generated table. Each has the columns {@code id}, {@code amount} and {@code label}.
+ * A generated table. It has the columns {@code id}, {@code amount} and {@code label}, except in the
+ * middle of a migration.
  *
- * @param keys the primary key, then any UNIQUE key
+ * @param primaryKey empty if the table has none
  */
-record TableSpec(String name, List<ColumnSpec> columns, List<List<ColumnSpec>> keys) {
-  List<ColumnSpec> getPrimaryKey() {
-    return keys.getFirst();
+record TableSpec(
+    String name,
+    List<ColumnSpec> columns,
+    List<ColumnSpec> primaryKey,
+    List<List<ColumnSpec>> uniqueKeys) {
+  /** Returns any primary key, then the UNIQUE keys. */
+  List<List<ColumnSpec>> listKeys() {
+    return Stream.concat(Stream.of(primaryKey), uniqueKeys.stream())
+        .filter(key -> !key.isEmpty())
+        .toList();
+  }
+
+  /** Draws a key, or the first column if there is none. */
+  List<ColumnSpec> drawKey(Choices choices) {
+    return listKeys().isEmpty() ? columns.subList(0, 1) : choices.drawElement(listKeys());
+  }
+
+  /** Returns columns in which any two different rows differ. */
+  List<ColumnSpec> getIdentifyingColumns() {
+    return primaryKey.isEmpty() ? columns : primaryKey;
   }
 
   /** Returns the values of {@code selectedColumns} in a whole row of this table. */
@@ -41,12 +61,10 @@ record TableSpec(String name, List<ColumnSpec> columns, List<List<ColumnSpec>> k
   String formatCreate() {
     var elements = new StringJoiner(", ", "CREATE TABLE " + name + " (", ")");
     columns.forEach(column -> elements.add(column.formatDefinition()));
-    for (int index = 0; index < keys.size(); index++) {
-      elements.add(
-          (index == 0 ? "PRIMARY KEY (" : "UNIQUE (")
-              + ColumnSpec.joinNames(keys.get(index))
-              + ")");
+    if (!primaryKey.isEmpty()) {
+      elements.add("PRIMARY KEY (" + ColumnSpec.joinNames(primaryKey) + ")");
     }
+    uniqueKeys.forEach(key -> elements.add("UNIQUE (" + ColumnSpec.joinNames(key) + ")"));
     return elements.toString();
   }
 }

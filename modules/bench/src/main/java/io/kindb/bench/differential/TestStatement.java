@@ -13,7 +13,7 @@ sealed interface TestStatement {
   }
 
   default boolean isWrite() {
-    return !(this instanceof Query || this instanceof Control);
+    return !(this instanceof Query || this instanceof Control || this instanceof SchemaChange);
   }
 
   /**
@@ -46,6 +46,9 @@ sealed interface TestStatement {
       return "DELETE FROM " + table + " WHERE " + condition + returning;
     }
   }
+
+  /** DDL or TRUNCATE. */
+  record SchemaChange(String sql) implements TestStatement {}
 
   /** Transaction control: BEGIN, COMMIT, ROLLBACK, savepoints and SET CONSTRAINTS. */
   record Control(String sql) implements TestStatement {}

@@ -68,7 +68,7 @@ record ValueGenerator(Choices choices, SchemaSpec schema, Contents contents) {
     List<ForeignKeySpec> foreignKeys = schema.listForeignKeysOf(table);
     int kind = choices.drawInteger(0, 9);
     if (kind < 5) {
-      return generateEquality(table, choices.drawElement(table.keys()), qualifier);
+      return generateEquality(table, table.drawKey(choices), qualifier);
     }
     if (kind < 7 && !foreignKeys.isEmpty()) {
       return generateEquality(table, choices.drawElement(foreignKeys).columns(), qualifier);

@@ -1,6 +1,7 @@
 package io.kindb.bench.differential;
 
 import java.math.BigDecimal;
+import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,20 @@ enum ValueType {
   INTEGER,
   BIGINT,
   TEXT,
+  /** Of length 3, which holds every generated text. */
+  VARCHAR,
   UUID,
   BOOLEAN,
   NUMERIC;
+
+  /** Returns the type that {@code format_type} calls {@code name}. */
+  static ValueType parseName(String name) {
+    return name.startsWith("character varying") ? VARCHAR : valueOf(name.toUpperCase(Locale.ROOT));
+  }
+
+  String formatName() {
+    return this == VARCHAR ? "varchar(3)" : name().toLowerCase(Locale.ROOT);
+  }
 
   boolean isInteger() {
     return this == SMALLINT || this == INTEGER || this == BIGINT;
@@ -22,7 +34,7 @@ enum ValueType {
   String createValue(int ordinal) {
     return switch (this) {
       case SMALLINT, INTEGER, BIGINT -> Integer.toString(ordinal);
-      case TEXT -> "k" + ordinal;
+      case TEXT, VARCHAR -> "k" + ordinal;
       case UUID -> "00000000-0000-4000-8000-%012x".formatted(ordinal);
       case BOOLEAN -> ordinal % 2 == 0 ? "f" : "t";
       case NUMERIC -> BigDecimal.valueOf(ordinal * 125L, 2).toPlainString();
@@ -35,7 +47,7 @@ enum ValueType {
     }
     return switch (this) {
       case SMALLINT, INTEGER, BIGINT, NUMERIC -> value;
-      case TEXT, UUID -> "'" + value + "'";
+      case TEXT, VARCHAR, UUID -> "'" + value + "'";
       case BOOLEAN -> Boolean.toString(value.equals("t"));
     };
   }

@@ -71,8 +71,7 @@ record WriteGenerator(Choices choices, SchemaSpec schema, ValueGenerator values)
   }
 
   private String generateOnConflict(TableSpec table) {
-    String target =
-        " ON CONFLICT (" + ColumnSpec.joinNames(choices.drawElement(table.keys())) + ") ";
+    String target = " ON CONFLICT (" + ColumnSpec.joinNames(table.drawKey(choices)) + ") ";
     return switch (choices.drawInteger(0, 9)) {
       case 0, 1 -> " ON CONFLICT DO NOTHING";
       case 2 -> target + "DO NOTHING";
@@ -99,8 +98,7 @@ record WriteGenerator(Choices choices, SchemaSpec schema, ValueGenerator values)
           .map(entry -> entry.getKey().name() + " = " + entry.getValue())
           .collect(Collectors.joining(", "));
     }
-    ColumnSpec column =
-        choices.drawElement(kind < 8 ? choices.drawElement(table.keys()) : table.columns());
+    ColumnSpec column = choices.drawElement(kind < 8 ? table.drawKey(choices) : table.columns());
     return column.name()
         + " = "
         + (column.type().isInteger() && choices.drawPercent(40)

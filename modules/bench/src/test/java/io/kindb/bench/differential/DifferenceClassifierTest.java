@@ -28,7 +28,7 @@ class DifferenceClassifierTest {
   private static final ColumnSpec LINK = new ColumnSpec("link_id", ValueType.INTEGER, false, "");
   private static final List<TableSpec> TABLES =
       Stream.of("a", "b", "c")
-          .map(name -> new TableSpec(name, List.of(ID, OWNER, LINK), List.of(List.of(ID))))
+          .map(name -> new TableSpec(name, List.of(ID, OWNER, LINK), List.of(ID), List.of()))
           .toList();
   private static final String CHAIN_ROWS =
       "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1, 1); INSERT INTO c VALUES (1, 1, 1)";
@@ -98,11 +98,24 @@ class DifferenceClassifierTest {
 
     assertThat(
             classifyDifference(
-                createSiblings.apply(RESTRICT), CHAIN_ROWS, DELETE_ROOT, createFailure("23503")))
+                createSiblings.apply(RESTRICT),
+                CHAIN_ROWS,
+                DELETE_ROOT,
+                createViolation("c_link_id")))
         .contains(Explanation.CASCADE_BEFORE_RESTRICT);
     assertThat(
             classifyDifference(
-                createSiblings.apply(NO_ACTION), CHAIN_ROWS, DELETE_ROOT, createFailure("23503")))
+                createSiblings.apply(RESTRICT),
+                CHAIN_ROWS,
+                DELETE_ROOT,
+                createViolation("c_owner_id")))
+        .isEmpty();
+    assertThat(
+            classifyDifference(
+                createSiblings.apply(NO_ACTION),
+                CHAIN_ROWS,
+                DELETE_ROOT,
+                createViolation("c_link_id")))
         .isEmpty();
   }
 
@@ -119,11 +132,39 @@ class DifferenceClassifierTest {
 
     assertThat(
             classifyDifference(
-                createKeys.apply("SET NULL"), rows, DELETE_ROOT, createFailure("23502")))
+                createKeys.apply("SET NULL"), rows, DELETE_ROOT, createNullViolation("c", "id")))
         .contains(Explanation.CASCADE_BEFORE_RESTRICT);
     assertThat(
             classifyDifference(
-                createKeys.apply(NO_ACTION), rows, DELETE_ROOT, createFailure("23502")))
+                createKeys.apply("SET NULL"), rows, DELETE_ROOT, createNullViolation("b", "id")))
+        .isEmpty();
+    assertThat(
+            classifyDifference(
+                createKeys.apply(NO_ACTION), rows, DELETE_ROOT, createNullViolation("c", "id")))
+        .isEmpty();
+  }
+
+  @Test
+  void alterationMayReportTheViolationOfAnyStoredRow() throws Exception {
+    try (var connection = new TestConnection(POSTGRES.getDatabase(), 0)) {
+      connection.executeSql(
+          "BEGIN; CREATE TABLE altered (id int); INSERT INTO altered VALUES (1), (1)");
+      var probe = new AlterationProbe(connection, "ALTER TABLE altered ADD PRIMARY KEY (id)");
+
+      assertThat(probe.isHiddenViolation("23502")).isFalse();
+      connection.executeSql("INSERT INTO altered VALUES (NULL)");
+      assertThat(probe.isHiddenViolation("23502")).isTrue();
+      assertThat(connection.queryRows("SELECT * FROM altered")).hasSize(3);
+    }
+  }
+
+  @Test
+  void onlyListedRefusalsAreExplained() {
+    assertThat(
+            Explanation.findRefusal(
+                new Outcome.Failure("0A000", "a foreign key from integer to numeric", "", "", "")))
+        .contains(Explanation.REFUSED_KEY_TYPES);
+    assertThat(Explanation.findRefusal(new Outcome.Failure("0A000", "DROP COLUMN", "", "", "")))
         .isEmpty();
   }
 
@@ -152,6 +193,14 @@ class DifferenceClassifierTest {
     return new Difference.Effect(new Outcome.Failure(sqlState, "", "", "", ""), null);
   }
 
+  private static Difference.Effect createViolation(String constraint) {
+    return new Difference.Effect(new Outcome.Failure("23503", "", "", "", constraint), null);
+  }
+
+  private static Difference.Effect createNullViolation(String table, String column) {
+    return new Difference.Effect(new Outcome.Failure("23502", "", table, column, ""), null);
+  }
+
   /** Returns an effect after which only table a has rows. */
   private static Difference.Effect createSuccess(int rowCount, String... remainingIds) {
     List<ResultRow> rows =
@@ -167,7 +216,7 @@ class DifferenceClassifierTest {
       TestStatement statement,
       Difference.Effect subject)
       throws Exception {
-    var schema = new SchemaSpec(TABLES, foreignKeys, List.of());
+    var schema = new SchemaSpec(TABLES, foreignKeys, List.of(), List.of());
     try (var connection = new TestConnection(POSTGRES.getDatabase(), 0)) {
       connection.executeSql(schema.formatDrop());
       connection.executeSql(String.join("; ", schema.formatCreate()) + "; " + rowsSql);
