@@ -65,3 +65,17 @@ machine, with the method of `mix-cpu.md`:
 | At 40,000 requests/s: median and p99 of a read, ms | 1.8, 14.2 | 3.4, 12.4 |
 
 It saves a sixth of the CPU when CPU is not scarce, and doubles the median. At saturation the turns are long without it.
+
+## Links after a partition, without epoll
+
+TCP doubles its retransmission timeout up to 120 s, so a link stays stalled long after a partition has healed. `TCP_USER_TIMEOUT`
+replaces it after 3 s, but Java's NIO cannot set that option, and the first release fell back to NIO on ARM, on macOS, and where the
+temporary directory is `noexec`. The ARM library is now included, and both are loaded from the installation, so Linux gets epoll.
+
+For the rest I wanted one portable mechanism in place of the option: acknowledge frames, and close a link that has no acknowledgement. I
+rejected that on paper. A response is the last frame of its exchange, so on a large cluster's many quiet links each call would cost two more
+packets, and a peer's long pause would close links that the kernel knows to be sound. Closing a link when the peer monitor reports its node
+down covers only the replication peers. So only a NIO link pings, after a second without input, and every link answers.
+
+With NIO forced on three nodes and 30 s of silent loss, the first commit came 25.3 s after healing before the change, and 0.9 s after it
+(one run each, on a busy machine).

@@ -49,7 +49,12 @@ final class ScriptReader {
       }
       statement.append(line).append('\n');
     }
-    if (footerExpected || !statement.isEmpty()) {
+    if (!statement.isEmpty()) {
+      throw new CommandException(
+          "the script is truncated after line %d, or its last statement has no semicolon",
+          lineNumber);
+    }
+    if (footerExpected) {
       throw createTruncationError();
     }
     if (!hasStatement) {
@@ -104,6 +109,9 @@ final class ScriptReader {
       return null;
     }
     if (isFirstLine) {
+      if (line.stripTrailing().contains("\r")) {
+        throw new CommandException("the script's lines end with CR; convert them to LF or CRLF");
+      }
       hasCrlfTerminators = line.endsWith("\r");
       line = line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line;
     }

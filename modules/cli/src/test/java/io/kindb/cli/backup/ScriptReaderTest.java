@@ -66,6 +66,12 @@ class ScriptReaderTest {
   }
 
   @Test
+  void refusesLinesThatEndWithCrAlone() {
+    assertThatThrownBy(createReader("-- comment\rTABLE t;\r")::readStatement)
+        .hasMessageContaining("end with CR");
+  }
+
+  @Test
   void refusesUnknownFormat() {
     assertThatThrownBy(createReader(DumpFormat.HEADER_PREFIX + "2\n")::readStatement)
         .hasMessageContaining("cannot restore");
