@@ -16,4 +16,8 @@ public record Catalog(
 
   /** The catalog of a new cluster. Ids below {@code nextId} are reserved for system relations. */
   public static final Catalog INITIAL = new Catalog(1, 16_384, List.of(), List.of(), List.of());
+
+  public Catalog withVersion(long newVersion) {
+    return new Catalog(newVersion, nextId, tables, foreignKeys, sequences);
+  }
 }

@@ -83,7 +83,7 @@ public record ForeignKey(
     return createCopy(newName, previousBehavior, validated, state);
   }
 
-  public ForeignKey withPreviousBehavior(DeleteBehavior behavior) {
+  public ForeignKey withPreviousBehavior(@Nullable DeleteBehavior behavior) {
     return createCopy(name, behavior, validated, state);
   }
 

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One schema-change job.
  *
- * @param state {@code running}, {@code backfilling}, {@code validating}, {@code rolling back},
- *     {@code succeeded} or {@code failed}
+ * @param state {@code running}, {@code backfilling}, {@code validating}, {@code staged} (waiting
+ *     for its transaction block), {@code rolling back}, {@code succeeded} or {@code failed}
  * @param progress from 0 to 1
  */
 public record SchemaChangeStatus(

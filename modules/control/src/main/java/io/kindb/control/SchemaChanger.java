@@ -1,6 +1,8 @@
 package io.kindb.control;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.integrity.Database;
+import io.kindb.integrity.Transaction;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.function.Function;
@@ -22,6 +24,9 @@ public interface SchemaChanger {
    */
   Promise<Unit> changeSchema(
       String statement, Function<Catalog, SchemaChange> binder, Promise<Unit> cancellation);
+
+  /** Returns the means of changing the schema inside {@code transaction}. It holds nothing yet. */
+  StagedChanges beginStaging(Database database, Transaction transaction, ColumnRenamer renamer);
 
   /** Rolls back a running change. Yields false if it has finished or can no longer be undone. */
   Promise<Boolean> cancelChange(long jobId);

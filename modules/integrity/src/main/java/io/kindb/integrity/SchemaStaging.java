@@ -1,6 +1,7 @@
 package io.kindb.integrity;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
@@ -9,6 +10,7 @@ import io.kindb.txn.CommitRequest;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link Transaction} through which it gets a catalog of its own. Such a catalog has
@@ -29,6 +31,9 @@ public interface SchemaStaging {
             SqlException.Field.HINT,
             "Their job was cancelled, or this node lost contact with the metadata leader.");
   }
+
+  /** Returns the transaction's own catalog, or null if it has none. */
+  @Nullable Schema findStagedSchema();
 
   /** Moves the transaction to the published {@code catalog}, on which its changes will build. */
   void beginStaging(Catalog catalog);

@@ -73,7 +73,7 @@ final class SqlLayer {
         new SessionDirectory(runtime, loop),
         schemas,
         new Planner(FUNCTIONS, new SystemRelations(sources)),
-        new DdlExecutor(control.getSchemaChanger(gateway), FUNCTIONS),
+        new DdlExecutor(control.getSchemaChanger(gateway, rowEvaluator), FUNCTIONS),
         () -> control.getSettings().getCascadeWaitMillis());
   }
 

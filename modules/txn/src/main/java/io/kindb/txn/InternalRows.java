@@ -94,16 +94,7 @@ public final class InternalRows {
   public Promise<Optional<Long>> replaceRow(
       byte[] key, byte @Nullable [] storedValue, byte[] payload) {
     var request = new CommitRequest(FenceTag.forTransaction(schema.getVersion()));
-    request.addCondition(
-        storedValue == null
-            ? new Condition.RowAbsent(key, LockMode.EXCLUSIVE)
-            : new Condition.RowLive(
-                key,
-                LockMode.UPDATE,
-                RowCodec.getVersion(storedValue),
-                Condition.ANY,
-                Condition.ANY));
-    request.addWrite(new Write.PutRow(key, payload));
+    addReplacement(request, key, storedValue, payload);
     return gateway
         .committer()
         .commit(request, age)
@@ -115,5 +106,23 @@ public final class InternalRows {
                       throw RetryException.forAbort(aborted.reason(), null);
                   case CommitOutcome.Unknown _ -> Optional.empty();
                 });
+  }
+
+  /**
+   * Makes {@code request} store {@code payload}, and fail unless the row is still {@code
+   * storedValue}.
+   */
+  public static void addReplacement(
+      CommitRequest request, byte[] key, byte @Nullable [] storedValue, byte[] payload) {
+    request.addCondition(
+        storedValue == null
+            ? new Condition.RowAbsent(key, LockMode.EXCLUSIVE)
+            : new Condition.RowLive(
+                key,
+                LockMode.UPDATE,
+                RowCodec.getVersion(storedValue),
+                Condition.ANY,
+                Condition.ANY));
+    request.addWrite(new Write.PutRow(key, payload));
   }
 }

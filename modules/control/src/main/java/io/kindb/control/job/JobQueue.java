@@ -10,7 +10,6 @@ import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
-import io.kindb.control.plan.Step;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
@@ -62,9 +61,9 @@ public final class JobQueue {
     return new MetadataResponse.Done();
   }
 
-  public Promise<MetadataResponse> startJob(JobHeader header, List<Step> steps) {
+  public Promise<MetadataResponse> startJob(JobHeader header, MetadataCommand command) {
     return leadership
-        .propose(new MetadataCommand.StartJob(header, steps))
+        .propose(command)
         .map(
             _ -> {
               releaseTurn(header.requestId());

@@ -2,6 +2,9 @@ package io.kindb.control.job;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Table;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.Job;
@@ -19,7 +22,9 @@ import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +32,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>For each step: roll out the version, run its work, then record its completion, which publishes
  * the next version. The last step also retires its predecessor and reclaims dropped data. Work that
- * stopped early counts as complete only if the job's error is recorded first.
+ * stopped early counts as complete only if the job's error is recorded first. The job of a
+ * transaction block pauses after each batch, and continues according to the block's {@link
+ * CommitDecision}.
  */
 public final class JobRunner {
   private static final long IDLE_WAIT_MILLIS = 60_000;
   private static final long CHECKPOINT_INTERVAL_MILLIS = 2_000;
+  private static final long DECISION_RETRY_MILLIS = 100;
 
   /** In a job's progress, a pass over the data counts as this many versions. */
   private static final double WORK_WEIGHT = 20;
@@ -58,8 +66,8 @@ public final class JobRunner {
     leadership.repeatWhileActive(
         () ->
             leadership
-                .waitUntil(() -> leadership.getState().job() != null, IDLE_WAIT_MILLIS)
-                .then(running -> running ? runStep() : Promise.done()));
+                .waitUntil(this::hasRunnableJob, IDLE_WAIT_MILLIS)
+                .then(_ -> hasRunnableJob() ? advanceJob() : Promise.done()));
     leadership.repeatWhileActive(
         () -> leadership.sleep(CHECKPOINT_INTERVAL_MILLIS).then(_ -> recordProgress()));
   }
@@ -84,6 +92,30 @@ public final class JobRunner {
     return requireNonNull(leadership.getState().job());
   }
 
+  private boolean hasRunnableJob() {
+    Job job = leadership.getState().job();
+    return job != null && !job.isAwaitingBlock();
+  }
+
+  private Promise<Unit> advanceJob() {
+    Job job = getJob();
+    if (job.block() == null || !job.block().idle()) {
+      return runStep();
+    }
+    if (job.isRollbackPending()) {
+      return leadership.propose(
+          new MetadataCommand.CompleteStep(leadership.getState().getCatalogVersion()));
+    }
+    long jobId = job.header().jobId();
+    return CommitDecision.resolveOutcome(gateway, jobId)
+        .handle(
+            committed -> leadership.propose(new MetadataCommand.ResolveBlock(jobId, committed)),
+            failure ->
+                failure instanceof SqlException
+                    ? leadership.sleep(DECISION_RETRY_MILLIS)
+                    : Promise.failed(failure));
+  }
+
   private Promise<Unit> runStep() {
     long version = leadership.getState().getCatalogVersion();
     return broadcast
@@ -100,7 +132,7 @@ public final class JobRunner {
   }
 
   private Promise<Unit> runWorks(List<Work> works, WorkProgress progress) {
-    if (progress.workIndex() >= works.size() || getJob().isRollbackPending()) {
+    if (progress.workIndex() >= works.size() || getJob().isWorkCancelled()) {
       return Promise.done();
     }
     var coordinator =
@@ -123,21 +155,29 @@ public final class JobRunner {
                               && coordinator.getWork() instanceof Work.Backfill;
                       JobError error = coordinator.getError();
                       return error != null
-                          ? leadership.propose(
-                              new MetadataCommand.FailJob(getJob().header().jobId(), error))
+                          ? leadership.propose(createFailure(getJob(), error))
                           : runWorks(
                               works, new WorkProgress(progress.workIndex() + 1, new byte[0]));
                     }));
   }
 
+  /** A block may survive the failure of a statement, through a savepoint. */
+  private static MetadataCommand createFailure(Job job, JobError error) {
+    long jobId = job.header().jobId();
+    return job.block() == null
+        ? new MetadataCommand.FailJob(jobId, error)
+        : new MetadataCommand.FailBatch(jobId, job.block().batchNumber(), error);
+  }
+
   private Promise<Unit> finishJob(long version) {
     Job job = getJob();
-    List<Work> cleanups = backfillInterrupted ? listCleanups(job) : List.of();
+    Set<Integer> liveIds = collectRelationIds(leadership.getState().image().catalog());
+    List<Integer> droppedIds =
+        job.droppedRelationIds().stream().filter(id -> !liveIds.contains(id)).distinct().toList();
+    List<Work> cleanups = backfillInterrupted ? listCleanups(job, liveIds) : List.of();
     backfillInterrupted = false;
     return Promise.all(
-            List.of(
-                broadcast.retirePredecessor(version),
-                broadcast.dropRelations(job.droppedRelationIds())))
+            List.of(broadcast.retirePredecessor(version), broadcast.dropRelations(droppedIds)))
         .then(
             _ ->
                 Tasks.runForEach(
@@ -147,14 +187,25 @@ public final class JobRunner {
                         new WorkCoordinator(gateway, leadership, work, new BitSet()).runWork()));
   }
 
+  private static Set<Integer> collectRelationIds(Catalog catalog) {
+    var relationIds = new HashSet<Integer>();
+    for (Table table : catalog.tables()) {
+      relationIds.add(table.id());
+      table.indexes().forEach(index -> relationIds.add(index.id()));
+    }
+    catalog.sequences().forEach(sequence -> relationIds.add(sequence.id()));
+    return relationIds;
+  }
+
   /** The backfill's version is closed by now, so no interrupted task can still add an entry. */
-  private static List<Work> listCleanups(Job job) {
+  private static List<Work> listCleanups(Job job, Set<Integer> liveIds) {
     var cleanups = new ArrayList<Work>();
     for (Step step : job.steps()) {
       for (Work work : step.works()) {
-        if (work instanceof Work.Backfill(int tableId, List<Integer> indexIds)
-            && !job.droppedRelationIds().contains(tableId)) {
-          indexIds.forEach(indexId -> cleanups.add(new Work.RemoveStaleEntries(tableId, indexId)));
+        if (work instanceof Work.Backfill(int tableId, List<Integer> indexIds)) {
+          indexIds.stream()
+              .filter(liveIds::contains)
+              .forEach(indexId -> cleanups.add(new Work.RemoveStaleEntries(tableId, indexId)));
         }
       }
     }
@@ -174,6 +225,9 @@ public final class JobRunner {
   private String describeState(Job job) {
     if (job.error() != null) {
       return "rolling back";
+    }
+    if (job.isAwaitingBlock()) {
+      return "staged";
     }
     return switch (runningWork == null ? null : runningWork.getWork()) {
       case null -> "running";

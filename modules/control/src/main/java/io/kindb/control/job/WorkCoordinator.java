@@ -168,6 +168,6 @@ final class WorkCoordinator {
 
   private boolean isStopped() {
     Job job = leadership.getState().job();
-    return error != null || !leadership.isActive() || job == null || job.isRollbackPending();
+    return error != null || !leadership.isActive() || job == null || job.isWorkCancelled();
   }
 }

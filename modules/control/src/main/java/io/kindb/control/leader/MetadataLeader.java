@@ -3,11 +3,14 @@ package io.kindb.control.leader;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.control.image.NodeDescriptor;
+import io.kindb.control.job.BlockService;
 import io.kindb.control.job.JobQueue;
 import io.kindb.control.job.JobRunner;
 import io.kindb.control.membership.MembershipRequest;
 import io.kindb.control.membership.MembershipResponse;
+import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.Leadership;
+import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.partition.protocol.TransactionId;
@@ -25,6 +28,7 @@ public final class MetadataLeader {
   private final TopologyManager topologyManager;
   private final JobQueue jobQueue;
   private final JobRunner jobRunner;
+  private final BlockService blockService;
 
   /** {@code gateway} is that of loop 0. */
   public MetadataLeader(Gateway gateway, Leadership leadership, ImageStore imageStore) {
@@ -34,11 +38,13 @@ public final class MetadataLeader {
     topologyManager = new TopologyManager(gateway.loop(), leadership);
     jobQueue = new JobQueue(gateway.loop(), leadership);
     jobRunner = new JobRunner(gateway, leadership);
+    blockService = new BlockService(gateway.loop(), leadership);
   }
 
   public void start() {
     topologyManager.start();
     jobRunner.start();
+    blockService.start();
   }
 
   public boolean isActive() {
@@ -57,7 +63,19 @@ public final class MetadataLeader {
       case MetadataRequest.AcquireTurn(TransactionId requestId) -> jobQueue.acquireTurn(requestId);
       case MetadataRequest.ReleaseTurn(TransactionId requestId) ->
           Promise.of(jobQueue.releaseTurn(requestId));
-      case MetadataRequest.StartJob start -> jobQueue.startJob(start.header(), start.steps());
+      case MetadataRequest.StartJob start ->
+          jobQueue.startJob(
+              start.header(), new MetadataCommand.StartJob(start.header(), start.steps()));
+      case MetadataRequest.StartBlock(JobHeader header) ->
+          jobQueue.startJob(header, new MetadataCommand.StartBlock(header));
+      case MetadataRequest.StartBatch start ->
+          blockService.startBatch(start.jobId(), start.batch());
+      case MetadataRequest.AwaitBatch await ->
+          blockService.awaitBatch(await.jobId(), await.batchNumber());
+      case MetadataRequest.CancelBatch cancel ->
+          blockService.cancelBatch(cancel.jobId(), cancel.batchNumber());
+      case MetadataRequest.RenewBlock(long jobId) -> blockService.renewBlock(jobId);
+      case MetadataRequest.EndBlock(long jobId) -> blockService.endBlock(jobId);
       case MetadataRequest.AwaitJob(long jobId) -> jobQueue.awaitJob(jobId);
       case MetadataRequest.CancelJob(long jobId) -> jobQueue.cancelJob(jobId);
       case MetadataRequest.ListJobs _ ->

@@ -3,6 +3,7 @@ package io.kindb.control.metadata;
 import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.plan.Step;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
 
@@ -32,4 +33,24 @@ public sealed interface MetadataCommand {
 
   @Tag(6)
   record FailJob(long jobId, JobError error) implements MetadataCommand {}
+
+  /** As {@code StartJob}, for the job of a transaction block. It publishes nothing yet. */
+  @Tag(7)
+  @Since(2)
+  record StartBlock(JobHeader header) implements MetadataCommand {}
+
+  /** Publishes the first step of {@code batch}, if the job awaits a batch with that number. */
+  @Tag(8)
+  @Since(2)
+  record StartBatch(long jobId, Batch batch) implements MetadataCommand {}
+
+  /** Ends a running batch with its current step. */
+  @Tag(9)
+  @Since(2)
+  record FailBatch(long jobId, int batchNumber, JobError error) implements MetadataCommand {}
+
+  /** States the decision of a block that has ended, and publishes the first step that follows. */
+  @Tag(10)
+  @Since(2)
+  record ResolveBlock(long jobId, boolean committed) implements MetadataCommand {}
 }

@@ -75,4 +75,30 @@ public sealed interface MetadataRequest {
   /** Yields {@code PendingMoves}. */
   @Tag(12)
   record CountPendingMoves() implements MetadataRequest {}
+
+  /** As {@code StartJob}, for the job of a transaction block. */
+  @Tag(20)
+  record StartBlock(JobHeader header) implements MetadataRequest {}
+
+  /** Yields what {@code AwaitBatch} does. */
+  @Tag(21)
+  record StartBatch(long jobId, Batch batch) implements MetadataRequest {}
+
+  /** Yields {@code BatchFinished}, {@code Pending}, or {@code Rejected} if the block has ended. */
+  @Tag(22)
+  record AwaitBatch(long jobId, int batchNumber) implements MetadataRequest {}
+
+  /** Yields {@code Done}. */
+  @Tag(23)
+  record CancelBatch(long jobId, int batchNumber) implements MetadataRequest {}
+
+  /** States that the block's session is alive. Yields {@code Done}. */
+  @Tag(24)
+  record RenewBlock(long jobId) implements MetadataRequest {}
+
+  /**
+   * Has the job publish the block if it has committed, and else reverse it. Yields {@code Done}.
+   */
+  @Tag(25)
+  record EndBlock(long jobId) implements MetadataRequest {}
 }

@@ -5,6 +5,7 @@ import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.runtime.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link MetadataRequest}. */
 public sealed interface MetadataResponse {
@@ -44,4 +45,8 @@ public sealed interface MetadataResponse {
 
   @Tag(11)
   record PendingMoves(int count) implements MetadataResponse {}
+
+  /** A batch has stopped at {@code catalogVersion}, which is rolled out. */
+  @Tag(20)
+  record BatchFinished(long catalogVersion, @Nullable JobError error) implements MetadataResponse {}
 }

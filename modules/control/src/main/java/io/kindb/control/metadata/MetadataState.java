@@ -1,5 +1,7 @@
 package io.kindb.control.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.control.image.ClusterImage;
 import io.kindb.control.image.ImageDelta;
 import io.kindb.control.plan.Step;
@@ -10,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The replicated state of the metadata group.
  *
- * <p>Invariant (I14): one job runs at a time, and a version is published only by {@code StartJob},
- * when no job is running, or by {@code CompleteStep} for the version before it.
+ * <p>Invariant (I14): one job runs at a time, and a version is published only when no job is
+ * running, or after {@code CompleteStep} for the version before it.
  *
  * @param recentResults the most recently finished jobs, oldest first
  */
@@ -56,10 +58,46 @@ public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResul
           job != null && job.header().jobId() == jobId
               ? replaceJob(job.withError(error))
               : unchanged;
+      case MetadataCommand.StartBlock(JobHeader header) ->
+          job == null && header.jobId() == getCatalogVersion() + 1
+              ? replaceJob(Job.createForBlock(header, image.catalog()))
+              : unchanged;
+      case MetadataCommand.StartBatch(long jobId, Batch batch) -> startBatch(findJob(jobId), batch);
+      case MetadataCommand.FailBatch failure -> failBatch(findJob(failure.jobId()), failure);
+      case MetadataCommand.ResolveBlock(long jobId, boolean committed) ->
+          resolveBlock(findJob(jobId), committed);
     };
   }
 
+  private Transition startBatch(@Nullable Job blockJob, Batch batch) {
+    OpenBlock block = blockJob == null || !blockJob.isAwaitingBlock() ? null : blockJob.block();
+    if (block == null || block.mayCommit() || batch.number() != block.batchNumber() + 1) {
+      return new Transition(this, null);
+    }
+    Job newJob = requireNonNull(blockJob).withBatch(batch);
+    return batch.steps().isEmpty()
+        ? replaceJob(newJob)
+        : publishStep(newJob.advanceStep(image.catalog()));
+  }
+
+  private Transition failBatch(@Nullable Job blockJob, MetadataCommand.FailBatch failure) {
+    OpenBlock block = blockJob == null ? null : blockJob.block();
+    return block != null && block.canFailBatch(failure.batchNumber())
+        ? replaceJob(requireNonNull(blockJob).withBlock(block.withBatchError(failure.error())))
+        : new Transition(this, null);
+  }
+
+  private Transition resolveBlock(@Nullable Job blockJob, boolean committed) {
+    OpenBlock block = blockJob == null ? null : blockJob.block();
+    return block != null && block.idle() && block.endCause() != null
+        ? publishStep(requireNonNull(blockJob).withOutcome(committed).advanceStep(image.catalog()))
+        : new Transition(this, null);
+  }
+
   private Transition completeStep(Job runningJob) {
+    if (runningJob.isAtEndOfBatch()) {
+      return replaceJob(runningJob.withBlock(requireNonNull(runningJob.block()).withIdle()));
+    }
     if (!runningJob.isAtLastStep()) {
       return publishStep(runningJob.advanceStep(image.catalog()));
     }

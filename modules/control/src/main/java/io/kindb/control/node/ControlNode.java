@@ -95,8 +95,8 @@ public final class ControlNode {
   }
 
   /** Returns the schema changer of the gateway's loop. */
-  public SchemaChanger getSchemaChanger(Gateway gateway) {
-    return new JobSubmitter(gateway, fetcher, getClient(gateway.loop()));
+  public SchemaChanger getSchemaChanger(Gateway gateway, RowEvaluator evaluator) {
+    return new JobSubmitter(gateway, fetcher, getClient(gateway.loop()), evaluator);
   }
 
   /** Returns the newest settings that this node knows. The node must have joined. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.control.plan.Work;
 import io.kindb.control.scan.ScanTask.Cursor;
@@ -11,6 +12,7 @@ import io.kindb.integrity.RowEvaluator;
 import io.kindb.runtime.Promise;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,20 +20,39 @@ import org.jspecify.annotations.Nullable;
 final class RowValidator implements PageProcessor {
   private final PartitionAccess access;
   private final TableSchema table;
-  private final Work.ValidateRows work;
-  private final Violations violations;
-  private final List<Predicate<@Nullable Object[]>> checkPredicates;
+  private final Consumer<Row> rowCheck;
 
   RowValidator(
       PartitionAccess access, TableSchema table, Work.ValidateRows work, RowEvaluator evaluator) {
     this.access = access;
     this.table = table;
-    this.work = work;
-    violations = new Violations(table.getTable(), evaluator);
-    checkPredicates =
-        work.checks().stream()
-            .map(check -> evaluator.compileCheck(table.getTable(), check))
-            .toList();
+    rowCheck = createRowCheck(table.getTable(), work, evaluator);
+  }
+
+  /** Returns a function that throws if a row of {@code table} violates {@code work}. */
+  static Consumer<Row> createRowCheck(Table table, Work.ValidateRows work, RowEvaluator evaluator) {
+    var violations = new Violations(table, evaluator);
+    List<Predicate<@Nullable Object[]>> checkPredicates =
+        work.checks().stream().map(check -> evaluator.compileCheck(table, check)).toList();
+    return row -> {
+      for (int columnId : work.notNullColumnIds()) {
+        if (row.values()[columnId] == null) {
+          throw violations.createNullValueError(columnId, row.values());
+        }
+      }
+      for (int index = 0; index < checkPredicates.size(); index++) {
+        if (!checkPredicates.get(index).test(row.values())) {
+          throw violations.createCheckError(work.checks().get(index).name(), row);
+        }
+      }
+      for (ForeignKey key : work.matchFullKeys()) {
+        long nullCount =
+            key.childColumnIds().stream().filter(id -> row.values()[id] == null).count();
+        if (nullCount > 0 && nullCount < key.childColumnIds().size()) {
+          throw violations.createPartialNullError(key.name(), row);
+        }
+      }
+    };
   }
 
   @Override
@@ -41,7 +62,7 @@ final class RowValidator implements PageProcessor {
         .map(
             page -> {
               for (int index = 0; index < page.keys().size(); index++) {
-                validateRow(
+                rowCheck.accept(
                     table
                         .getRowCodec()
                         .decodeRow(
@@ -49,24 +70,5 @@ final class RowValidator implements PageProcessor {
               }
               return PartitionAccess.findNextCursor(page);
             });
-  }
-
-  private void validateRow(Row row) {
-    for (int columnId : work.notNullColumnIds()) {
-      if (row.values()[columnId] == null) {
-        throw violations.createNullValueError(columnId, row.values());
-      }
-    }
-    for (int index = 0; index < checkPredicates.size(); index++) {
-      if (!checkPredicates.get(index).test(row.values())) {
-        throw violations.createCheckError(work.checks().get(index).name(), row);
-      }
-    }
-    for (ForeignKey key : work.matchFullKeys()) {
-      long nullCount = key.childColumnIds().stream().filter(id -> row.values()[id] == null).count();
-      if (nullCount > 0 && nullCount < key.childColumnIds().size()) {
-        throw violations.createPartialNullError(key.name(), row);
-      }
-    }
   }
 }

@@ -176,7 +176,7 @@ final class TestNode {
 
   Promise<Unit> changeSchema(UnaryOperator<CatalogEditor> edit, Promise<Unit> cancellation) {
     return control
-        .getSchemaChanger(gateway)
+        .getSchemaChanger(gateway, EVALUATOR)
         .changeSchema("DDL", base -> edit.apply(new CatalogEditor(base)).toChange(), cancellation);
   }
 

@@ -115,6 +115,11 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   @Override
+  public @Nullable Schema findStagedSchema() {
+    return isStaging() ? current : null;
+  }
+
+  @Override
   public void beginStaging(Catalog catalog) {
     Schema schema = compileCatalog(catalog, Set.of());
     adoptSchema(schema);

@@ -5,6 +5,10 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
+import io.kindb.control.StagedChanges;
+import io.kindb.integrity.Database;
+import io.kindb.integrity.StatementSettings;
+import io.kindb.integrity.Transaction;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
@@ -40,6 +44,11 @@ public final class DdlExecutor {
     this.functions = functions;
   }
 
+  /** Returns the means of executing DDL inside {@code transaction}. */
+  public StagedChanges beginStaging(Database database, Transaction transaction) {
+    return schemaChanger.beginStaging(database, transaction, RenameCommands::renameColumns);
+  }
+
   /**
    * Applies {@code statement} throughout the cluster and yields its command tag.
    *
@@ -52,6 +61,46 @@ public final class DdlExecutor {
       EvaluationContext context,
       Promise<Unit> cancellation,
       Consumer<SqlException> noticeConsumer) {
+    return runStatement(
+        statement,
+        context,
+        noticeConsumer,
+        binder -> schemaChanger.changeSchema(statement.sql(), binder, cancellation));
+  }
+
+  /** As {@link #execute}, but adds the statement to the {@code changes} of a transaction block. */
+  public Promise<String> stage(
+      DdlStatement statement,
+      EvaluationContext context,
+      Promise<Unit> cancellation,
+      StatementSettings settings,
+      StagedChanges changes) {
+    return runStatement(
+        statement,
+        context,
+        settings.noticeListener(),
+        binder ->
+            changes.changeSchema(
+                statement.sql(),
+                binder.andThen(change -> checkAgainstBase(change, changes)),
+                settings,
+                cancellation));
+  }
+
+  /** The constraints that the block has dropped still act for other sessions. */
+  private static SchemaChange checkAgainstBase(SchemaChange change, StagedChanges changes) {
+    Catalog base = changes.findBaseCatalog();
+    if (base != null) {
+      SetNullRules.checkChange(base, change.target());
+    }
+    return change;
+  }
+
+  private Promise<String> runStatement(
+      DdlStatement statement,
+      EvaluationContext context,
+      Consumer<SqlException> noticeConsumer,
+      Function<Function<Catalog, SchemaChange>, Promise<Unit>> changer) {
     List<SqlException> notices = new ArrayList<>();
     Function<Catalog, SchemaChange> binder =
         base -> {
@@ -59,8 +108,8 @@ public final class DdlExecutor {
           notices.clear();
           return bindCommand(statement.command(), new CatalogDraft(base, notices::add), context);
         };
-    return schemaChanger
-        .changeSchema(statement.sql(), binder, cancellation)
+    return changer
+        .apply(binder)
         .andFinally(() -> notices.forEach(noticeConsumer))
         .map(_ -> getCommandTag(statement.command()));
   }

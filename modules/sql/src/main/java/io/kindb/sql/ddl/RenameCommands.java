@@ -17,6 +17,7 @@ import io.kindb.sql.ast.Expression.ColumnReference;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
+import java.util.Map;
 
 /** Renames relations, columns and constraints, and rewrites the stored text that names them. */
 final class RenameCommands {
@@ -53,11 +54,7 @@ final class RenameCommands {
     }
     draft.editColumn(tableId, column.id(), builder -> builder.name = action.newName());
     for (CheckConstraint check : table.checks()) {
-      String text =
-          replaceNode(
-              check.expression(),
-              new ColumnReference(null, column.name()),
-              new ColumnReference(null, action.newName()));
+      String text = renameColumns(check.expression(), Map.of(column.name(), action.newName()));
       draft.editTable(
           tableId, builder -> builder.replaceCheck(check, check.name(), text, check.validated()));
     }
@@ -118,6 +115,16 @@ final class RenameCommands {
           dependent.column().id(),
           column -> column.defaultExpression = text);
     }
+  }
+
+  /** Returns {@code text} with each column that is a key of {@code newNames} renamed. */
+  static String renameColumns(String text, Map<String, String> newNames) {
+    return SqlFormatter.formatExpression(
+        SqlParser.parseExpression(text),
+        node ->
+            node instanceof ColumnReference column
+                ? new ColumnReference(null, newNames.getOrDefault(column.name(), column.name()))
+                : node);
   }
 
   private static String replaceNode(String text, Expression original, Expression replacement) {

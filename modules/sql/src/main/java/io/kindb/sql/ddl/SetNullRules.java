@@ -46,7 +46,7 @@ final class SetNullRules {
                       other.table().name()))
           .withField(
               SqlException.Field.HINT,
-              "Use ON DELETE SET NULL (columns) to clear other columns, or drop one constraint in a separate statement.");
+              "Use ON DELETE SET NULL (columns) to clear other columns, or drop one constraint in a separate transaction.");
     }
   }
 

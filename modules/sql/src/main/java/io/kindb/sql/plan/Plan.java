@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * An immutable plan that sessions share. The number of rows that {@code root} emits is the count in
  * the command tag.
  *
- * @param catalogVersion the version that the plan is valid for, or 0 if it is valid for all
+ * @param schema the one that the plan is valid for, or null if it is valid for all
  * @param columns null if the rows are only counted
  * @param copyFormat non-null for COPY TO
  */
 public record Plan(
     Command command,
-    long catalogVersion,
+    @Nullable Schema schema,
     List<SqlType> parameterTypes,
     @Nullable List<OutputColumn> columns,
     @Nullable CopyFormat copyFormat,
@@ -34,6 +34,6 @@ public record Plan(
    * Returns whether this plan applies to the supplied schema, which is requested only if needed.
    */
   public boolean isValid(Supplier<Schema> schemaSupplier) {
-    return catalogVersion == 0 || catalogVersion == schemaSupplier.get().getVersion();
+    return schema == null || schema.equals(schemaSupplier.get());
   }
 }

@@ -100,8 +100,9 @@ final class PlanContext {
     return schema;
   }
 
-  long getCatalogVersion() {
-    return schema == null ? 0 : schema.getVersion();
+  /** Returns the schema if the plan depends on it. */
+  @Nullable Schema findUsedSchema() {
+    return schema;
   }
 
   @Nullable VirtualTable findSystemFunction(Expression.FunctionCall call) {

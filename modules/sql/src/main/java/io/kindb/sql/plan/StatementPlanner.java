@@ -201,7 +201,7 @@ final class StatementPlanner {
       @Nullable CopyFormat copyFormat) {
     return new Plan(
         command,
-        context.getCatalogVersion(),
+        context.findUsedSchema(),
         context.getParameterTypes().getResolvedTypes(),
         columns,
         copyFormat,

@@ -65,7 +65,11 @@ final class ClientSession implements Session {
                     dispatcher.checkAllowed(
                         statements.isEmpty() ? null : statements.getFirst().getStatement());
                     return engine.prepareStatement(
-                        !statementName.isEmpty(), statements, parameterTypeOids, settings);
+                        !statementName.isEmpty(),
+                        statements,
+                        parameterTypeOids,
+                        settings,
+                        block.findStagedSchema());
                   })
               .map(
                   prepared -> {
@@ -218,7 +222,9 @@ final class ClientSession implements Session {
     timer.restartTimeout(interruption);
     Promise<T> result = Promise.start(operation);
     result.onComplete((_, failure) -> finishOperation(interruption, failure));
-    return result;
+    return result.handle(
+        value -> block.awaitReversal().map(_ -> value),
+        failure -> block.awaitReversal().then(_ -> Promise.failed(failure)));
   }
 
   private void finishOperation(Interruption interruption, @Nullable RuntimeException failure) {
@@ -226,11 +232,7 @@ final class ClientSession implements Session {
     runningInterruption = null;
     if (failure != null) {
       interruption.cancel("an error");
-      if (block.getStatus() == TransactionStatus.IDLE
-          && !block.isAutocommit()
-          && block.hasPermanentChanges()) {
-        TransactionBlock.addPermanentChangeHint(failure);
-      }
+
       abortTransaction();
     }
     if (state.isClosed()) {

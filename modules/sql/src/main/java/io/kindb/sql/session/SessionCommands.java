@@ -50,8 +50,9 @@ final class SessionCommands {
       case SessionStatement.ReleaseSavepoint(String name) ->
           complete("RELEASE", () -> block.releaseSavepoint(name));
       case SessionStatement.RollbackToSavepoint(String name) ->
-          complete(
-              "ROLLBACK", () -> objects.closePortalsStartedAfter(block.rollbackToSavepoint(name)));
+          block
+              .rollbackToSavepoint(name, objects::closePortalsStartedAfter)
+              .map(_ -> StatementResult.ofTag("ROLLBACK"));
       case SessionStatement.SetTransaction set -> complete("SET", () -> setTransaction(set));
       case SessionStatement.SetParameter set -> complete("SET", () -> setParameter(set));
       case SessionStatement.ResetParameter reset ->
@@ -91,12 +92,9 @@ final class SessionCommands {
   }
 
   private void rollbackBlock() {
-    boolean incomplete = block.hasPermanentChanges();
+
     prepareBlockEnd();
     block.rollback();
-    if (incomplete) {
-      throw TransactionBlock.createIncompleteRollbackError("ROLLBACK");
-    }
   }
 
   private void prepareBlockEnd() {

@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The SQL layer of one event loop: it opens sessions, and holds what they share. */
 public final class SqlEngine implements SessionFactory {
@@ -104,12 +106,15 @@ public final class SqlEngine implements SessionFactory {
    * Describes the statement of a Parse message under this node's catalog, with no round trip; the
    * description is checked again when the statement runs. A planning error is returned only after a
    * partition has confirmed the catalog version (I13).
+   *
+   * @param stagedSchema the catalog of the session's block, if that has changed the schema
    */
   Promise<PreparedStatement> prepareStatement(
       boolean named,
       List<CachedStatement> statements,
       int[] parameterTypeOids,
-      StatementSettings settings) {
+      StatementSettings settings,
+      @Nullable Schema stagedSchema) {
     if (statements.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -126,14 +131,17 @@ public final class SqlEngine implements SessionFactory {
               columns,
               /* pureQuery= */ false));
     }
-    return Promise.start(
-            () -> Promise.of(source.getPlan(() -> requireNonNull(schemas.findLatestSchema()))))
+    Schema schema =
+        stagedSchema != null ? stagedSchema : requireNonNull(schemas.findLatestSchema());
+    return Promise.start(() -> Promise.of(source.getPlan(() -> schema)))
         .recover(
-            _ ->
-                services
-                    .database()
-                    .executeAutocommit(
-                        settings, rows -> Promise.of(source.getPlan(rows::getSchema))))
+            failure ->
+                stagedSchema != null
+                    ? Promise.failed(failure)
+                    : services
+                        .database()
+                        .executeAutocommit(
+                            settings, rows -> Promise.of(source.getPlan(rows::getSchema))))
         .map(
             cached ->
                 new PreparedStatement(

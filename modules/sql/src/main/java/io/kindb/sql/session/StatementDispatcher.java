@@ -8,6 +8,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.SessionEvaluation;
 import io.kindb.sql.execution.SessionLocks;
 import org.jspecify.annotations.Nullable;
@@ -62,18 +63,15 @@ final class StatementDispatcher {
     state.checkWritable("a schema change");
     objects.closePortals();
     StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
-    return block
-        .executeSchemaChange(
-            settings,
-            () ->
-                engine
-                    .getDdlExecutor()
-                    .execute(
-                        statement,
-                        new SessionEvaluation(engine.getServices(), state),
-                        interruption.createSignal(),
-                        settings.noticeListener()))
-        .map(StatementResult::ofTag);
+    DdlExecutor executor = engine.getDdlExecutor();
+    var context = new SessionEvaluation(engine.getServices(), state);
+    Promise<Unit> cancellation = interruption.createSignal();
+    Promise<String> tag =
+        block.isAutocommit()
+            ? executor.execute(statement, context, cancellation, settings.noticeListener())
+            : executor.stage(
+                statement, context, cancellation, settings, block.getStagedChanges(executor));
+    return tag.map(StatementResult::ofTag);
   }
 
   void checkAllowed(@Nullable Statement statement) {

@@ -1,7 +1,9 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.control.StagedChanges;
 import io.kindb.integrity.Database;
 import io.kindb.integrity.IsolationLevel;
 import io.kindb.integrity.StatementBody;
@@ -9,9 +11,12 @@ import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.Transaction;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.SessionLocks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * EXPLICIT (BEGIN); EXPLICIT to FAILED (an error); FAILED to EXPLICIT (ROLLBACK TO SAVEPOINT); any
  * state to NONE (the end of the transaction). In NONE each statement commits by itself.
  *
- * <p>DDL commits the block's writes so far and applies at once. Invariant: a rollback that cannot
- * undo everything since its starting point is never reported as a success.
+ * <p>DDL in a block is staged: it takes effect with the commit, and any rollback reverses it.
  */
 final class TransactionBlock {
   private static final int MAX_SAVEPOINT_COUNT = 100_000;
@@ -38,11 +42,9 @@ final class TransactionBlock {
   private record Savepoint(
       String name,
       long number,
-      Transaction transaction,
-      int marker,
-      boolean hasWrites,
-      SessionSettings.State settings,
-      int permanentChangeCount) {}
+      int writeMarker,
+      int schemaMarker,
+      SessionSettings.State settings) {}
 
   private final Database database;
   private final SessionSettings settings;
@@ -52,7 +54,8 @@ final class TransactionBlock {
   private @Nullable Transaction transaction;
   private @Nullable String isolation;
   private @Nullable String readOnly;
-  private int permanentChangeCount;
+  private @Nullable StagedChanges stagedChanges;
+  private Promise<Unit> reversal = Promise.done();
   private long lastSavepointNumber;
 
   TransactionBlock(Database database, SessionSettings settings, SessionLocks advisoryLocks) {
@@ -73,9 +76,9 @@ final class TransactionBlock {
     return mode == Mode.NONE;
   }
 
-  /** Returns whether DDL has made part of this block permanent. */
-  boolean hasPermanentChanges() {
-    return permanentChangeCount > 0;
+  /** Returns the block's own catalog, or null if it has not changed the schema. */
+  @Nullable Schema findStagedSchema() {
+    return transaction == null ? null : transaction.getSchemaStaging().findStagedSchema();
   }
 
   long getReservedBytes() {
@@ -145,25 +148,12 @@ final class TransactionBlock {
     return transaction;
   }
 
-  /** Commits the writes so far, and then runs {@code schemaChange}. The block stays open. */
-  Promise<String> executeSchemaChange(
-      StatementSettings statementSettings, Supplier<Promise<String>> schemaChange) {
-    boolean hasWrites = transaction != null && transaction.hasWrites();
-    Promise<Unit> committed = commitTransaction(statementSettings);
-    return (hasWrites ? recordPermanentChange(committed) : committed)
-        .then(_ -> recordPermanentChange(schemaChange.get()));
-  }
-
-  private <T> Promise<T> recordPermanentChange(Promise<T> change) {
-    change.onComplete(
-        (_, failure) -> {
-          if (failure == null
-              || (failure instanceof SqlException error
-                  && error.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN)) {
-            permanentChangeCount++;
-          }
-        });
-    return change;
+  /** Returns the block's schema changes, which start on first use. */
+  StagedChanges getStagedChanges(DdlExecutor executor) {
+    if (stagedChanges == null) {
+      stagedChanges = executor.beginStaging(database, getTransaction());
+    }
+    return stagedChanges;
   }
 
   /** Ends the block, whether or not its commit succeeds. */
@@ -172,8 +162,12 @@ final class TransactionBlock {
       endBlock(true);
       return Promise.done();
     }
-    boolean partlyPermanent = hasPermanentChanges();
-    return commitTransaction(statementSettings.get())
+    Function<StatementSettings, Promise<Unit>> committer =
+        stagedChanges == null ? transaction::commit : stagedChanges::commit;
+    transaction = null;
+    stagedChanges = null;
+    return committer
+        .apply(statementSettings.get())
         .handle(
             unit -> {
               endBlock(true);
@@ -181,32 +175,38 @@ final class TransactionBlock {
             },
             failure -> {
               endBlock(false);
-              return Promise.failed(partlyPermanent ? addPermanentChangeHint(failure) : failure);
+              return Promise.failed(failure);
             });
   }
 
-  private Promise<Unit> commitTransaction(StatementSettings statementSettings) {
-    Transaction committing = transaction;
-    transaction = null;
-    return committing == null ? Promise.done() : committing.commit(statementSettings);
-  }
-
-  /** Ends the block, and undoes what can be undone. */
+  /** Ends the block, and undoes it. */
   void rollback() {
     rollbackTransaction();
     endBlock(false);
+  }
+
+  /** Completes when the schema changes of the last rollback no longer affect other sessions. */
+  Promise<Unit> awaitReversal() {
+    return reversal;
   }
 
   /** Reacts to an error: an explicit block fails, and any other is rolled back. */
   void abort() {
     if (getStatus() == TransactionStatus.IDLE) {
       rollback();
-    } else {
-      mode = Mode.FAILED;
+      return;
+    }
+    mode = Mode.FAILED;
+    if (savepoints.isEmpty()) {
+      rollbackTransaction();
     }
   }
 
   private void rollbackTransaction() {
+    if (stagedChanges != null) {
+      reversal = stagedChanges.rollback();
+      stagedChanges = null;
+    }
     if (transaction != null) {
       transaction.rollback();
       transaction = null;
@@ -217,7 +217,7 @@ final class TransactionBlock {
     mode = Mode.NONE;
     isolation = null;
     readOnly = null;
-    permanentChangeCount = 0;
+
     savepoints.clear();
     settings.endTransaction(committed);
     advisoryLocks.endTransaction();
@@ -230,16 +230,15 @@ final class TransactionBlock {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
     }
-    Transaction current = getTransaction();
+    int schemaMarker =
+        stagedChanges == null ? StagedChanges.NO_CHANGES : stagedChanges.createSavepoint();
     savepoints.add(
         new Savepoint(
             name,
             ++lastSavepointNumber,
-            current,
-            current.createSavepoint(),
-            current.hasWrites(),
-            settings.getState(),
-            permanentChangeCount));
+            getTransaction().createSavepoint(),
+            schemaMarker,
+            settings.getState()));
   }
 
   void releaseSavepoint(String name) {
@@ -257,24 +256,19 @@ final class TransactionBlock {
     return savepoints.isEmpty() ? 0 : savepoints.getLast().number;
   }
 
-  /** Returns the number of the savepoint. */
-  long rollbackToSavepoint(String name) {
+  /** {@code portalCloser} receives the number of the savepoint before any row or table changes. */
+  Promise<Unit> rollbackToSavepoint(String name, LongConsumer portalCloser) {
     checkExplicit("ROLLBACK TO SAVEPOINT");
     int index = findSavepoint(name);
     Savepoint savepoint = savepoints.get(index);
-    if (savepoint.permanentChangeCount != permanentChangeCount
-        || (savepoint.hasWrites && !savepoint.transaction.equals(transaction))) {
-      throw createIncompleteRollbackError("ROLLBACK TO SAVEPOINT");
-    }
-    if (savepoint.transaction.equals(transaction)) {
-      savepoint.transaction.rollbackToSavepoint(savepoint.marker);
-    } else {
-      rollbackTransaction();
-    }
+    portalCloser.accept(savepoint.number);
+    getTransaction().rollbackToSavepoint(savepoint.writeMarker);
     savepoints.subList(index + 1, savepoints.size()).clear();
     settings.restoreState(savepoint.settings);
     mode = Mode.EXPLICIT;
-    return savepoint.number;
+    return stagedChanges == null
+        ? Promise.done()
+        : stagedChanges.rollbackToSavepoint(savepoint.schemaMarker);
   }
 
   private int findSavepoint(String name) {
@@ -296,23 +290,5 @@ final class TransactionBlock {
   static SqlException createOutsideBlockError(String command) {
     return new SqlException(
         SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
-  }
-
-  static SqlException createIncompleteRollbackError(String command) {
-    var error =
-        new SqlException(
-            SqlState.INVALID_TRANSACTION_TERMINATION,
-            command + " cannot undo a schema change of this transaction");
-    return addPermanentChangeHint(error);
-  }
-
-  /** Tells the client that the failure of its block does not undo all of it. */
-  static <E extends RuntimeException> E addPermanentChangeHint(E failure) {
-    if (failure instanceof SqlException error) {
-      error.withField(
-          SqlException.Field.HINT,
-          "A schema change commits at once, with the statements before it. Only later statements are rolled back.");
-    }
-    return failure;
   }
 }

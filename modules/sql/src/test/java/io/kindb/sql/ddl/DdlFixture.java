@@ -6,8 +6,12 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
+import io.kindb.control.ColumnRenamer;
 import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
+import io.kindb.control.StagedChanges;
+import io.kindb.integrity.Database;
+import io.kindb.integrity.Transaction;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlStatement;
@@ -103,6 +107,12 @@ public final class DdlFixture implements SchemaChanger {
           lastChange = binder.apply(getCatalog());
           return Promise.done();
         });
+  }
+
+  @Override
+  public StagedChanges beginStaging(
+      Database database, Transaction transaction, ColumnRenamer renamer) {
+    throw new UnsupportedOperationException("the fixture has no transactions");
   }
 
   @Override

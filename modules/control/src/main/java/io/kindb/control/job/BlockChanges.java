@@ -1,0 +1,288 @@
+package io.kindb.control.job;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.control.ColumnRenamer;
+import io.kindb.control.SchemaChange;
+import io.kindb.control.StagedChanges;
+import io.kindb.control.metadata.JobHeader;
+import io.kindb.control.metadata.JobResult;
+import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.control.plan.BatchPlan;
+import io.kindb.control.plan.CommitStage;
+import io.kindb.control.plan.SchemaChangePlanner;
+import io.kindb.control.plan.StagedCatalog;
+import io.kindb.control.plan.StatementStage;
+import io.kindb.control.scan.BlockWorker;
+import io.kindb.integrity.SchemaStaging;
+import io.kindb.integrity.StatementSettings;
+import io.kindb.integrity.Transaction;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the schema changes of one transaction block on its gateway.
+ *
+ * <p>A statement first has the job publish its additions, so that all writers maintain them. Only
+ * then does the transaction get the new catalog, and validate the tables that it has written.
+ */
+final class BlockChanges implements StagedChanges {
+  private final JobClient jobs;
+  private final Transaction transaction;
+  private final SchemaStaging staging;
+  private final BlockWorker worker;
+  private final ColumnRenamer renamer;
+
+  /**
+   * The catalogs at the savepoints, by marker. The first has no changes, and the last is current.
+   */
+  private final List<StagedCatalog> history = new ArrayList<>();
+
+  private boolean lastIsSavepoint = true;
+  private @Nullable BlockJob job;
+
+  BlockChanges(JobClient jobs, Transaction transaction, BlockWorker worker, ColumnRenamer renamer) {
+    this.jobs = jobs;
+    this.transaction = transaction;
+    this.worker = worker;
+    this.renamer = renamer;
+    staging = transaction.getSchemaStaging();
+  }
+
+  @Override
+  public Promise<Unit> changeSchema(
+      String statement,
+      Function<Catalog, SchemaChange> binder,
+      StatementSettings settings,
+      Promise<Unit> cancellation) {
+    if (job != null) {
+      return Promise.start(
+          () -> stageChange(binder.apply(history.getLast().view()), settings, cancellation));
+    }
+    var first = new FirstChange(binder);
+    return jobs.startJob(statement, first::planJob, cancellation)
+        .recover(failure -> Promise.failed(convertUnknownOutcome(failure)))
+        .then(
+            jobId ->
+                jobId.isEmpty()
+                    ? Promise.done()
+                    : first.stageChange(jobId.get(), settings, cancellation));
+  }
+
+  @Override
+  public @Nullable Catalog findBaseCatalog() {
+    return history.isEmpty() ? null : history.getFirst().base();
+  }
+
+  @Override
+  public int createSavepoint() {
+    lastIsSavepoint = true;
+    return Math.max(NO_CHANGES, history.size() - 1);
+  }
+
+  @Override
+  public Promise<Unit> rollbackToSavepoint(int savepoint) {
+    if (savepoint >= history.size() - 1) {
+      return job == null || !job.hasEnded()
+          ? Promise.done()
+          : Promise.failed(SchemaStaging.createReversedError());
+    }
+    StagedCatalog restored = history.get(savepoint).reserveIdsOf(history.getLast());
+    history.subList(savepoint, history.size()).clear();
+    history.add(restored);
+    lastIsSavepoint = true;
+    return getJob()
+        .runBatch(BatchPlan.planReversal(getJob().getPublished(), restored), new Promise<>())
+        .map(_ -> setCatalog(restored.view()));
+  }
+
+  @Override
+  public Promise<Unit> commit(StatementSettings settings) {
+    BlockJob running = job;
+    if (running == null) {
+      return transaction.commit(settings);
+    }
+    return Promise.start(() -> prepareCommit(running, settings))
+        .handle(
+            _ ->
+                transaction
+                    .commit(settings)
+                    .handle(
+                        _ -> running.end().map(BlockChanges::checkCommitted),
+                        failure -> resolveFailedCommit(running, failure)),
+            failure -> {
+              transaction.rollback();
+              return rollback().then(_ -> Promise.failed(failure));
+            });
+  }
+
+  @Override
+  public Promise<Unit> rollback() {
+    // A job that was not told ends by itself, since it is no longer renewed.
+    return job == null
+        ? Promise.done()
+        : job.end().handle(_ -> Promise.done(), _ -> Promise.done());
+  }
+
+  private Promise<Unit> stageChange(
+      SchemaChange change, StatementSettings settings, Promise<Unit> cancellation) {
+    var stage = new StatementStage(history.getLast(), change);
+    return staging
+        .expandDeletes(stage.listChangedTableIds(), settings.cancellation())
+        .then(
+            _ -> {
+              StatementStage.Plan plan =
+                  stage.planStatement(staging.listWrittenTableIds(), renamer);
+              checkSnapshotFits(plan);
+              Catalog previousView = history.getLast().view();
+              if (!lastIsSavepoint) {
+                history.removeLast();
+              }
+              history.add(plan.staged());
+              lastIsSavepoint = false;
+              return getJob()
+                  .runBatch(plan.batch(), cancellation)
+                  .then(_ -> runLocalWorks(plan, previousView, settings));
+            });
+  }
+
+  private Promise<Unit> runLocalWorks(
+      StatementStage.Plan plan, Catalog previousView, StatementSettings settings) {
+    Catalog view = plan.staged().view();
+    Promise<Unit> copied = Promise.done();
+    if (!plan.localCopies().isEmpty()) {
+      // The source is read-only by now, so rows that are unchanged here cannot lose an update.
+      setCatalog(StatementStage.createCopyCatalog(previousView, view, plan.localCopies()));
+      copied =
+          staging
+              .checkWrittenRows(settings.cancellation())
+              .then(_ -> worker.runWorks(plan.localCopies(), settings));
+    }
+    return copied.then(
+        _ -> {
+          setCatalog(view);
+          plan.unvalidatedKeyIds().forEach(staging::exemptEarlierWrites);
+          return worker.runWorks(plan.localValidations(), settings);
+        });
+  }
+
+  /**
+   * An earlier snapshot would miss the new entries or rows, or the violations since it was taken.
+   */
+  private void checkSnapshotFits(StatementStage.Plan plan) {
+    if (plan.needsNewSnapshot() && staging.hasRepeatableSnapshot()) {
+      throw SqlException.createUnsupported(
+              "this change of an existing table after a query under REPEATABLE READ")
+          .withField(
+              SqlException.Field.HINT,
+              "Use READ COMMITTED, or change the schema before the first query.");
+    }
+  }
+
+  private Promise<Unit> prepareCommit(BlockJob running, StatementSettings settings) {
+    StagedCatalog staged = history.getLast();
+    return staging
+        .expandDeletes(staged.changedTableIds(), settings.cancellation())
+        .then(_ -> CommitDecision.prepareCommit(jobs.gateway(), running.getId()))
+        .then(
+            decision -> {
+              var stage = new CommitStage(staged, staging.listWrittenTableIds());
+              return running
+                  .runBatch(stage.planBatch(), new Promise<>())
+                  .map(
+                      unit -> {
+                        staging.setCommitCatalog(
+                            stage
+                                .createWriterCatalog()
+                                .withVersion(running.getPublished().version()),
+                            decision);
+                        return unit;
+                      });
+            });
+  }
+
+  /** The job reads the decision, so its result also settles a commit whose outcome was unknown. */
+  private Promise<Unit> resolveFailedCommit(BlockJob running, RuntimeException failure) {
+    return isUnknownOutcome(failure)
+        ? running
+            .end()
+            .then(
+                result ->
+                    result.error() == null
+                        ? Promise.done()
+                        : Promise.failed(result.error().toException()))
+        : rollback().then(_ -> Promise.failed(failure));
+  }
+
+  private static Unit checkCommitted(JobResult result) {
+    checkInvariant(
+        result.error() == null,
+        "jobId=%d was reversed after its commit, with error=%s",
+        result.header().jobId(),
+        result.error());
+    return Unit.VALUE;
+  }
+
+  private Unit setCatalog(Catalog catalog) {
+    staging.setCatalog(
+        catalog.withVersion(getJob().getPublished().version()),
+        history.getLast().changedTableIds());
+    return Unit.VALUE;
+  }
+
+  private BlockJob getJob() {
+    return requireNonNull(job);
+  }
+
+  private static boolean isUnknownOutcome(RuntimeException failure) {
+    return failure instanceof SqlException error
+        && error.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
+  }
+
+  /** A job that started without its gateway's knowledge has changed nothing, and ends by itself. */
+  private static RuntimeException convertUnknownOutcome(RuntimeException failure) {
+    return isUnknownOutcome(failure)
+        ? new SqlException(SqlState.SERIALIZATION_FAILURE, requireNonNull(failure.getMessage()))
+        : failure;
+  }
+
+  /** The block's first change, which is bound while the block has the turn but no job. */
+  private final class FirstChange {
+    private final Function<Catalog, SchemaChange> binder;
+    private @Nullable Catalog base;
+    private @Nullable SchemaChange change;
+
+    FirstChange(Function<Catalog, SchemaChange> binder) {
+      this.binder = binder;
+    }
+
+    @Nullable MetadataRequest planJob(Catalog catalog, JobHeader header) {
+      base = catalog;
+      change = binder.apply(catalog);
+      return SchemaChangePlanner.planChange(catalog, change).isEmpty()
+          ? null
+          : new MetadataRequest.StartBlock(header);
+    }
+
+    Promise<Unit> stageChange(long jobId, StatementSettings settings, Promise<Unit> cancellation) {
+      var started = new BlockJob(jobs, jobId, requireNonNull(base));
+      try {
+        staging.beginStaging(base);
+      } catch (SqlException conflict) {
+        started.end();
+        return Promise.failed(conflict);
+      }
+      job = started;
+      history.add(StagedCatalog.create(base));
+      return BlockChanges.this.stageChange(requireNonNull(change), settings, cancellation);
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package io.kindb.control.job;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.SqlState;
+import io.kindb.control.async.Tasks;
+import io.kindb.control.metadata.Batch;
+import io.kindb.control.metadata.JobResult;
+import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.control.plan.BatchPlan;
+import io.kindb.integrity.SchemaStaging;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's side of the job of one transaction block. It keeps the job alive until {@link #end}.
+ */
+final class BlockJob {
+  private final JobClient jobs;
+  private final long jobId;
+
+  /** The cluster's newest version, which only this job can replace. */
+  private Catalog published;
+
+  private int batchNumber;
+  private @Nullable Promise<JobResult> result;
+
+  BlockJob(JobClient jobs, long jobId, Catalog base) {
+    this.jobs = jobs;
+    this.jobId = jobId;
+    published = base;
+    scheduleRenewal();
+  }
+
+  long getId() {
+    return jobId;
+  }
+
+  boolean hasEnded() {
+    return result != null;
+  }
+
+  Catalog getPublished() {
+    return published;
+  }
+
+  /** Runs the steps of {@code plan}. If their outcome cannot be learned, the job is ended. */
+  Promise<Unit> runBatch(BatchPlan plan, Promise<Unit> cancellation) {
+    if (hasEnded()) {
+      return Promise.failed(SchemaStaging.createReversedError());
+    }
+    if (plan.isEmpty()) {
+      return Promise.done();
+    }
+    int number = ++batchNumber;
+    var batch =
+        new Batch(number, plan.rollback(), plan.steps(), plan.commitSteps(), plan.sequenceIds());
+    return jobs.sendRequest(new MetadataRequest.StartBatch(jobId, batch))
+        .then(response -> awaitBatch(number, response, cancellation))
+        .recover(
+            failure -> {
+              end();
+              return Promise.failed(failure);
+            })
+        .then(
+            finished -> {
+              int stepCount = (int) (finished.catalogVersion() - published.version());
+              if (stepCount > 0) {
+                published =
+                    plan.catalogs().get(stepCount - 1).withVersion(finished.catalogVersion());
+              }
+              return finished.error() == null
+                  ? Promise.done()
+                  : Promise.failed(finished.error().toException());
+            });
+  }
+
+  /** Has the job publish or reverse the block, as its {@link CommitDecision} says. */
+  Promise<JobResult> end() {
+    if (result == null) {
+      result =
+          jobs.client()
+              .sendForStatement(
+                  new MetadataRequest.EndBlock(jobId), SqlState.STATEMENT_COMPLETION_UNKNOWN)
+              .then(_ -> jobs.awaitJob(jobId));
+    }
+    return result;
+  }
+
+  /** A cancellation is sent only after a response, which shows that the batch has started. */
+  private Promise<MetadataResponse.BatchFinished> awaitBatch(
+      int number, MetadataResponse firstResponse, Promise<Unit> cancellation) {
+    var finished = new Promise<MetadataResponse.BatchFinished>();
+    Optional<MetadataResponse.BatchFinished> first = interpretResponse(firstResponse);
+    if (first.isPresent()) {
+      return Promise.of(first.get());
+    }
+    cancellation.onComplete(
+        (_, _) -> {
+          if (!finished.isDone()) {
+            jobs.sendRequest(new MetadataRequest.CancelBatch(jobId, number));
+          }
+        });
+    Tasks.repeatUntilPresent(
+            () ->
+                jobs.sendRequest(new MetadataRequest.AwaitBatch(jobId, number))
+                    .map(BlockJob::interpretResponse))
+        .forwardTo(finished);
+    return finished;
+  }
+
+  private static Optional<MetadataResponse.BatchFinished> interpretResponse(
+      MetadataResponse response) {
+    return switch (response) {
+      case MetadataResponse.BatchFinished finished -> Optional.of(finished);
+      case MetadataResponse.Pending _ -> Optional.empty();
+      default -> throw SchemaStaging.createReversedError();
+    };
+  }
+
+  /**
+   * A renewal that fails is followed by the next; the block learns of its end at its next request.
+   */
+  private void scheduleRenewal() {
+    jobs.gateway()
+        .loop()
+        .schedule(
+            BlockService.RENEWAL_INTERVAL_MILLIS,
+            () -> {
+              if (result == null) {
+                jobs.sendRequest(new MetadataRequest.RenewBlock(jobId))
+                    .onComplete((_, _) -> scheduleRenewal());
+              }
+            });
+  }
+}

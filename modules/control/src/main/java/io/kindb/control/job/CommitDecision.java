@@ -1,0 +1,79 @@
+package io.kindb.control.job;
+
+import io.kindb.catalog.Keys;
+import io.kindb.integrity.SchemaStaging;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Promise;
+import io.kindb.txn.CommitRequest;
+import io.kindb.txn.Gateway;
+import io.kindb.txn.InternalRows;
+import io.kindb.txn.RetryException;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The outcome of the latest transaction block that changed the schema, kept in one internal row.
+ *
+ * <p>Invariant (I18): the block's commit writes the row together with the block's own rows, and the
+ * metadata leader writes it to rule that commit out. Both replace only the decision of an earlier
+ * job, so exactly one of them succeeds.
+ */
+record CommitDecision(long jobId, boolean committed) {
+  /** Relation id 8192 is above the buckets of advisory locks, and below the ids of any catalog. */
+  private static final byte[] ROW_KEY = Keys.createRelationPrefix(1, 8_192);
+
+  private static final int FORMAT = 1;
+
+  /** Yields a function that makes a commit request the decision to commit {@code jobId}. */
+  static Promise<Consumer<CommitRequest>> prepareCommit(Gateway gateway, long jobId) {
+    return InternalRows.executeWithRetries(gateway, rows -> rows.readRow(ROW_KEY))
+        .map(
+            stored -> {
+              if (decode(stored).jobId >= jobId) {
+                throw SchemaStaging.createReversedError();
+              }
+              byte[] payload = new CommitDecision(jobId, true).encodePayload();
+              return request ->
+                  InternalRows.addReplacement(request, ROW_KEY, stored.orElse(null), payload);
+            });
+  }
+
+  /**
+   * Yields whether the block of {@code jobId} has committed. If it has not, it never will. The
+   * result is meaningless once that job has ended, which only a deposed leader can overlook.
+   */
+  static Promise<Boolean> resolveOutcome(Gateway gateway, long jobId) {
+    return InternalRows.executeWithRetries(
+        gateway,
+        rows -> rows.readRow(ROW_KEY).then(stored -> abortUnlessDecided(rows, stored, jobId)));
+  }
+
+  private static Promise<Boolean> abortUnlessDecided(
+      InternalRows rows, Optional<byte[]> stored, long jobId) {
+    CommitDecision decision = decode(stored);
+    if (decision.jobId >= jobId) {
+      return Promise.of(decision.committed);
+    }
+    return rows.replaceRow(
+            ROW_KEY, stored.orElse(null), new CommitDecision(jobId, false).encodePayload())
+        .then(
+            timestamp ->
+                timestamp.isPresent()
+                    ? Promise.of(false)
+                    : Promise.failed(new RetryException(RetryException.Reason.CHECK_CONFLICT)));
+  }
+
+  private static CommitDecision decode(Optional<byte[]> storedValue) {
+    return storedValue
+        .map(value -> InternalRows.openContent(value, FORMAT))
+        .map(reader -> new CommitDecision(reader.readLong(), reader.readBoolean()))
+        .orElse(new CommitDecision(0, false));
+  }
+
+  private byte[] encodePayload() {
+    ByteWriter writer = InternalRows.startPayload(FORMAT);
+    writer.writeLong(jobId);
+    writer.writeBoolean(committed);
+    return writer.toByteArray();
+  }
+}

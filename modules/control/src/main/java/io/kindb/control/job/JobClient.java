@@ -1,0 +1,141 @@
+package io.kindb.control.job;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.control.async.Tasks;
+import io.kindb.control.image.ImageFetcher;
+import io.kindb.control.metadata.JobHeader;
+import io.kindb.control.metadata.JobResult;
+import io.kindb.control.metadata.MetadataClient;
+import io.kindb.control.metadata.MetadataRequest;
+import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.Gateway;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's requests about schema-change jobs. Each fails with a {@link SqlException}. */
+record JobClient(Gateway gateway, ImageFetcher fetcher, MetadataClient client) {
+  private static final int MAX_STATEMENT_LENGTH = 4_096;
+  private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
+
+  /**
+   * Waits for a turn, and starts the job that {@code planner} returns. Yields its id, or nothing if
+   * there was none to start.
+   *
+   * @param planner receives the cluster's catalog and the job's header, again if another statement
+   *     was ordered first. It returns the request that starts the job, or null.
+   */
+  Promise<Optional<Long>> startJob(
+      String statement,
+      BiFunction<Catalog, JobHeader, @Nullable MetadataRequest> planner,
+      Promise<Unit> cancellation) {
+    TransactionId requestId = gateway.committer().createTransactionId();
+    String text = statement.substring(0, Math.min(statement.length(), MAX_STATEMENT_LENGTH));
+    return Tasks.repeatUntilPresent(
+        () ->
+            acquireTurn(requestId, cancellation)
+                .then(
+                    base ->
+                        base.isEmpty()
+                            ? Promise.of(Optional.empty())
+                            : useTurn(
+                                base.get(),
+                                new JobHeader(base.get().version() + 1, requestId, text),
+                                planner)));
+  }
+
+  /**
+   * Yields the result of a job once this node has its last version. Should that not arrive in time,
+   * the fences still keep the node from using an older one.
+   */
+  Promise<JobResult> awaitJob(long jobId) {
+    return Tasks.repeatUntilPresent(() -> pollJob(jobId))
+        .then(
+            result ->
+                fetcher
+                    .waitForCatalog(gateway.loop(), result.catalogVersion(), CATALOG_TIMEOUT_MILLIS)
+                    .map(_ -> result));
+  }
+
+  Promise<MetadataResponse> sendRequest(MetadataRequest request) {
+    return client.sendForStatement(request, SqlState.SERIALIZATION_FAILURE);
+  }
+
+  /** Yields the catalog if the statement has the turn, and nothing if it must ask again. */
+  private Promise<Optional<Catalog>> acquireTurn(
+      TransactionId requestId, Promise<Unit> cancellation) {
+    if (cancellation.isDone()) {
+      return Promise.failed(JobQueue.createCancellationError());
+    }
+    return sendRequest(new MetadataRequest.AcquireTurn(requestId))
+        .then(
+            response -> {
+              if (!(response instanceof MetadataResponse.TurnGranted(long version))) {
+                return Promise.of(Optional.empty());
+              }
+              return fetcher
+                  .waitForCatalog(gateway.loop(), version, CATALOG_TIMEOUT_MILLIS)
+                  .map(
+                      _ -> {
+                        Schema schema = fetcher.getSchemas().findSchema(version);
+                        if (schema != null && !cancellation.isDone()) {
+                          return Optional.of(schema.getCatalog());
+                        }
+                        client.sendOnce(new MetadataRequest.ReleaseTurn(requestId));
+                        return Optional.empty();
+                      });
+            });
+  }
+
+  /** Yields nothing if the statement must queue and be bound again. */
+  private Promise<Optional<Optional<Long>>> useTurn(
+      Catalog base,
+      JobHeader header,
+      BiFunction<Catalog, JobHeader, @Nullable MetadataRequest> planner) {
+    MetadataRequest request = null;
+    try {
+      request = planner.apply(base, header);
+    } finally {
+      if (request == null) {
+        client.sendOnce(new MetadataRequest.ReleaseTurn(header.requestId()));
+      }
+    }
+    if (request == null) {
+      return Promise.of(Optional.of(Optional.empty()));
+    }
+    return client
+        .sendForStatement(request, SqlState.STATEMENT_COMPLETION_UNKNOWN)
+        .map(
+            response ->
+                switch (response) {
+                  case MetadataResponse.Done _ -> Optional.of(Optional.of(header.jobId()));
+                  case MetadataResponse.Rejected _ -> Optional.empty();
+                  default -> throw createUnknownOutcomeError();
+                });
+  }
+
+  private Promise<Optional<JobResult>> pollJob(long jobId) {
+    return client
+        .sendForStatement(
+            new MetadataRequest.AwaitJob(jobId), SqlState.STATEMENT_COMPLETION_UNKNOWN)
+        .map(
+            response ->
+                switch (response) {
+                  case MetadataResponse.JobFinished(JobResult result) -> Optional.of(result);
+                  case MetadataResponse.Pending _ -> Optional.empty();
+                  default -> throw createUnknownOutcomeError();
+                });
+  }
+
+  private static SqlException createUnknownOutcomeError() {
+    return new SqlException(
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+        "the outcome of the schema change is no longer known");
+  }
+}

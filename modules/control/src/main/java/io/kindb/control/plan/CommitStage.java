@@ -1,0 +1,199 @@
+package io.kindb.control.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.CheckConstraint;
+import io.kindb.catalog.Column;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.Table;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Plans the commit of a transaction block: the versions before its decision, the catalog under
+ * which its rows are committed, and the versions that publish its view.
+ *
+ * <p>The rows are committed while other sessions still have the shared catalog. They fit that
+ * catalog too, except in a table that the block has replaced, or from which it has removed a rule
+ * and which it has written. Such a table is <i>locked</i> from before the decision until the
+ * publication: nobody reads or writes it, and its foreign keys are suspended, so its definition can
+ * change in one version.
+ */
+public final class CommitStage {
+  private final StagedCatalog staged;
+  private final Set<Integer> writtenTableIds;
+  private final NavigableMap<Integer, Table> viewTables;
+  private final NavigableMap<Integer, ForeignKey> viewKeys;
+  private final Set<Integer> lockedTableIds = new TreeSet<>();
+
+  public CommitStage(StagedCatalog staged, Set<Integer> writtenTableIds) {
+    this.staged = staged;
+    this.writtenTableIds = writtenTableIds;
+    viewTables = Elements.mapById(staged.view().tables(), Table::id);
+    viewKeys = Elements.mapById(staged.view().foreignKeys(), ForeignKey::id);
+    selectLockedTables();
+  }
+
+  /** Returns the versions before the decision, with those that follow a decision to commit. */
+  public BatchPlan planBatch() {
+    List<BatchPlan.Stage> stages =
+        List.of(
+            new BatchPlan.Stage(createPreparedCatalog(false), List.of()),
+            new BatchPlan.Stage(createPreparedCatalog(true), List.of()));
+    return BatchPlan.create(staged, staged.shared(), stages, listPublishedCatalogs(), List.of());
+  }
+
+  /**
+   * Returns the catalog that checks the block's rows. Besides the view's rules, it has those that
+   * concurrent deletes rely on: the keys that are guarded for them are strict, and the ancestor
+   * check still follows the dropped keys that act for them.
+   */
+  public Catalog createWriterCatalog() {
+    NavigableMap<Integer, Table> tables = Elements.mapById(staged.shared().tables(), Table::id);
+    for (Table table : staged.view().tables()) {
+      if (!isInBase(table.id())
+          || writtenTableIds.contains(table.id())
+          || lockedTableIds.contains(table.id())) {
+        tables.put(table.id(), table);
+      }
+    }
+    tables.keySet().removeIf(id -> writtenTableIds.contains(id) && !viewTables.containsKey(id));
+    var keys = new TreeMap<Integer, ForeignKey>();
+    staged.base().foreignKeys().stream()
+        .filter(key -> !lockedTableIds.contains(key.childTableId()))
+        .forEach(key -> keys.put(key.id(), key));
+    for (ForeignKey key : viewKeys.values()) {
+      boolean guarded = !isInBase(key.id()) && staged.hasStoredRows(key.childTableId());
+      keys.put(key.id(), guarded ? key.withState(ForeignKey.State.PUBLIC_STRICT) : key);
+    }
+    return Elements.withContents(
+        staged.view(), staged.view().nextId(), tables.values(), keys.values());
+  }
+
+  private void selectLockedTables() {
+    for (Table table : staged.shared().tables()) {
+      if (table.state() == ElementState.READ_ONLY) {
+        lockedTableIds.add(table.id());
+      }
+    }
+    for (Table table : staged.base().tables()) {
+      if (writtenTableIds.contains(table.id())
+          && viewTables.containsKey(table.id())
+          && removesRule(table, requireNonNull(viewTables.get(table.id())))) {
+        lockedTableIds.add(table.id());
+      }
+    }
+    List<ForeignKey> droppedKeys =
+        staged.base().foreignKeys().stream()
+            .filter(key -> !viewKeys.containsKey(key.id()))
+            .toList();
+    int previousCount;
+    do {
+      previousCount = lockedTableIds.size();
+      for (ForeignKey key : droppedKeys) {
+        if (writtenTableIds.contains(key.childTableId())
+            || writtenTableIds.contains(key.parentTableId())
+            || lockedTableIds.contains(key.parentTableId())) {
+          lockedTableIds.add(key.childTableId());
+        }
+      }
+    } while (lockedTableIds.size() > previousCount);
+  }
+
+  /** Returns whether a row of {@code viewed} may be invalid, or unindexed, in {@code base}. */
+  private static boolean removesRule(Table base, Table viewed) {
+    return !Elements.mapById(viewed.indexes(), Index::id)
+            .keySet()
+            .containsAll(base.indexes().stream().map(Index::id).toList())
+        || !Elements.mapById(viewed.checks(), CheckConstraint::id)
+            .keySet()
+            .containsAll(base.checks().stream().map(CheckConstraint::id).toList())
+        || base.columns().stream()
+            .anyMatch(column -> removesRule(column, viewed.columns().get(column.id())));
+  }
+
+  private static boolean removesRule(Column base, Column viewed) {
+    return base.state() != viewed.state()
+        || !base.type().equals(viewed.type())
+        || (base.notNull() && !viewed.notNull());
+  }
+
+  /**
+   * Returns the shared catalog with the new tables, which their parents must know before they have
+   * rows. The keys of a table without stored rows are public at once: they act only after the
+   * commit.
+   */
+  private Catalog createPreparedCatalog(boolean keysSuspended) {
+    var tables = new TreeMap<Integer, Table>();
+    for (Table table : staged.shared().tables()) {
+      if (isInBase(table.id())) {
+        tables.put(
+            table.id(),
+            lockedTableIds.contains(table.id())
+                ? Elements.withState(table, ElementState.LOCKED)
+                : table);
+      }
+    }
+    viewTables.forEach(
+        (id, table) -> tables.putIfAbsent(id, Elements.withState(table, ElementState.DELETE_ONLY)));
+    var keys = new TreeMap<Integer, ForeignKey>();
+    for (ForeignKey key : staged.shared().foreignKeys()) {
+      if (isInBase(key.id())) {
+        boolean suspended = keysSuspended && lockedTableIds.contains(key.childTableId());
+        keys.put(key.id(), suspended ? key.withState(ForeignKey.State.SUSPENDED) : key);
+      } else if (viewKeys.containsKey(key.id())) {
+        keys.put(key.id(), key);
+      }
+    }
+    viewKeys.forEach(keys::putIfAbsent);
+    return Elements.withContents(
+        staged.shared(), staged.view().nextId(), tables.values(), keys.values());
+  }
+
+  /**
+   * The first of these versions has the whole view; the others remove what it has dropped. They are
+   * those of one statement that starts from a catalog in which the locked and the copied tables
+   * already have their final definitions, but no foreign keys.
+   */
+  private List<Catalog> listPublishedCatalogs() {
+    NavigableMap<Integer, Table> tables = Elements.mapById(staged.base().tables(), Table::id);
+    Stream.concat(lockedTableIds.stream(), staged.copiedTableIds().stream())
+        .forEach(id -> tables.compute(id, (_, _) -> viewTables.get(id)));
+    List<ForeignKey> keys =
+        staged.base().foreignKeys().stream()
+            .filter(key -> !lockedTableIds.contains(key.childTableId()))
+            .toList();
+    var transition =
+        new CatalogTransition(
+            Elements.withContents(staged.base(), staged.base().nextId(), tables.values(), keys),
+            staged.view());
+    return Stream.of(Phase.values())
+        .filter(phase -> !phase.isBefore(Phase.PUBLISH))
+        .map(transition::computeCatalog)
+        .map(this::hideDroppedTables)
+        .toList();
+  }
+
+  private Catalog hideDroppedTables(Catalog catalog) {
+    List<Table> tables =
+        catalog.tables().stream()
+            .map(
+                table ->
+                    viewTables.containsKey(table.id())
+                        ? table
+                        : Elements.withState(table, ElementState.DELETE_ONLY))
+            .toList();
+    return Elements.withContents(catalog, catalog.nextId(), tables, catalog.foreignKeys());
+  }
+
+  private boolean isInBase(int id) {
+    return id < staged.base().nextId();
+  }
+}

@@ -1,0 +1,68 @@
+package io.kindb.control.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Table;
+import java.util.ArrayList;
+import java.util.NavigableMap;
+import java.util.Set;
+
+/**
+ * The catalogs of a transaction block between two of its statements.
+ *
+ * <p>Invariant: a table that is in both {@code view} and {@code shared} has the same column ids in
+ * both, and all its indexes and constraints in the view are in {@code shared} as well. The
+ * exceptions are the foreign keys of a table without stored rows.
+ *
+ * @param base the catalog before the block
+ * @param view what the block's statements see, and what its commit publishes
+ * @param shared what other sessions see: the base, with the block's additions in their last
+ *     reversible states. It keeps what the block has added and dropped again, since a savepoint may
+ *     need it.
+ * @param copiedTableIds the new tables that the job has filled. The rows of any other new table are
+ *     only in the block's write buffer.
+ * @param changedTableIds the tables whose definition, or a foreign key at either end of which,
+ *     differs
+ */
+public record StagedCatalog(
+    Catalog base,
+    Catalog view,
+    Catalog shared,
+    Set<Integer> copiedTableIds,
+    Set<Integer> changedTableIds) {
+  /** Returns the catalogs of a block that has not changed {@code base}. */
+  public static StagedCatalog create(Catalog base) {
+    return new StagedCatalog(base, base, base, Set.of(), Set.of());
+  }
+
+  /**
+   * Returns these catalogs, with the ids that the block has used up to {@code later} still
+   * reserved.
+   */
+  public StagedCatalog reserveIdsOf(StagedCatalog later) {
+    Catalog restored = reserveIds(shared, later.shared);
+    return new StagedCatalog(
+        base, reserveIds(view, restored), restored, copiedTableIds, changedTableIds);
+  }
+
+  boolean hasStoredRows(int tableId) {
+    return tableId < base.nextId() || copiedTableIds.contains(tableId);
+  }
+
+  /** Stored rows may hold the columns that {@code later} has added, so those remain as dropped. */
+  static Catalog reserveIds(Catalog catalog, Catalog later) {
+    NavigableMap<Integer, Table> laterTables = Elements.mapById(later.tables(), Table::id);
+    var tables = new ArrayList<Table>();
+    for (Table table : catalog.tables()) {
+      Table laterTable = laterTables.get(table.id());
+      boolean extended = laterTable != null && laterTable.columns().size() > table.columns().size();
+      tables.add(
+          extended
+              ? new TableTransition(table, requireNonNull(laterTable)).computeRolledBackTable()
+              : table);
+    }
+    return Elements.withContents(
+        catalog, Math.max(catalog.nextId(), later.nextId()), tables, catalog.foreignKeys());
+  }
+}

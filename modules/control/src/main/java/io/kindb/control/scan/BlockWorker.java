@@ -1,0 +1,193 @@
+package io.kindb.control.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.control.async.Tasks;
+import io.kindb.control.plan.Work;
+import io.kindb.integrity.Database;
+import io.kindb.integrity.RowAccess;
+import io.kindb.integrity.RowConverter;
+import io.kindb.integrity.RowCursor;
+import io.kindb.integrity.RowEvaluator;
+import io.kindb.integrity.ScanRange;
+import io.kindb.integrity.StatementSettings;
+import io.kindb.integrity.Transaction;
+import io.kindb.integrity.constraint.Edges;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs work as statements of a transaction block, and so on the rows as that block sees them. Every
+ * other writer enforces the new constraints by then, so one snapshot decides for the stored rows,
+ * and the commit checks the buffered ones again.
+ */
+public record BlockWorker(
+    Database database, Transaction transaction, RowEvaluator evaluator, RandomGenerator random) {
+  private static final int LOOKUP_CONCURRENCY = 32;
+
+  /** Runs {@code works} in turn. A violation fails with its {@link SqlException}. */
+  public Promise<Unit> runWorks(List<Work> works, StatementSettings settings) {
+    return Tasks.runForEach(
+        works, 1, work -> transaction.executeStatement(settings, rows -> runWork(work, rows)));
+  }
+
+  private Promise<Unit> runWork(Work work, RowAccess rows) {
+    Schema schema = rows.getSchema();
+    return switch (work) {
+      case Work.ValidateRows validation ->
+          validateRows(rows, schema.getTable(validation.tableId()), validation);
+      case Work.ValidateUnique(int tableId, int indexId) ->
+          validateUnique(rows, schema.getTable(tableId), indexId);
+      case Work.ValidateReferences validation ->
+          validateReferences(rows, schema.getEdge(validation.foreignKeyId()));
+      case Work.CopyRows copy -> copyRows(rows, copy);
+      case Work.Backfill _, Work.RemoveStaleEntries _ ->
+          throw new IllegalArgumentException("work=%s does not run in a block".formatted(work));
+    };
+  }
+
+  private Promise<Unit> validateRows(RowAccess rows, TableSchema table, Work.ValidateRows work) {
+    return forEachRow(
+        rows.scanRows(ScanRange.forTable(table)),
+        RowValidator.createRowCheck(table.getTable(), work, evaluator));
+  }
+
+  /** Equal keys are adjacent in the order of the index. */
+  private Promise<Unit> validateUnique(RowAccess rows, TableSchema table, int indexId) {
+    IndexSchema index = table.getIndex(indexId);
+    var range =
+        new ScanRange(
+            table, index, new Object[0], null, null, ScanRange.Order.ASCENDING, ScanRange.ALL_ROWS);
+    var previousKey = new byte[1][];
+    return forEachRow(
+        rows.scanRows(range),
+        row -> {
+          byte[] key = Edges.computeUniqueKey(index.getKeyCodec(), row.values());
+          if (key != null && Arrays.equals(key, previousKey[0])) {
+            throw new Violations(table.getTable(), evaluator)
+                .createDuplicateError(index.getIndex().name(), index.getIndex().columnIds(), row);
+          }
+          previousKey[0] = key;
+        });
+  }
+
+  private Promise<Unit> validateReferences(RowAccess rows, Edge edge) {
+    return forEachPage(
+        rows.scanRows(ScanRange.forTable(edge.getChild())),
+        page -> {
+          var childrenByParentKey = new TreeMap<byte[], Row>(Bytes.ORDER);
+          for (Row child : page) {
+            byte[] parentKey = Edges.computeParentKey(edge, child);
+            if (parentKey != null) {
+              childrenByParentKey.putIfAbsent(parentKey, child);
+            }
+          }
+          return checkParents(rows, edge, List.copyOf(childrenByParentKey.values()));
+        });
+  }
+
+  private Promise<Unit> checkParents(RowAccess rows, Edge edge, List<Row> children) {
+    KeyCodec codec = edge.getReverseIndex().getKeyCodec();
+    IndexSchema parentIndex = Edges.findParentIndex(edge);
+    if (parentIndex != null) {
+      return Tasks.runForEach(
+          children,
+          LOOKUP_CONCURRENCY,
+          child -> {
+            var range =
+                new ScanRange(
+                    edge.getParent(),
+                    parentIndex,
+                    codec.extractValues(child.values()),
+                    null,
+                    null,
+                    ScanRange.Order.UNORDERED,
+                    1);
+            return rows.scanRows(range)
+                .fetchRows()
+                .map(parents -> checkParentFound(!parents.isEmpty(), edge, child));
+          });
+    }
+    return rows.getRows(
+            edge.getParent(),
+            children.stream().map(child -> codec.extractValues(child.values())).toList())
+        .map(
+            parents -> {
+              for (int index = 0; index < children.size(); index++) {
+                checkParentFound(parents.get(index) != null, edge, children.get(index));
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  private Unit checkParentFound(boolean found, Edge edge, Row child) {
+    if (!found) {
+      throw new Violations(edge.getChild().getTable(), evaluator)
+          .createMissingParentError(edge.getForeignKey().name(), edge, child);
+    }
+    return Unit.VALUE;
+  }
+
+  private Promise<Unit> copyRows(RowAccess rows, Work.CopyRows work) {
+    TableSchema target = rows.getSchema().getTable(work.targetTableId());
+    var converter =
+        new RowConverter(requireNonNull(work.conversion()), target.getTable(), evaluator, random);
+    return forEachPage(
+        rows.scanRows(ScanRange.forTable(rows.getSchema().getTable(work.sourceTableId()))),
+        page ->
+            Tasks.runForEach(
+                page,
+                1,
+                row ->
+                    converter
+                        .drawSequenceValues(database::getNextValue)
+                        .map(
+                            drawn ->
+                                insertCopy(
+                                    rows, target, converter.convertRow(row.values(), drawn)))));
+  }
+
+  private Unit insertCopy(RowAccess rows, TableSchema target, @Nullable Object[] values) {
+    for (int columnId : target.getTable().primaryKeyColumnIds()) {
+      if (values[columnId] == null) {
+        throw new Violations(target.getTable(), evaluator).createNullValueError(columnId, values);
+      }
+    }
+    rows.insertRow(target, values);
+    return Unit.VALUE;
+  }
+
+  private static Promise<Unit> forEachRow(RowCursor cursor, Consumer<Row> action) {
+    return forEachPage(
+        cursor,
+        page -> {
+          page.forEach(action);
+          return Promise.done();
+        });
+  }
+
+  private static Promise<Unit> forEachPage(
+      RowCursor cursor, Function<List<Row>, Promise<Unit>> action) {
+    return Promise.repeatWhile(
+        () ->
+            cursor
+                .fetchRows()
+                .then(
+                    page ->
+                        page.isEmpty() ? Promise.of(false) : action.apply(page).map(_ -> true)));
+  }
+}
