@@ -58,4 +58,6 @@ Three local nodes on a shared machine, so the times are rough. One run each, of 
 | No fault | 658 ms | 0 |
 | A node killed 0.2 s into the delete | 847 ms and 1,024 ms, for two different nodes | 0 |
 
+I also ran 0.1.0 into the self-wait and into the halt of two nodes, and started this release on its data. Both cascades ended, and the audit was clean.
+
 Without the overlap record, 11 of the 16 cases of `CascadeAcknowledgementTest` fail.

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A statement that is planned again reads a snapshot at which the new plan's indexes and tables are
- * complete. Only project 100 has no member.
+ * complete. Each DELETE matches project 100 alone.
  */
 class RetryAcrossSchemaChangeTest extends TwoClientTestBase {
   @BeforeEach
@@ -58,9 +58,9 @@ class RetryAcrossSchemaChangeTest extends TwoClientTestBase {
   @CsvSource(
       delimiter = '|',
       value = {
-        "DELETE FROM projects p WHERE NOT EXISTS (SELECT 1 FROM members m WHERE m.project_id = p.id) | DELETE 1",
+        "DELETE FROM projects p WHERE NOT EXISTS (SELECT 1 FROM members m WHERE m.project_id = p.id AND m.level = 1) | DELETE 1",
         "UPDATE members SET level = 2 WHERE level = 1 | UPDATE 99",
-        "INSERT INTO members SELECT project_id, 2, level FROM members | INSERT 0 99"
+        "INSERT INTO members SELECT project_id, 2, level FROM members WHERE level = 1 | INSERT 0 99"
       })
   void statementSeesTheRowsOfARewrittenTable(String statement, String expectedTag) {
     client.query(
@@ -68,6 +68,8 @@ class RetryAcrossSchemaChangeTest extends TwoClientTestBase {
         CREATE TABLE members (project_id int REFERENCES projects ON DELETE CASCADE,
           user_id int, level int)""");
     client.query("INSERT INTO members SELECT n, 1, 1 FROM generate_series(1, 99) n");
+    // The rewrite holds back only a delete that would cascade to this table.
+    client.query("INSERT INTO members VALUES (100, 3, 0)");
     Promise<SqlResult> schemaChange =
         otherClient.execute("ALTER TABLE members ADD PRIMARY KEY (project_id, user_id)");
     simulation.runUntil(this::isCopyingRows);
