@@ -110,6 +110,9 @@ final class ConstraintSchema {
     if (choices.drawChance(55)) {
       return drawReferenceChange(choices.drawIndex(references.size()));
     }
+    if (choices.drawChance(30)) {
+      return drawRewrite(choices.drawIndex(getTableCount()));
+    }
     return choices
         .drawText(
             "ALTER TABLE %1$s ALTER a SET NOT NULL",
@@ -119,11 +122,27 @@ final class ConstraintSchema {
             "CREATE UNIQUE INDEX %1$s_index ON %1$s (tenant, b)",
             "CREATE UNIQUE INDEX %1$s_index ON %1$s (uid)",
             "DROP INDEX %1$s_index",
-            "ALTER TABLE %1$s ADD PRIMARY KEY (uid)",
-            "ALTER TABLE %1$s ADD PRIMARY KEY (code)",
             "ALTER TABLE %1$s ADD COLUMN extra int DEFAULT 1",
             "ALTER TABLE %1$s DROP COLUMN extra")
         .formatted(table);
+  }
+
+  /** Returns a statement that copies the rows of {@code table}, with the same values. */
+  private String drawRewrite(int table) {
+    return choices
+        .drawText(
+            "ALTER TABLE %1$s ADD PRIMARY KEY (%2$s)",
+            "ALTER TABLE %1$s ADD PRIMARY KEY (%2$s)",
+            "ALTER TABLE %1$s DROP CONSTRAINT %1$s_pkey",
+            "ALTER TABLE %1$s DROP CONSTRAINT %1$s_pkey, ADD PRIMARY KEY (%2$s)",
+            "ALTER TABLE %1$s ALTER %3$s TYPE int",
+            "ALTER TABLE %1$s ALTER %3$s TYPE bigint USING %3$s + 0",
+            "ALTER TABLE %1$s ADD COLUMN extra uuid DEFAULT gen_random_uuid()",
+            "ALTER TABLE %1$s ADD COLUMN extra serial")
+        .formatted(
+            getTableName(table),
+            choices.drawText("uid", "code", String.join(", ", getKeys(table).getFirst())),
+            choices.drawElement(KEY_COLUMNS));
   }
 
   private String drawReferenceChange(int referenceIndex) {
@@ -171,11 +190,7 @@ final class ConstraintSchema {
           case 2 -> choices.drawText("tenant, a", "tenant, b", colocated ? "tenant, a" : "a, b");
           default -> "tenant, a, b";
         };
-    var reference = new Reference(child, splitColumns(columns), parent, parentColumns);
-    if (references.stream()
-        .noneMatch(other -> other.child == child && other.columns.equals(reference.columns))) {
-      references.add(reference);
-    }
+    references.add(new Reference(child, splitColumns(columns), parent, parentColumns));
   }
 
   private static List<String> splitColumns(String columns) {

@@ -224,12 +224,14 @@ final class ConstraintWorkload implements Workload {
     return client.execute(sql).map(result -> checkResult(sql, result, STATEMENT_ERROR_CLASSES));
   }
 
+  /** The key that ON CONFLICT names may have been dropped. */
   private SqlResult checkResult(String sql, SqlResult result, Set<String> errorClasses) {
     SqlState state = result.getSqlState();
     checkInvariant(
         result.error() == null
             || result.isTransientFailure()
             || errorClasses.contains(state.getCode().substring(0, 2))
+            || (state == SqlState.INVALID_COLUMN_REFERENCE && sql.contains("ON CONFLICT ("))
             || (state == SqlState.PROGRAM_LIMIT_EXCEEDED && statements.hasWideRows()),
         "%s failed with %s: %s",
         sql,

@@ -64,6 +64,8 @@ final class SchemaChangeWorkload {
             "CREATE INDEX IF NOT EXISTS t%1$d_tag_r1 ON t%1$d (tag, r1)",
             "CREATE UNIQUE INDEX IF NOT EXISTS t%1$d_tag ON t%1$d (tag)",
             "DROP INDEX IF EXISTS t%1$d_r0_tag",
+            "ALTER TABLE t%1$d ALTER r1 TYPE bigint USING r1 + 0",
+            "ALTER TABLE t%1$d ALTER k TYPE integer",
             "ALTER TABLE t%1$d ADD COLUMN IF NOT EXISTS note text DEFAULT 'none'",
             "ALTER TABLE t%1$d DROP COLUMN IF EXISTS note");
     return formats

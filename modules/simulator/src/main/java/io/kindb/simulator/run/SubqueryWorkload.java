@@ -32,6 +32,11 @@ final class SubqueryWorkload implements Workload {
           "ALTER TABLE members ADD CONSTRAINT team FOREIGN KEY (team_id) REFERENCES teams ON DELETE CASCADE",
           "ALTER TABLE members DROP CONSTRAINT team",
           "ALTER TABLE members ADD PRIMARY KEY (team_id, user_id)",
+          "ALTER TABLE members DROP CONSTRAINT members_pkey",
+          "ALTER TABLE members ALTER role TYPE bigint USING role + 0",
+          "ALTER TABLE teams ALTER id TYPE integer",
+          "ALTER TABLE teams ALTER id TYPE bigint",
+          "ALTER TABLE members ADD COLUMN note uuid DEFAULT gen_random_uuid()",
           "ALTER TABLE members ADD COLUMN note text DEFAULT 'none'",
           "ALTER TABLE members DROP COLUMN note");
 
