@@ -67,7 +67,16 @@ final class Client {
     return finished;
   }
 
-  private Promise<Unit> reconnect() {
+  boolean isConnected() {
+    return connection.isOpen();
+  }
+
+  void disconnect() {
+    connection.close();
+  }
+
+  /** Ends the session, also inside a transaction block, and opens one on a random node. */
+  Promise<Unit> reconnect() {
     connection.close();
     connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
     return execute(

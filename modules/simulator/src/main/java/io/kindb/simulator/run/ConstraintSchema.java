@@ -2,6 +2,8 @@ package io.kindb.simulator.run;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Random tables and foreign keys for {@link ConstraintWorkload}, and the DDL that changes them. All
@@ -10,6 +12,15 @@ import java.util.List;
 final class ConstraintSchema {
   /** The two ends of a foreign key. Its actions change, and it may be absent at any time. */
   record Reference(int child, List<String> columns, int parent, List<String> parentColumns) {}
+
+  /** How keys and references use the columns. */
+  private enum Layout {
+    /** No reference is part of a key, as in most applications. Few statements fail. */
+    SEPARATE,
+    /** Every key and reference starts with {@code tenant}. */
+    COLOCATED,
+    OVERLAPPING
+  }
 
   static final List<String> KEY_COLUMNS = List.of("tenant", "id", "code", "a", "b");
 
@@ -27,28 +38,33 @@ final class ConstraintSchema {
           List.of("DEFERRABLE", "DEFERRABLE INITIALLY DEFERRED", "DEFERRABLE INITIALLY DEFERRED"));
 
   private final Choices choices;
-  private final boolean colocated;
+  private final Layout layout;
   private final List<String> deleteActions;
   private final List<String> timings;
   private final List<String> createStatements = new ArrayList<>();
   private final List<List<List<String>>> keysByTable = new ArrayList<>();
+  private final List<List<String>> nullableColumnsByTable = new ArrayList<>();
   private final List<Reference> references = new ArrayList<>();
 
   ConstraintSchema(Choices choices) {
     this.choices = choices;
-    colocated = choices.drawChance(33);
+    layout =
+        choices.drawElement(
+            List.of(Layout.SEPARATE, Layout.SEPARATE, Layout.COLOCATED, Layout.OVERLAPPING));
     deleteActions = choices.drawElement(DELETE_ACTION_SETS);
     timings = choices.drawElement(TIMING_SETS);
-    int tableCount = choices.drawNumber(1, 2, 3, 3, 3, 4, 4);
+    int tableCount = choices.drawNumber(1, 2, 3, 3, 3, 3, 4);
     for (int table = 0; table < tableCount; table++) {
       drawTable(table);
     }
-    boolean acyclic = tableCount > 1 && (colocated || choices.drawChance(50));
+    boolean acyclic = tableCount > 1 && (layout == Layout.COLOCATED || choices.drawChance(50));
     for (int child = acyclic ? 1 : 0; child < tableCount; child++) {
-      for (int count = choices.drawNumber(1, 1, 2, 2, 3); count > 0; count--) {
+      int referenceCount = choices.drawNumber(1, 1, 1, 2, 2, 3);
+      for (int index = 0; index < referenceCount; index++) {
         int parentCount = acyclic ? child : tableCount;
         drawReference(
             child,
+            index,
             choices.drawChance(67) ? Math.max(0, child - 1) : choices.drawIndex(parentCount));
       }
     }
@@ -66,6 +82,11 @@ final class ConstraintSchema {
     return keysByTable.get(table);
   }
 
+  /** Returns whether the column is a reference column that was created without NOT NULL. */
+  boolean isNullable(int table, String column) {
+    return nullableColumnsByTable.get(table).contains(column);
+  }
+
   List<Reference> getReferences() {
     return references;
   }
@@ -78,7 +99,9 @@ final class ConstraintSchema {
   String drawForeignKeyChange(int referenceIndex, boolean notValid) {
     Reference reference = references.get(referenceIndex);
     String deleteAction = choices.drawElement(deleteActions);
-    if (deleteAction.equals("SET NULL") && reference.columns.getFirst().equals("tenant")) {
+    if (deleteAction.equals("SET NULL") && reference.columns.equals(List.of("tenant"))) {
+      deleteAction = "CASCADE";
+    } else if (deleteAction.equals("SET NULL") && reference.columns.getFirst().equals("tenant")) {
       deleteAction += " (" + reference.columns.getLast() + ")";
     }
     return """
@@ -98,20 +121,24 @@ final class ConstraintSchema {
   }
 
   /** Returns a statement that changes no row. It may well be invalid in the current catalog. */
-  String drawChange(boolean hasWideRows) {
-    String table = getTableName(choices.drawIndex(getTableCount()));
+  String drawChange(int table, boolean hasWideRows) {
     if (hasWideRows && choices.drawChance(40)) {
       return choices
           .drawText(
               "CREATE INDEX %1$s_body ON %1$s (body)",
               "CREATE INDEX %1$s_body ON %1$s (tenant, body)", "DROP INDEX %1$s_body")
-          .formatted(table);
+          .formatted(getTableName(table));
     }
-    if (choices.drawChance(55)) {
-      return drawReferenceChange(choices.drawIndex(references.size()));
+    List<Integer> referenceIndexes =
+        IntStream.range(0, references.size())
+            .filter(index -> references.get(index).child == table)
+            .boxed()
+            .toList();
+    if (!referenceIndexes.isEmpty() && choices.drawChance(60)) {
+      return drawReferenceChange(choices.drawElement(referenceIndexes));
     }
     if (choices.drawChance(30)) {
-      return drawRewrite(choices.drawIndex(getTableCount()));
+      return drawRewrite(table);
     }
     return choices
         .drawText(
@@ -124,7 +151,7 @@ final class ConstraintSchema {
             "DROP INDEX %1$s_index",
             "ALTER TABLE %1$s ADD COLUMN extra int DEFAULT 1",
             "ALTER TABLE %1$s DROP COLUMN extra")
-        .formatted(table);
+        .formatted(getTableName(table));
   }
 
   /** Returns a statement that copies the rows of {@code table}, with the same values. */
@@ -156,39 +183,52 @@ final class ConstraintSchema {
 
   private void drawTable(int table) {
     String primaryKey =
-        !colocated
-            ? choices.drawText("id", "id", "id", "tenant, id", "a, id", "")
-            : table == 0 ? "tenant" : choices.drawText("tenant, id", "tenant, id", "tenant, a, id");
+        switch (layout) {
+          case SEPARATE -> choices.drawText("id", "id", "id", "id", "");
+          case COLOCATED ->
+              table == 0 ? "tenant" : choices.drawText("tenant, id", "tenant, id", "tenant, a, id");
+          case OVERLAPPING -> choices.drawText("id", "id", "id", "tenant, id", "a, id", "");
+        };
     String uniqueKey =
-        colocated
-            ? choices.drawText("", "", "tenant, code")
-            : primaryKey.isEmpty()
-                ? "code"
-                : choices.drawText("", "code", "code", "tenant, code", "a");
+        switch (layout) {
+          case SEPARATE -> choices.drawText("", "", "code");
+          case COLOCATED -> choices.drawText("", "", "tenant, code");
+          case OVERLAPPING -> choices.drawText("", "code", "code", "tenant, code", "a");
+        };
+    uniqueKey = primaryKey.isEmpty() ? "code" : uniqueKey;
+    boolean requiresA = choices.drawChance(layout == Layout.COLOCATED ? 80 : 5);
     createStatements.add(
         """
         CREATE TABLE %s (uid bigint, tenant int, id int, code int, a int%s, b int, tag bigint, \
         total int DEFAULT 0, body text%s%s)"""
             .formatted(
                 getTableName(table),
-                choices.drawChance(colocated ? 80 : 10) ? " NOT NULL" : "",
+                requiresA ? " NOT NULL" : "",
                 primaryKey.isEmpty() ? "" : ", PRIMARY KEY (" + primaryKey + ")",
                 uniqueKey.isEmpty() ? "" : ", UNIQUE (" + uniqueKey + ")"));
     keysByTable.add(
-        List.of(primaryKey, uniqueKey).stream()
+        Stream.of(primaryKey, uniqueKey)
             .filter(key -> !key.isEmpty())
             .map(ConstraintSchema::splitColumns)
             .toList());
+    nullableColumnsByTable.add(
+        requiresA || splitColumns(primaryKey).contains("a") ? List.of("b") : List.of("a", "b"));
   }
 
-  private void drawReference(int child, int parent) {
+  /** {@code index} counts the references of {@code child}. */
+  private void drawReference(int child, int index, int parent) {
     List<String> parentColumns = choices.drawElement(getKeys(parent));
+    String ownColumn = index == 0 || index == 2 ? "a" : "b";
     String columns =
-        switch (parentColumns.size()) {
-          case 1 ->
-              colocated ? "tenant" : choices.drawText("a", "a", "a", "b", "b", "b", "id", "code");
-          case 2 -> choices.drawText("tenant, a", "tenant, b", colocated ? "tenant, a" : "a, b");
-          default -> "tenant, a, b";
+        switch (layout) {
+          case SEPARATE -> ownColumn;
+          case COLOCATED ->
+              List.of("tenant", "tenant, " + ownColumn, "tenant, a, b")
+                  .get(parentColumns.size() - 1);
+          case OVERLAPPING ->
+              parentColumns.size() == 1
+                  ? choices.drawText("a", "a", "b", "b", "id", "code")
+                  : choices.drawText("tenant, a", "tenant, b", "a, b");
         };
     references.add(new Reference(child, splitColumns(columns), parent, parentColumns));
   }

@@ -47,10 +47,10 @@ final class ConstraintStatements {
   ConstraintStatements(Choices choices, ConstraintSchema schema) {
     this.choices = choices;
     this.schema = schema;
-    valueCount = choices.drawNumber(2, 3, 4, 6, 10);
-    tenantCount = choices.drawNumber(1, 2, 2);
+    valueCount = choices.drawNumber(3, 5, 8, 14);
+    tenantCount = choices.drawNumber(1, 2, 4);
     nullPercent = choices.drawNumber(5, 15, 40);
-    deletePercent = choices.drawNumber(5, 10, 20);
+    deletePercent = choices.drawNumber(6, 12, 20);
     widePercent = choices.drawNumber(0, 0, 0, 10, 40);
   }
 
@@ -71,14 +71,17 @@ final class ConstraintStatements {
     recentRowsByTable.put(table, targets);
   }
 
-  Target drawTarget() {
-    int table =
-        choices.drawChance(50)
-            ? choices.drawElement(schema.getReferences()).child()
-            : choices.drawIndex(schema.getTableCount());
-    List<Target> rows = recentRowsByTable.getOrDefault(table, List.of());
-    return rows.isEmpty() || choices.drawChance(15)
-        ? new Target(table, drawValues())
+  /** Prefers the tables with many references. */
+  int drawTable() {
+    return choices.drawChance(50)
+        ? choices.drawElement(schema.getReferences()).child()
+        : choices.drawIndex(schema.getTableCount());
+  }
+
+  Target drawTarget(int table) {
+    List<Target> rows = listRecentRows(table);
+    return rows.isEmpty() || choices.drawChance(5)
+        ? new Target(table, drawValues(table))
         : choices.drawElement(rows);
   }
 
@@ -97,15 +100,11 @@ final class ConstraintStatements {
   Statement drawStatement(Target target) {
     String table = getTableName(target.table);
     if (choices.drawChance(deletePercent)) {
-      Target root = choices.drawChance(50) ? target : drawParent(drawParent(target));
-      return new Statement(
-          "DELETE",
-          "DELETE FROM %s t WHERE %s".formatted(getTableName(root.table), drawPredicate(root)),
-          NO_TAG);
+      return drawDelete(choices.drawChance(50) ? target : drawParent(drawParent(target)));
     }
     int choice = choices.drawIndex(100);
-    if (choice < 50) {
-      return drawInsert(target.table);
+    if (choice < 45 || (listRecentRows(target.table).isEmpty() && choice < 90)) {
+      return drawInsert(drawTableWithParents(target.table));
     }
     if (choice < 94) {
       return drawUpdate(target, choice);
@@ -114,6 +113,13 @@ final class ConstraintStatements {
     return new Statement(
         "SELECT",
         "SELECT uid FROM %s t WHERE %s%s".formatted(table, drawPredicate(target), lock),
+        NO_TAG);
+  }
+
+  Statement drawDelete(Target target) {
+    return new Statement(
+        "DELETE",
+        "DELETE FROM %s t WHERE %s".formatted(getTableName(target.table), drawPredicate(target)),
         NO_TAG);
   }
 
@@ -137,8 +143,18 @@ final class ConstraintStatements {
     };
   }
 
+  /** Returns {@code table}, or else a parent table of it that has no row to reference. */
+  private int drawTableWithParents(int table) {
+    return schema.getReferences().stream()
+        .filter(reference -> reference.child() == table)
+        .map(Reference::parent)
+        .filter(parent -> listRecentRows(parent).isEmpty())
+        .findFirst()
+        .orElse(table);
+  }
+
   /** Returns {@code target} if it has no parent. */
-  private Target drawParent(Target target) {
+  Target drawParent(Target target) {
     List<Target> parents =
         schema.getReferences().stream()
             .filter(reference -> reference.child() == target.table)
@@ -154,7 +170,7 @@ final class ConstraintStatements {
   private Statement drawUpdate(Target target, int choice) {
     Map<String, String> assignments = new TreeMap<>();
     String kind = "UPDATE of references";
-    if (choice < 65) {
+    if (choice < 60) {
       assignments.putAll(drawReferences(target.table, 50));
     } else if (choice < 87) {
       kind = "UPDATE of keys";
@@ -168,7 +184,7 @@ final class ConstraintStatements {
             column,
             choices.drawChance(20) && !column.equals("tenant")
                 ? "%d - %s".formatted(valueCount + 1, column)
-                : drawValue(column));
+                : drawValue(target.table, column));
       }
     }
     if (assignments.isEmpty()) {
@@ -221,7 +237,7 @@ final class ConstraintStatements {
   }
 
   private Target drawNewRow(int table) {
-    Map<String, String> valuesByColumn = drawValues();
+    Map<String, String> valuesByColumn = drawValues(table);
     valuesByColumn.putAll(drawReferences(table, 100));
     return new Target(table, valuesByColumn);
   }
@@ -238,13 +254,14 @@ final class ConstraintStatements {
   private Map<String, String> drawReferences(int table, int percent) {
     var valuesByColumn = new TreeMap<String, String>();
     for (Reference reference : schema.getReferences()) {
-      List<Target> parents = recentRowsByTable.getOrDefault(reference.parent(), List.of());
+      List<Target> parents = listRecentRows(reference.parent());
       if (reference.child() != table || !choices.drawChance(percent)) {
         continue;
       }
       if (parents.isEmpty() || choices.drawChance(nullPercent)) {
         String column = reference.columns().getLast();
-        valuesByColumn.putIfAbsent(column, isNullable(column) ? "null" : drawValue(column));
+        valuesByColumn.putIfAbsent(
+            column, schema.isNullable(table, column) ? "null" : drawValue(table, column));
       } else {
         List<String> key = getValues(choices.drawElement(parents), reference.parentColumns());
         for (int index = 0; index < key.size(); index++) {
@@ -255,10 +272,14 @@ final class ConstraintStatements {
     return valuesByColumn;
   }
 
+  private List<Target> listRecentRows(int table) {
+    return recentRowsByTable.getOrDefault(table, List.of());
+  }
+
   private List<Target> listMatches(
       int table, List<String> columns, Target other, List<String> otherColumns) {
     List<String> values = getValues(other, otherColumns);
-    return recentRowsByTable.getOrDefault(table, List.of()).stream()
+    return listRecentRows(table).stream()
         .filter(row -> getValues(row, columns).equals(values))
         .toList();
   }
@@ -269,21 +290,17 @@ final class ConstraintStatements {
         .toList();
   }
 
-  private Map<String, String> drawValues() {
+  private Map<String, String> drawValues(int table) {
     var valuesByColumn = new TreeMap<String, String>();
-    KEY_COLUMNS.forEach(column -> valuesByColumn.put(column, drawValue(column)));
+    KEY_COLUMNS.forEach(column -> valuesByColumn.put(column, drawValue(table, column)));
     return valuesByColumn;
   }
 
-  private String drawValue(String column) {
-    return isNullable(column) && choices.drawChance(nullPercent)
+  private String drawValue(int table, String column) {
+    return choices.drawChance(schema.isNullable(table, column) ? nullPercent : 1)
         ? "null"
         : Integer.toString(
             1 + choices.drawIndex(column.equals("tenant") ? tenantCount : valueCount));
-  }
-
-  private static boolean isNullable(String column) {
-    return column.equals("a") || column.equals("b");
   }
 
   private String drawBody() {

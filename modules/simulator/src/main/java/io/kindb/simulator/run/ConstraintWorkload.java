@@ -28,12 +28,16 @@ final class ConstraintWorkload implements Workload {
   private static final int CLIENT_COUNT = 6;
   private static final int INITIAL_INSERTS_PER_TABLE = 8;
 
+  /** About the duration of a schema change on a few rows. */
+  private static final int MAX_RACE_DELAY_MILLIS = 30;
+
   /** SQLSTATE classes: a row is affected twice, a constraint is violated, a block has failed. */
   private static final Set<String> STATEMENT_ERROR_CLASSES = Set.of("21", "23", "25");
 
   /** SQLSTATE classes: unsupported, violated by a row, has dependents, invalid in this catalog. */
   private static final Set<String> SCHEMA_CHANGE_ERROR_CLASSES = Set.of("0A", "23", "2B", "42");
 
+  private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final Choices choices;
   private final RunStatistics statistics;
@@ -45,6 +49,7 @@ final class ConstraintWorkload implements Workload {
   private final int maxStatementPauseMillis;
 
   ConstraintWorkload(Scenario scenario, SimulatedCluster cluster, RunStatistics statistics) {
+    this.cluster = cluster;
     this.statistics = statistics;
     simulation = cluster.getSimulation();
     choices = new Choices(simulation.getRandom());
@@ -77,7 +82,7 @@ final class ConstraintWorkload implements Workload {
     return List.of(
         new ClientRole(CLIENT_COUNT, maxPauseMillis, this::runOperation),
         new ClientRole(1, maxPauseMillis / 2, this::scanTable),
-        new ClientRole(1, choices.drawNumber(1_500, 4_000), this::changeSchema));
+        new ClientRole(1, choices.drawNumber(1_500, 4_000), this::raceSchemaChange));
   }
 
   @Override
@@ -95,7 +100,14 @@ final class ConstraintWorkload implements Workload {
     if (choices.drawChance(blockPercent)) {
       return runBlock(client);
     }
-    Statement statement = statements.drawStatement(statements.drawTarget());
+    return runAutocommitStatement(client, statements.drawStatement(drawTarget()));
+  }
+
+  private Target drawTarget() {
+    return statements.drawTarget(statements.drawTable());
+  }
+
+  private Promise<Unit> runAutocommitStatement(Client client, Statement statement) {
     return runStatement(client, "", statement)
         .map(
             result -> {
@@ -119,7 +131,7 @@ final class ConstraintWorkload implements Workload {
                 "BEGIN",
                 "BEGIN; SET CONSTRAINTS ALL DEFERRED",
                 "BEGIN ISOLATION LEVEL REPEATABLE READ"));
-    Target target = statements.drawTarget();
+    Target target = drawTarget();
     for (int count = 2 + choices.drawIndex(5); count > 0; count--) {
       Statement statement = statements.drawStatement(target);
       lastResult =
@@ -128,7 +140,7 @@ final class ConstraintWorkload implements Workload {
                   previous.error() != null
                       ? Promise.of(previous)
                       : runBlockStatement(client, statement, keptStatements));
-      target = choices.drawChance(70) ? statements.drawNeighbor(target) : statements.drawTarget();
+      target = choices.drawChance(70) ? statements.drawNeighbor(target) : drawTarget();
     }
     return lastResult
         .then(result -> execute(client, result.error() == null ? "COMMIT" : "ROLLBACK"))
@@ -198,13 +210,34 @@ final class ConstraintWorkload implements Workload {
             });
   }
 
-  private Promise<Unit> changeSchema(Client client) {
-    String table = getTableName(choices.drawIndex(schema.getTableCount()));
-    boolean truncates = choices.drawChance(6);
+  /** A schema change is short, so further clients write its table and delete its parents. */
+  private Promise<Unit> raceSchemaChange(Client client) {
+    int table = statements.drawTable();
+    var operations = new ArrayList<>(List.of(changeSchema(client, table)));
+    for (int count = choices.drawIndex(4); count > 0; count--) {
+      Target target = statements.drawTarget(table);
+      Statement statement =
+          choices.drawChance(50)
+              ? statements.drawDelete(statements.drawParent(target))
+              : statements.drawStatement(target);
+      var writer = new Client(cluster);
+      operations.add(
+          writer
+              .reconnect()
+              .then(_ -> writer.pause(MAX_RACE_DELAY_MILLIS))
+              .then(_ -> runAutocommitStatement(writer, statement))
+              .andFinally(writer::disconnect));
+    }
+    return Promise.all(operations).map(_ -> Unit.VALUE);
+  }
+
+  private Promise<Unit> changeSchema(Client client, int table) {
+    String tableName = getTableName(table);
+    boolean truncates = choices.drawChance(5);
     String sql =
         truncates
-            ? "TRUNCATE %s CASCADE".formatted(table)
-            : schema.drawChange(statements.hasWideRows());
+            ? "TRUNCATE %s CASCADE".formatted(tableName)
+            : schema.drawChange(table, statements.hasWideRows());
     long startNanos = simulation.getNowNanos();
     return client
         .executeUntilAnswered(sql)
@@ -213,7 +246,7 @@ final class ConstraintWorkload implements Workload {
               checkResult(sql, result, SCHEMA_CHANGE_ERROR_CLASSES);
               if (truncates) {
                 result.requireSuccess();
-                checker.recordTruncation(table, startNanos);
+                checker.recordTruncation(tableName, startNanos);
               }
               statistics.countSchemaChange(sql, result);
               return Unit.VALUE;

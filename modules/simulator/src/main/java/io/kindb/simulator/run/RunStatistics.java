@@ -16,7 +16,14 @@ public final class RunStatistics {
   static final String MOVE = "path: move completed";
 
   private static final List<String> SCHEMA_CHANGE_KINDS =
-      List.of("ADD PRIMARY KEY", "TYPE", "DEFERRABLE", "FOREIGN KEY", "NOT VALID", "TRUNCATE", "VALIDATE");
+      List.of(
+          "ADD PRIMARY KEY",
+          "TYPE",
+          "DEFERRABLE",
+          "FOREIGN KEY",
+          "NOT VALID",
+          "TRUNCATE",
+          "VALIDATE");
 
   private final SortedMap<String, Long> countsByName = new TreeMap<>();
 

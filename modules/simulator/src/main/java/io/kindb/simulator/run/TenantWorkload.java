@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
  */
 final class TenantWorkload implements Workload {
   private static final int MAX_PRESENT_COUNT = 3;
-  private static final int MAX_INVOICE_DELAY_MILLIS = 20;
+  private static final int MAX_RACE_DELAY_MILLIS = 20;
 
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -101,6 +101,11 @@ final class TenantWorkload implements Workload {
   }
 
   private Promise<Unit> deleteTenant(Client client, Tenant tenant) {
+    if (tenant.projectCount() > 0 && random.nextInt(3) == 0) {
+      cluster
+          .getSimulation()
+          .schedule(random.nextInt(MAX_RACE_DELAY_MILLIS), () -> deleteDoomedProject(tenant));
+    }
     return changeTenant(client, tenant, formatDelete(tenant), State.PRESENT, State.DELETED)
         .then(
             result -> {
@@ -113,6 +118,23 @@ final class TenantWorkload implements Workload {
                 return checkCount(client, tenant.formatTaskCountQuery(), 0);
               }
               return random.nextInt(3) == 0 ? reinsertTenant(client, tenant) : Promise.done();
+            });
+  }
+
+  /** A complete acknowledgement of the tenant's delete must still cover this project's tasks. */
+  private void deleteDoomedProject(Tenant tenant) {
+    SimulatedConnection connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
+    connection
+        .execute(
+            "DELETE FROM projects WHERE tenant_id = %1$d AND id = %2$d AND NOT EXISTS (SELECT 1 FROM tenants WHERE id = %1$d)"
+                .formatted(tenant.id(), tenant.id() + random.nextInt(tenant.projectCount())))
+        .onValue(
+            result -> {
+              connection.close();
+              if (!result.isTransientFailure()) {
+                statistics.addCount(
+                    "statement: DELETE of a doomed row", result.requireSuccess().getRowCount());
+              }
             });
   }
 
@@ -135,8 +157,7 @@ final class TenantWorkload implements Workload {
     cluster
         .getSimulation()
         .schedule(
-            random.nextInt(MAX_INVOICE_DELAY_MILLIS),
-            () -> insertInvoice(tenant).forwardTo(invoice));
+            random.nextInt(MAX_RACE_DELAY_MILLIS), () -> insertInvoice(tenant).forwardTo(invoice));
     return Promise.all(List.of(client.execute(formatDelete(tenant)), invoice))
         .map(
             results -> {
