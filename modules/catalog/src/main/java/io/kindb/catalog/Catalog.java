@@ -1,21 +1,34 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Since;
 import java.util.List;
 
 /**
  * One immutable version of the schema with all its constraints. Lists are ordered by id.
  *
  * @param nextId the id of the next table, index, constraint or sequence
+ * @param transitional whether the version lies between a change's point of no return and its target.
+ *     It may then show old and new elements together, and cascades may still follow the old ones.
  */
 public record Catalog(
     long version,
     int nextId,
     List<Table> tables,
     List<ForeignKey> foreignKeys,
-    List<Sequence> sequences) {
+    List<Sequence> sequences,
+ @Since(2) boolean transitional) {
 
   /** The catalog of a new cluster. Ids below {@code nextId} are reserved for system relations. */
   public static final Catalog INITIAL = new Catalog(1, 16_384, List.of(), List.of(), List.of());
+
+  /** Creates a version that is not transitional. */
+  public Catalog(long version, int nextId, List<Table> tables, List<ForeignKey> foreignKeys, List<Sequence> sequences) {
+    this(version, nextId, tables, foreignKeys, sequences, false);
+  }
+
+  public Catalog withTransitional(boolean isTransitional) {
+    return new Catalog(version, nextId, tables, foreignKeys, sequences, isTransitional);
+  }
 
   public Catalog withVersion(long newVersion) {
     return new Catalog(newVersion, nextId, tables, foreignKeys, sequences);

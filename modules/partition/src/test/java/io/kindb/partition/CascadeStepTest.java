@@ -49,14 +49,14 @@ class CascadeStepTest extends PartitionTestBase {
     partition.installCatalog(2, "renamed");
     var closed = new Fence(1, 2, 2);
     assertThat(partition.call(new PartitionRequest.AdvanceFence(closed, 0)))
-        .isEqualTo(new PartitionResponse.FenceStatus(closed, false));
+        .isEqualTo(new PartitionResponse.FenceStatus(closed, false, TestPartition.PARENTS));
     assertThat(getAbortReason(insertParent(ALONE, 2, 20))).isEqualTo(AbortReason.SENDER_BEHIND);
     assertThat(applyStep(1)).isInstanceOf(PartitionResponse.StepResults.class);
     partition.tombstones.getFirst().finishTombstone();
     partition.applyLog();
     var retired = new Fence(2, 2, 2);
     assertThat(partition.call(new PartitionRequest.AdvanceFence(retired, 0)))
-        .isEqualTo(new PartitionResponse.FenceStatus(retired, true));
+        .isEqualTo(new PartitionResponse.FenceStatus(retired, true, 0));
     assertThat(applyStep(1)).isEqualTo(new PartitionResponse.SenderBehind(2));
     assertThat(applyStep(3)).isEqualTo(new PartitionResponse.PartitionBehind());
   }
@@ -66,9 +66,9 @@ class CascadeStepTest extends PartitionTestBase {
     commit(deleteRow(getParentKey(1)));
     var closed = new Fence(1, 2, 2);
     var request = new PartitionRequest.AdvanceFence(closed, 0);
-    assertThat(partition.call(request)).isEqualTo(new PartitionResponse.FenceStatus(closed, false));
+    assertThat(partition.call(request)).isEqualTo(new PartitionResponse.FenceStatus(closed, false, TestPartition.PARENTS));
     partition.installCatalog(2);
-    assertThat(partition.call(request)).isEqualTo(new PartitionResponse.FenceStatus(closed, true));
+    assertThat(partition.call(request)).isEqualTo(new PartitionResponse.FenceStatus(closed, true, 0));
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.kindb.simulator;
 
+import io.kindb.catalog.SqlState;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.runtime.Promise;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -80,6 +84,37 @@ class SchemaChangeDuringCascadeTest {
   void changeOfATableInReachWaits(String statement) {
     client.query(statement);
     assertThat(client.query("SELECT id FROM revisions")).isEmpty();
+    assertCompletion();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE cards DROP CONSTRAINT board, ADD FOREIGN KEY (board_id) REFERENCES boards ON DELETE SET NULL",
+        "ALTER TABLE cards ALTER board_id TYPE smallint"
+      })
+  void waitingChangeDelaysNoOtherStatement(String statement) {
+    Promise<SqlResult> change = cluster.connect(1).execute(statement);
+    simulation.runFor(400);
+    assertThat(
+            client.query(
+                "SELECT job_id, statement, waiting_for FROM kindb.schema_changes WHERE state = 'waiting'"))
+        .containsExactly(Arrays.asList(null, statement, "a cascade from table \"workspaces\""));
+    client.query("DELETE FROM boards WHERE id = 2");
+    client.query("UPDATE cards SET title = 'first' WHERE id = 1");
+    client.query("CREATE TABLE labels (id int PRIMARY KEY)");
+    assertThat(client.query("SELECT table_name FROM kindb.cascades")).hasSize(1);
+    assertThat(change.isDone()).isFalse();
+
+    simulation.await(change).requireSuccess();
+    assertCompletion();
+  }
+
+  @Test
+  void waitingChangeCanBeCancelled() {
+    client.query("SET statement_timeout = 500");
+    assertThat(client.awaitResult("TRUNCATE cards").getSqlState()).isEqualTo(SqlState.QUERY_CANCELED);
+    assertThat(client.query("SELECT table_name FROM kindb.cascades")).hasSize(1);
     assertCompletion();
   }
 

@@ -50,9 +50,9 @@ public record ClusterImage(
   /** Returns the next revision. */
   public ClusterImage applyDelta(ImageDelta delta) {
     return switch (delta) {
-      case ImageDelta.CatalogChange(CatalogDelta change) ->
+      case ImageDelta.CatalogChange(CatalogDelta change, boolean transitional) ->
           new ClusterImage(
-              clusterId, revision + 1, topology, change.applyTo(catalog), catalog, foundingVoters);
+              clusterId, revision + 1, topology, change.applyTo(catalog).withTransitional(transitional), catalog, foundingVoters);
       case ImageDelta.TopologyChange change ->
           new ClusterImage(
               clusterId,

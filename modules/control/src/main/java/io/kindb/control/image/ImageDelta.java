@@ -1,5 +1,6 @@
 package io.kindb.control.image;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.plan.CatalogDelta;
 import io.kindb.runtime.Since;
@@ -12,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What turns one revision of the {@link ClusterImage} into the next. */
 public sealed interface ImageDelta {
-  /** Publishes the next catalog version. */
+  /** Publishes the next catalog version, which may be {@linkplain Catalog#transitional transitional}. */
   @Tag(1)
-  record CatalogChange(CatalogDelta delta) implements ImageDelta {}
+  record CatalogChange(CatalogDelta delta, @Since(2) boolean transitional) implements ImageDelta {}
 
   /**
    * Replaces parts of the topology. The collections are filled in before the change is proposed.

@@ -74,7 +74,7 @@ final class BlockChanges implements StagedChanges {
             jobId ->
                 jobId.isEmpty()
                     ? Promise.done()
-                    : first.stageChange(jobId.get(), settings, cancellation));
+                    : first.stageChange(settings, cancellation));
   }
 
   @Override
@@ -259,21 +259,21 @@ final class BlockChanges implements StagedChanges {
     private final Function<Catalog, SchemaChange> binder;
     private @Nullable Catalog base;
     private @Nullable SchemaChange change;
+    private @Nullable JobHeader header;
 
     FirstChange(Function<Catalog, SchemaChange> binder) {
       this.binder = binder;
     }
 
-    @Nullable MetadataRequest planJob(Catalog catalog, JobHeader header) {
+    JobClient.PlannedJob planJob(Catalog catalog, JobHeader jobHeader) {
+      header = jobHeader;
       base = catalog;
       change = binder.apply(catalog);
-      return SchemaChangePlanner.planChange(catalog, change).isEmpty()
-          ? null
-          : new MetadataRequest.StartBlock(header);
+      return new JobClient.PlannedJob(new MetadataRequest.StartBlock(jobHeader), SchemaChangePlanner.planChange(catalog, change));
     }
 
-    Promise<Unit> stageChange(long jobId, StatementSettings settings, Promise<Unit> cancellation) {
-      var started = new BlockJob(jobs, jobId, requireNonNull(base));
+    Promise<Unit> stageChange(StatementSettings settings, Promise<Unit> cancellation) {
+      var started = new BlockJob(jobs, requireNonNull(header), requireNonNull(base));
       try {
         staging.beginStaging(base);
       } catch (SqlException conflict) {

@@ -1,5 +1,9 @@
 package io.kindb.control.job;
 
+import io.kindb.control.metadata.JobHeader;
+import io.kindb.control.plan.Step;
+import java.util.stream.Stream;
+import java.util.List;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.async.Tasks;
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockJob {
   private final JobClient jobs;
+  private final JobHeader header;
   private final long jobId;
 
   /** The cluster's newest version, which only this job can replace. */
@@ -27,9 +32,10 @@ final class BlockJob {
   private int batchNumber;
   private @Nullable Promise<JobResult> result;
 
-  BlockJob(JobClient jobs, long jobId, Catalog base) {
+  BlockJob(JobClient jobs, JobHeader header, Catalog base) {
     this.jobs = jobs;
-    this.jobId = jobId;
+    this.header = header;
+    jobId = header.jobId();
     published = base;
     scheduleRenewal();
   }
@@ -54,6 +60,13 @@ final class BlockJob {
     if (plan.isEmpty()) {
       return Promise.done();
     }
+    List<Step> steps = Stream.concat(plan.steps().stream(), plan.commitSteps().stream()).toList();
+    return new CascadeClearance(jobs, cancellation)
+        .obtainClearance(header, published, steps)
+        .then(_ -> startBatch(plan, cancellation));
+  }
+
+  private Promise<Unit> startBatch(BatchPlan plan, Promise<Unit> cancellation) {
     int number = ++batchNumber;
     var batch =
         new Batch(number, plan.rollback(), plan.steps(), plan.commitSteps(), plan.sequenceIds());

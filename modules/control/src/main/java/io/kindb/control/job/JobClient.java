@@ -1,5 +1,7 @@
 package io.kindb.control.job;
 
+import io.kindb.control.plan.Step;
+import java.util.List;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -20,26 +22,30 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's requests about schema-change jobs. Each fails with a {@link SqlException}. */
-record JobClient(Gateway gateway, ImageFetcher fetcher, MetadataClient client) {
+record JobClient(Gateway gateway, ImageFetcher fetcher, MetadataClient client, int maxCascadeWaitCount) {
   private static final int MAX_STATEMENT_LENGTH = 4_096;
   private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
+
+  /** The request that starts a job, and the steps of its statement; none if it changes nothing. */
+  record PlannedJob(MetadataRequest request, List<Step> steps) {}
 
   /**
    * Waits for a turn, and starts the job that {@code planner} returns. Yields its id, or nothing if
    * there was none to start.
    *
    * @param planner receives the cluster's catalog and the job's header, again if another statement
-   *     was ordered first. It returns the request that starts the job, or null.
+   *     was ordered first. 
    */
   Promise<Optional<Long>> startJob(
       String statement,
-      BiFunction<Catalog, JobHeader, @Nullable MetadataRequest> planner,
+      BiFunction<Catalog, JobHeader, PlannedJob> planner,
       Promise<Unit> cancellation) {
     TransactionId requestId = gateway.committer().createTransactionId();
     String text = statement.substring(0, Math.min(statement.length(), MAX_STATEMENT_LENGTH));
+    var clearance = new CascadeClearance(this, cancellation);
     return Tasks.repeatUntilPresent(
-        () ->
-            acquireTurn(requestId, cancellation)
+ () ->
+ acquireTurn(requestId, cancellation)
                 .then(
                     base ->
                         base.isEmpty()
@@ -47,7 +53,7 @@ record JobClient(Gateway gateway, ImageFetcher fetcher, MetadataClient client) {
                             : useTurn(
                                 base.get(),
                                 new JobHeader(base.get().version() + 1, requestId, text),
-                                planner)));
+                                planner, clearance)));
   }
 
   /**
@@ -97,18 +103,26 @@ record JobClient(Gateway gateway, ImageFetcher fetcher, MetadataClient client) {
   private Promise<Optional<Optional<Long>>> useTurn(
       Catalog base,
       JobHeader header,
-      BiFunction<Catalog, JobHeader, @Nullable MetadataRequest> planner) {
-    MetadataRequest request = null;
+      BiFunction<Catalog, JobHeader, PlannedJob> planner, CascadeClearance clearance) {
+    List<Step> steps = List.of();
+    PlannedJob job;
     try {
-      request = planner.apply(base, header);
+      job = planner.apply(base, header);
+      steps = job.steps();
     } finally {
-      if (request == null) {
+      if (steps.isEmpty()) {
         client.sendOnce(new MetadataRequest.ReleaseTurn(header.requestId()));
       }
     }
-    if (request == null) {
+    if (steps.isEmpty()) {
       return Promise.of(Optional.of(Optional.empty()));
     }
+    return clearance
+        .obtainClearance(header, base, steps)
+        .then(clear -> clear ? sendStart(header, job.request()) : Promise.of(Optional.empty()));
+  }
+
+  private Promise<Optional<Optional<Long>>> sendStart(JobHeader header, MetadataRequest request) {
     return client
         .sendForStatement(request, SqlState.STATEMENT_COMPLETION_UNKNOWN)
         .map(

@@ -255,13 +255,14 @@ public final class JobRunner {
     return completed / total;
   }
 
-  private static SchemaChangeStatus createStatus(
+  private SchemaChangeStatus createStatus(
       JobHeader header, String state, double progress, @Nullable JobError error) {
     return new SchemaChangeStatus(
         header.jobId(),
         header.statement(),
         state,
         progress,
-        error == null ? null : error.formatText());
+        error == null ? null : error.formatText(),
+ leadership.getState().findJob(header.jobId()) == null ? null : broadcast.describeWait());
   }
 }

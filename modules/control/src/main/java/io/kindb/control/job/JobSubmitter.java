@@ -27,9 +27,10 @@ public final class JobSubmitter implements SchemaChanger {
   private final JobClient jobs;
   private final RowEvaluator evaluator;
 
+  /** {@code maxCascadeWaitCount} is how often a statement gives up its turn for running cascades. */
   public JobSubmitter(
-      Gateway gateway, ImageFetcher fetcher, MetadataClient client, RowEvaluator evaluator) {
-    jobs = new JobClient(gateway, fetcher, client);
+      Gateway gateway, ImageFetcher fetcher, MetadataClient client, RowEvaluator evaluator, int maxCascadeWaitCount) {
+    jobs = new JobClient(gateway, fetcher, client, maxCascadeWaitCount);
     this.evaluator = evaluator;
   }
 
@@ -40,7 +41,7 @@ public final class JobSubmitter implements SchemaChanger {
             statement,
             (base, header) -> {
               List<Step> steps = SchemaChangePlanner.planChange(base, binder.apply(base));
-              return steps.isEmpty() ? null : new MetadataRequest.StartJob(header, steps);
+              return new JobClient.PlannedJob(new MetadataRequest.StartJob(header, steps), steps);
             },
             cancellation)
         .then(jobId -> jobId.isEmpty() ? Promise.done() : followJob(jobId.get(), cancellation));

@@ -1,5 +1,7 @@
 package io.kindb.control.leader;
 
+import io.kindb.control.job.CascadeGate;
+import java.util.stream.Stream;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.control.image.NodeDescriptor;
@@ -29,6 +31,7 @@ public final class MetadataLeader {
   private final JobQueue jobQueue;
   private final JobRunner jobRunner;
   private final BlockService blockService;
+  private final CascadeGate cascadeGate;
 
   /** {@code gateway} is that of loop 0. */
   public MetadataLeader(Gateway gateway, Leadership leadership, ImageStore imageStore) {
@@ -39,6 +42,7 @@ public final class MetadataLeader {
     jobQueue = new JobQueue(gateway.loop(), leadership);
     jobRunner = new JobRunner(gateway, leadership);
     blockService = new BlockService(gateway.loop(), leadership);
+    cascadeGate = new CascadeGate(gateway, leadership);
   }
 
   public void start() {
@@ -63,6 +67,7 @@ public final class MetadataLeader {
       case MetadataRequest.AcquireTurn(TransactionId requestId) -> jobQueue.acquireTurn(requestId);
       case MetadataRequest.ReleaseTurn(TransactionId requestId) ->
           Promise.of(jobQueue.releaseTurn(requestId));
+      case MetadataRequest.AwaitCascades await -> cascadeGate.awaitCascades(await);
       case MetadataRequest.StartJob start ->
           jobQueue.startJob(
               start.header(), new MetadataCommand.StartJob(start.header(), start.steps()));
@@ -79,7 +84,7 @@ public final class MetadataLeader {
       case MetadataRequest.AwaitJob(long jobId) -> jobQueue.awaitJob(jobId);
       case MetadataRequest.CancelJob(long jobId) -> jobQueue.cancelJob(jobId);
       case MetadataRequest.ListJobs _ ->
-          leadership.confirm().map(_ -> new MetadataResponse.Jobs(jobRunner.listJobs()));
+          leadership.confirm().map(_ -> new MetadataResponse.Jobs(Stream.concat(jobRunner.listJobs().stream(), cascadeGate.listWaiters().stream()).toList()));
       case MetadataRequest.Decommission(int nodeId) ->
           topologyManager.decommissionNode(nodeId).map(MetadataResponse.Administered::new);
       case MetadataRequest.Configure(var settings) ->

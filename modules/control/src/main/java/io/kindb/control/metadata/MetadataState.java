@@ -110,7 +110,9 @@ public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResul
   }
 
   private Transition publishStep(Job newJob) {
-    return applyDelta(new ImageDelta.CatalogChange(newJob.getStep().delta()), newJob);
+    Step step = newJob.getStep();
+    boolean transitional = step.rollback().isEmpty() && !newJob.isAtLastStep();
+    return applyDelta(new ImageDelta.CatalogChange(step.delta(), transitional), newJob);
   }
 
   private Transition applyDelta(ImageDelta delta, @Nullable Job newJob) {

@@ -49,6 +49,8 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class ControlNode {
+  private static final int MAX_CASCADE_WAIT_COUNT = 3;
+
   /** How long a starting node waits for the newest image before it serves from its cached one. */
   private static final long FIRST_UPDATE_TIMEOUT_MILLIS = 2_000;
 
@@ -96,7 +98,11 @@ public final class ControlNode {
 
   /** Returns the schema changer of the gateway's loop. */
   public SchemaChanger getSchemaChanger(Gateway gateway, RowEvaluator evaluator) {
-    return new JobSubmitter(gateway, fetcher, getClient(gateway.loop()), evaluator);
+    return getSchemaChanger(gateway, evaluator, MAX_CASCADE_WAIT_COUNT);
+  }
+
+  SchemaChanger getSchemaChanger(Gateway gateway, RowEvaluator evaluator, int maxCascadeWaitCount) {
+    return new JobSubmitter(gateway, fetcher, getClient(gateway.loop()), evaluator, maxCascadeWaitCount);
   }
 
   /** Returns the newest settings that this node knows. The node must have joined. */

@@ -96,7 +96,7 @@ class ImageStoreTest {
             .createTable("t" + image.revision(), "id")
             .toChange()
             .target();
-    var delta = new ImageDelta.CatalogChange(CatalogDelta.compute(image.catalog(), target));
+    var delta = new ImageDelta.CatalogChange(CatalogDelta.compute(image.catalog(), target), false);
     source.applyUpdate(new ImageUpdate.Deltas(image.revision(), List.of(delta)));
   }
 }

@@ -176,7 +176,7 @@ final class TestNode {
 
   Promise<Unit> changeSchema(UnaryOperator<CatalogEditor> edit, Promise<Unit> cancellation) {
     return control
-        .getSchemaChanger(gateway, EVALUATOR)
+        .getSchemaChanger(gateway, EVALUATOR, 0)
         .changeSchema("DDL", base -> edit.apply(new CatalogEditor(base)).toChange(), cancellation);
   }
 

@@ -1,5 +1,9 @@
 package io.kindb.partition.leader;
 
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.catalog.Keys;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import io.kindb.catalog.CascadeReach;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.FenceTag;
@@ -102,15 +106,16 @@ final class FenceKeeper {
                           && !isComplete()
                       ? leadership.context.loop().sleep(DRAIN_POLL_MILLIS).map(_ -> true)
                       : Promise.of(false))
-          .map(_ -> new PartitionResponse.FenceStatus(state.getFence(), isComplete()));
+          .map(_ -> new PartitionResponse.FenceStatus(state.getFence(), isComplete(),
+   streamAffectedTombstones().min(Comparator.comparingInt(Tombstone::depth)).map(tombstone -> Keys.getRelationId(tombstone.rowKey())).orElse(0)));
     }
 
     private boolean isComplete() {
-      return preparedIds.stream().noneMatch(state::isPrepared) && !hasAffectedCascade();
+      return preparedIds.stream().noneMatch(state::isPrepared) && streamAffectedTombstones().findAny().isEmpty();
     }
 
     /** Until the node has {@code catalogVersion}, every earlier cascade counts as affected. */
-    private boolean hasAffectedCascade() {
+    private Stream<Tombstone> streamAffectedTombstones() {
       CascadeReach reach = leadership.context.schemas().findCascadeReach(catalogVersion);
       if (leadership.context.schemas().getLatestVersion() < catalogVersion
           && !state.getTombstones().isEmpty()) {
@@ -118,7 +123,7 @@ final class FenceKeeper {
       }
       return state.getTombstones().stream()
           .filter(tombstone -> tombstone.catalogVersion() < catalogVersion)
-          .anyMatch(tombstone -> reach == null || tombstone.isAffected(reach));
+          .filter(tombstone -> reach == null || tombstone.followsAny(reach::isAffected));
     }
   }
 }

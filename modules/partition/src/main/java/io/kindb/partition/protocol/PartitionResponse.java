@@ -115,8 +115,9 @@ public sealed interface PartitionResponse {
   @Tag(50)
   record Overlaps(List<CascadeAddress> overlaps) implements PartitionResponse {}
 
+  /** {@code cascadeTableId} is the table of a tombstone that the drain waits for, or 0. */
   @Tag(17)
-  record FenceStatus(Fence fence, boolean drained) implements PartitionResponse {}
+  record FenceStatus(Fence fence, boolean drained, int cascadeTableId) implements PartitionResponse {}
 
   @Tag(18)
   record Tombstones(List<TombstoneStatus> tombstones) implements PartitionResponse {}

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import java.util.function.IntPredicate;
 import io.kindb.catalog.CascadeReach;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.ValueCodec;
@@ -35,9 +36,9 @@ public record Tombstone(
   /** The entries that reference the deleted row through one foreign key. */
   public record ChildRange(int foreignKeyId, byte[] prefix) {}
 
-  /** Returns whether the cascade below this tombstone can reach a table that is being changed. */
-  public boolean isAffected(CascadeReach reach) {
-    return childRanges.stream().anyMatch(range -> reach.isAffected(range.foreignKeyId()));
+  /** Returns whether a child range is that of a foreign key whose id satisfies {@code condition}. */
+  public boolean followsAny(IntPredicate condition) {
+    return childRanges.stream().mapToInt(ChildRange::foreignKeyId).anyMatch(condition);
   }
 
   public CascadeAddress getCascade() {

@@ -86,11 +86,12 @@ final class ClusterViews {
             Namespace.KINDB,
             "schema_changes",
             (sources, _) -> sources.inspector().listSchemaChanges())
-        .addColumn("job_id", BIGINT, SchemaChangeStatus::jobId)
+        .addColumn("job_id", BIGINT, change -> change.jobId() == 0 ? null : change.jobId())
         .addColumn("statement", TEXT, SchemaChangeStatus::statement)
         .addColumn("state", TEXT, SchemaChangeStatus::state)
         .addColumn("progress", DOUBLE, SchemaChangeStatus::progress)
-        .addColumn("error", TEXT, SchemaChangeStatus::error);
+        .addColumn("error", TEXT, SchemaChangeStatus::error)
+.addColumn("waiting_for", TEXT, SchemaChangeStatus::waitingFor);
   }
 
   private static RelationDefinition<?> defineSequences() {
