@@ -26,6 +26,11 @@ public record Catalog(
     this(version, nextId, tables, foreignKeys, sequences, false);
   }
 
+  /** Returns whether the visible elements are those before or after a change, and fit the rows. */
+  public boolean isSettled() {
+    return !transitional && tables.stream().noneMatch(table -> table.state() == ElementState.LOCKED);
+  }
+
   public Catalog withTransitional(boolean isTransitional) {
     return new Catalog(version, nextId, tables, foreignKeys, sequences, isTransitional);
   }

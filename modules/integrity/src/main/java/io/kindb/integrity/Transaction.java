@@ -1,5 +1,6 @@
 package io.kindb.integrity;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
@@ -27,6 +28,13 @@ public interface Transaction {
       StatementSettings settings, List<String> constraintNames, boolean deferred);
 
   SchemaStaging getSchemaStaging();
+
+  /**
+   * Makes all statements run under the catalog version of the snapshot, which is a {@linkplain
+   * Catalog#isSettled settled} one. The transaction must be REPEATABLE READ, must not have run a
+   * statement, and must not write.
+   */
+  void retainCatalog();
 
   boolean hasWrites();
 

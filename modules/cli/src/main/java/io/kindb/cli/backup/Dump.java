@@ -12,7 +12,8 @@ import java.util.function.Function;
 
 /**
  * Writes a database as plain SQL. All rows are those of one snapshot, after the cascades that were
- * running at it. Sequences are read after the rows, so none is behind a value in the dump.
+ * running at it. The schema is that of the snapshot too, whatever DDL runs meanwhile.
+ * Sequences are read after the snapshot is taken, so none is behind a value in the dump.
  */
 public final class Dump {
   private static final List<String> SESSION_SETTINGS =
@@ -24,17 +25,17 @@ public final class Dump {
 
   private final SnapshotReader snapshot;
   private final Progress progress;
-  private final List<String> catalogVersion;
   private final SchemaReader schema;
+  private final List<String> sequenceStatements;
   private final PendingDeletes pendingDeletes;
   private long rowCount;
   private long doomedRowCount;
 
   /** Takes the snapshot and searches its cascades. Nothing is written yet, so it can be retried. */
-  private Dump(Connection connection, Progress progress) throws SQLException, IOException {
+  private Dump(ConnectionSource source, Connection connection, Progress progress) throws SQLException, IOException {
     this.progress = progress;
     snapshot = new SnapshotReader(connection);
-    catalogVersion = readCatalogVersion();
+    sequenceStatements = SequenceValues.listStatements(snapshot, source);
     schema = new SchemaReader(snapshot);
     pendingDeletes = PendingDeletes.findDeletes(snapshot, schema.listReferences(), progress);
   }
@@ -42,22 +43,18 @@ public final class Dump {
   public static void writeDump(ConnectionSource source, Writer output, Consumer<String> log)
       throws SQLException, IOException, InterruptedException {
     try (Connection connection = source.openConnection()) {
-      Retries.runWithRetries(() -> startDump(connection, new Progress(log))).writeScript(output);
+      Retries.runWithRetries(() -> startDump(source, connection, new Progress(log))).writeScript(output);
     }
   }
 
-  private static Dump startDump(Connection connection, Progress progress)
+  private static Dump startDump(ConnectionSource source, Connection connection, Progress progress)
       throws SQLException, IOException {
     try {
-      return new Dump(connection, progress);
+      return new Dump(source, connection, progress);
     } catch (SQLException exception) {
       progress.printStep("Abandoning this snapshot: %s", String.valueOf(exception.getMessage()));
       throw exception;
     }
-  }
-
-  static CommandException createSchemaChangeError() {
-    return new CommandException("the schema changed during the dump; run it again");
   }
 
   private void writeScript(Writer output) throws SQLException, IOException {
@@ -67,10 +64,8 @@ public final class Dump {
     for (DumpTable table : schema.listTables()) {
       writeRows(output, table);
     }
+    writeStatements(output, sequenceStatements);
     writeStatements(output, schema.listStatementsAfterRows());
-    if (!readCatalogVersion().equals(catalogVersion)) {
-      throw createSchemaChangeError();
-    }
     output.write("\n" + DumpFormat.FOOTER + "\n");
     output.flush();
     progress.printStep(
@@ -102,9 +97,5 @@ public final class Dump {
     for (String statement : statements) {
       output.write(statement + ";\n");
     }
-  }
-
-  private List<String> readCatalogVersion() throws SQLException {
-    return snapshot.queryStrings("SHOW catalog_version");
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.cli.backup;
 
+import static java.util.Objects.requireNonNull;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -70,12 +71,6 @@ final class SchemaReader {
       JOIN pg_catalog.pg_attribute a ON a.attrelid = t.oid AND a.attnum = d.adnum
       WHERE a.attidentity = '' AND strpos(d.adbin, 'nextval(') > 0 ORDER BY 1""";
 
-  private static final String SEQUENCE_VALUES_QUERY =
-      """
-      SELECT 'SELECT pg_catalog.setval(' || quote_literal('public.' || quote_ident(sequence_name))
-        || ', ' || last_value || ', ' || is_called::text || ')'
-      FROM kindb.sequences ORDER BY 1""";
-
   private static final String INDEXES_QUERY =
       """
       SELECT pg_get_indexdef(indexrelid) FROM pg_catalog.pg_index
@@ -83,10 +78,14 @@ final class SchemaReader {
         (SELECT conindid FROM pg_catalog.pg_constraint WHERE contype IN ('p', 'u'))
       ORDER BY 1""";
 
+  /** Of the keys with the same columns and parent the oldest acts, and one validated key vouches for all. */
   private static final String REFERENCES_QUERY =
       """
-      SELECT conrelid, conkey, confrelid, confkey, confdeltype, confdelsetcols, convalidated
-      FROM pg_catalog.pg_constraint WHERE confdeltype IN ('c', 'n') ORDER BY oid""";
+      SELECT conrelid, conkey, confrelid, confkey, confdeltype, confdelsetcols, validated
+      FROM (SELECT *, row_number() OVER (PARTITION BY conrelid, conkey::text, confrelid, confkey::text ORDER BY oid) AS position,
+          bool_or(convalidated) OVER (PARTITION BY conrelid, conkey::text, confrelid, confkey::text) AS validated
+        FROM pg_catalog.pg_constraint WHERE contype = 'f') k
+      WHERE position = 1 AND confdeltype IN ('c', 'n') ORDER BY oid""";
 
   private record TableConstraint(long tableOid, String definition) {}
 
@@ -135,8 +134,7 @@ final class SchemaReader {
    * on the columns of a foreign key shares that key's entries.
    */
   List<String> listStatementsAfterRows() throws SQLException {
-    var statements = new ArrayList<>(snapshot.queryStrings(SEQUENCE_VALUES_QUERY));
-    statements.addAll(formatAdditions("contype = 'u' OR (contype = 'c' AND NOT convalidated)"));
+    var statements = new ArrayList<>(formatAdditions("contype = 'u' OR (contype = 'c' AND NOT convalidated)"));
     statements.addAll(snapshot.queryStrings(INDEXES_QUERY.formatted(true)));
     statements.addAll(formatAdditions("contype = 'f'"));
     snapshot.queryStrings(INDEXES_QUERY.formatted(false)).stream()
@@ -165,7 +163,7 @@ final class SchemaReader {
         row.getString("confdeltype").equals("c")
             ? List.of()
             : readColumnIndexes(row, nulledLabel, child),
-        row.getBoolean("convalidated"));
+        row.getBoolean("validated"));
   }
 
   private static List<Integer> readColumnIndexes(ResultSet row, String label, DumpTable table)
@@ -203,10 +201,6 @@ final class SchemaReader {
   }
 
   private DumpTable getTable(long oid) {
-    DumpTable table = tablesByOid.get(oid);
-    if (table == null) {
-      throw Dump.createSchemaChangeError();
-    }
-    return table;
+    return requireNonNull(tablesByOid.get(oid), "a constraint has no table");
   }
 }

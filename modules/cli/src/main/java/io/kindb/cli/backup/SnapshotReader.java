@@ -11,7 +11,7 @@ import java.util.List;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
-/** Runs queries in one read-only REPEATABLE READ transaction. */
+/** Runs queries in one read-only REPEATABLE READ transaction, under the catalog of its snapshot. */
 final class SnapshotReader {
   interface RowMapper<T> {
     T mapRow(ResultSet row) throws SQLException;
@@ -36,6 +36,7 @@ final class SnapshotReader {
     try (Statement statement = connection.createStatement()) {
       statement.execute("ROLLBACK");
       statement.execute("SET TimeZone = 'UTC'");
+      statement.execute("SET retain_catalog = on");
       statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     }
     streamLines(STREAMED_QUERY, _ -> {});

@@ -1,5 +1,6 @@
 package io.kindb.integrity.transaction;
 
+import static java.util.Objects.requireNonNull;
 import io.kindb.integrity.SchemaStaging;
 import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;
@@ -61,6 +62,11 @@ final class TransactionBlock implements Transaction {
         .getTransactionSchema()
         .expandDeletes(settings.cancellation())
         .then(_ -> new StatementRun<>(state, kind, settings, body).execute());
+  }
+
+  @Override
+  public void retainCatalog() {
+    requireNonNull(state.getRepeatableSnapshot()).retainCatalog();
   }
 
   @Override

@@ -57,6 +57,9 @@ final class TransactionSchema implements SchemaStaging {
 
   /** Returns the schema of the next attempt at a statement of {@code kind}. */
   Schema selectSchema(StatementKind kind) {
+    if (retainsCatalog() && hasRepeatableSnapshot()) {
+      return requireNonNull(snapshotSchema);
+    }
     Schema latest = state.getGateway().getLatestSchema();
     if (!isStaging()) {
       return latest;
@@ -74,6 +77,9 @@ final class TransactionSchema implements SchemaStaging {
   void adoptSchema(Schema schema) {
     if (isStaging()) {
       return;
+    }
+    if (retainsCatalog() && !schema.getCatalog().isSettled()) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
     if (current != null
         && current.getVersion() != schema.getVersion()
@@ -190,6 +196,11 @@ final class TransactionSchema implements SchemaStaging {
   public boolean hasRepeatableSnapshot() {
     Snapshot snapshot = state.getRepeatableSnapshot();
     return snapshot != null && snapshot.isCertain();
+  }
+
+  private boolean retainsCatalog() {
+    Snapshot snapshot = state.getRepeatableSnapshot();
+    return snapshot != null && snapshot.retainsCatalog();
   }
 
   /** Repeats {@code operation}, which is not a statement, while a partition asks for that. */

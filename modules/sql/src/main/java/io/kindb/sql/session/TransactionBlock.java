@@ -144,6 +144,11 @@ final class TransactionBlock {
       transaction =
           database.beginTransaction(
               repeatable ? IsolationLevel.REPEATABLE_READ : IsolationLevel.READ_COMMITTED);
+      if (repeatable
+          && getReadOnly().equals("on")
+          && settings.getCurrent().getValue(Setting.RETAIN_CATALOG).equals("on")) {
+        transaction.retainCatalog();
+      }
     }
     return transaction;
   }

@@ -63,7 +63,7 @@ public final class KeyReader {
 
   /** Returns whether a partition has accepted the catalog version (I13). */
   public boolean isVersionConfirmed() {
-    return versionConfirmed;
+    return versionConfirmed || (snapshot != null && snapshot.retainsCatalog() && snapshot.isCertain());
   }
 
   /** Throws what the next request would throw if the attempt has been cancelled. */
@@ -107,25 +107,36 @@ public final class KeyReader {
     if (restarted || snapshot.hasTimestamp()) {
       return Promise.failed(restart(snapshot::restartWithCertainty));
     }
-    var request = new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of());
-    // Some partition accepted the catalog version at the highest timestamp, so the version can read
-    // it.
-    List<Integer> partitionIds = IntStream.rangeClosed(1, partitionCount).boxed().toList();
+    // Some partition accepted the catalog version at the highest timestamp, so the version can read it.
     Promise<Unit> observation =
-        Parallel.map(
-                partitionIds,
-                id ->
-                    send(id, request)
-                        .map(
-                            response ->
-                                ((PartitionResponse.Rows) checkFence(response)).timestamp()))
+        observePartitions(ReadTime.LATEST)
+            .then(timestamp -> snapshot.retainsCatalog() ? excludeLaterVersions(timestamp) : Promise.of(timestamp))
             .map(
-                timestamps -> {
-                  snapshot.becomeCertain(Collections.max(timestamps), partitionCount);
+                timestamp -> {
+                  snapshot.becomeCertain(timestamp, partitionCount);
                   return Unit.VALUE;
                 });
     snapshot.setPendingTimestamp(observation);
     return observation;
+  }
+
+  /** Has every partition confirm the catalog version at {@code time}. Yields the highest timestamp. */
+  private Promise<Long> observePartitions(ReadTime time) {
+    var request = new PartitionRequest.GetRows(tag, time, List.of());
+    return Parallel.map(
+            IntStream.rangeClosed(1, partitionCount).boxed().toList(),
+            id ->
+                send(id, request)
+                    .map(response -> ((PartitionResponse.Rows) checkFence(response)).timestamp()))
+        .map(Collections::max);
+  }
+
+  /**
+   * A partition that still accepts this version has accepted no later one, and the request raises its
+   * clock. So every write of a later version follows {@code timestamp}, which is the result.
+   */
+  private Promise<Long> excludeLaterVersions(long timestamp) {
+    return observePartitions(new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN)).map(_ -> timestamp);
   }
 
   /** Lets short scans of all partitions save a round, at the risk of a restart. */
@@ -311,8 +322,8 @@ public final class KeyReader {
       int partitionId,
       Function<ReadTime, PartitionRequest.Read> requestFactory,
       RuntimeException failure) {
-    if (!versionConfirmed
-        || !(failure instanceof RetryException retry)
+    if (!isVersionConfirmed()
+ || !(failure instanceof RetryException retry)
         || retry.getReason() != Reason.STALE_CATALOG) {
       return Promise.failed(failure);
     }

@@ -25,6 +25,7 @@ public final class Snapshot {
   private final boolean repeatable;
   private long timestamp;
   private boolean closed;
+  private boolean retainsCatalog;
   private boolean certaintyRequired;
   private @Nullable SnapshotPin pin;
   private @Nullable Promise<?> pendingTimestamp;
@@ -41,6 +42,18 @@ public final class Snapshot {
 
   public boolean isCertain() {
     return pin != null;
+  }
+
+  /**
+   * Makes the snapshot, once it is certain, hold no write of a later catalog version than the one
+   * that took it. That version can then read it for as long as it is pinned.
+   */
+  public void retainCatalog() {
+    retainsCatalog = true;
+  }
+
+  public boolean retainsCatalog() {
+    return retainsCatalog;
   }
 
   /** Releases the pins that a long read has taken. */
