@@ -114,7 +114,12 @@ public final class CopyDecoder {
     }
   }
 
+  /** An empty line is one empty field, except in a table without columns. */
   private void splitLine() {
+    if (columnNames.isEmpty() && scanner.getLineStart() == scanner.getLineEnd()) {
+      fields.clear();
+      return;
+    }
     splitter.splitLine(scanner.getBuffer(), scanner.getLineStart(), scanner.getLineEnd(), fields);
   }
 

@@ -129,6 +129,9 @@ public final class CatalogFunctions {
       return null;
     }
     SqlType type = SqlType.findByOid(arguments.getInt(0));
+    if (type == SqlType.CHAR && arguments.findValue(1) != null && arguments.getInt(1) < 0) {
+      return type.getInternalName(); // In a statement, "character" would mean character(1).
+    }
     return type == null
         ? "???"
         : new ModifiedType(type, arguments.findValue(1) == null ? -1 : arguments.getInt(1))
