@@ -7,8 +7,9 @@ import java.util.List;
  * One immutable version of the schema with all its constraints. Lists are ordered by id.
  *
  * @param nextId the id of the next table, index, constraint or sequence
- * @param transitional whether the version lies between a change's point of no return and its target.
- *     It may then show old and new elements together, and cascades may still follow the old ones.
+ * @param transitional whether the version lies between a change's point of no return and its
+ *     target. It may then show old and new elements together, cascades may still follow the old
+ *     ones, and a block's rows may precede its schema.
  */
 public record Catalog(
     long version,
@@ -16,19 +17,19 @@ public record Catalog(
     List<Table> tables,
     List<ForeignKey> foreignKeys,
     List<Sequence> sequences,
- @Since(2) boolean transitional) {
+    @Since(2) boolean transitional) {
 
   /** The catalog of a new cluster. Ids below {@code nextId} are reserved for system relations. */
   public static final Catalog INITIAL = new Catalog(1, 16_384, List.of(), List.of(), List.of());
 
   /** Creates a version that is not transitional. */
-  public Catalog(long version, int nextId, List<Table> tables, List<ForeignKey> foreignKeys, List<Sequence> sequences) {
+  public Catalog(
+      long version,
+      int nextId,
+      List<Table> tables,
+      List<ForeignKey> foreignKeys,
+      List<Sequence> sequences) {
     this(version, nextId, tables, foreignKeys, sequences, false);
-  }
-
-  /** Returns whether the visible elements are those before or after a change, and fit the rows. */
-  public boolean isSettled() {
-    return !transitional && tables.stream().noneMatch(table -> table.state() == ElementState.LOCKED);
   }
 
   public Catalog withTransitional(boolean isTransitional) {

@@ -1,16 +1,16 @@
 package io.kindb.cli;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
-import io.kindb.cli.backup.Dump;
-import java.util.function.Consumer;
-import java.io.StringWriter;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import io.kindb.cli.backup.Dump;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.testing.PostgresServer;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;

@@ -30,9 +30,9 @@ public interface Transaction {
   SchemaStaging getSchemaStaging();
 
   /**
-   * Makes all statements run under the catalog version of the snapshot, which is a {@linkplain
-   * Catalog#isSettled settled} one. The transaction must be REPEATABLE READ, must not have run a
-   * statement, and must not write.
+   * Makes all statements run under the catalog version of the snapshot, which is not {@linkplain
+   * Catalog#transitional transitional}. The transaction must be REPEATABLE READ, must not have run
+   * a statement, and must not write.
    */
   void retainCatalog();
 

@@ -66,9 +66,11 @@ class CascadeStepTest extends PartitionTestBase {
     commit(deleteRow(getParentKey(1)));
     var closed = new Fence(1, 2, 2);
     var request = new PartitionRequest.AdvanceFence(closed, 0);
-    assertThat(partition.call(request)).isEqualTo(new PartitionResponse.FenceStatus(closed, false, TestPartition.PARENTS));
+    assertThat(partition.call(request))
+        .isEqualTo(new PartitionResponse.FenceStatus(closed, false, TestPartition.PARENTS));
     partition.installCatalog(2);
-    assertThat(partition.call(request)).isEqualTo(new PartitionResponse.FenceStatus(closed, true, 0));
+    assertThat(partition.call(request))
+        .isEqualTo(new PartitionResponse.FenceStatus(closed, true, 0));
   }
 
   @Test

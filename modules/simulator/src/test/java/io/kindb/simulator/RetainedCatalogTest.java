@@ -68,7 +68,18 @@ class RetainedCatalogTest {
         .containsOnly(List.of(List.of(false)));
   }
 
-  /** Begins a transaction every millisecond of {@code change}, and returns the rows that each saw. */
+  @Test
+  void rowsOfAMigrationAreSeenOnlyWithItsSchema() {
+    assertThat(
+            readDuringChange(
+                "BEGIN; ALTER TABLE tasks ADD c int; INSERT INTO users VALUES (2); COMMIT",
+                "SELECT count(*), (SELECT count(*) FROM pg_attribute WHERE attname = 'c') FROM users"))
+        .containsOnly(List.of(List.of(1L, 0L)), List.of(List.of(2L, 1L)));
+  }
+
+  /**
+   * Begins a transaction every millisecond of {@code change}, and returns the rows that each saw.
+   */
   private List<Object> readDuringChange(String change, String query) {
     var readers = new ArrayList<SimulatedConnection>();
     for (int count = 0; count < 200; count++) {

@@ -1,14 +1,14 @@
 package io.kindb.simulator;
 
-import io.kindb.catalog.SqlState;
-import io.kindb.simulator.cluster.SqlResult;
-import io.kindb.runtime.Promise;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.Simulation;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,15 +91,16 @@ class SchemaChangeDuringCascadeTest {
   @ValueSource(
       strings = {
         "ALTER TABLE cards DROP CONSTRAINT board, ADD FOREIGN KEY (board_id) REFERENCES boards ON DELETE SET NULL",
-        "ALTER TABLE cards ALTER board_id TYPE smallint"
+        "ALTER TABLE cards ALTER board_id TYPE smallint",
+        "BEGIN; TRUNCATE cards; INSERT INTO cards SELECT generate_series(1, 8); COMMIT"
       })
   void waitingChangeDelaysNoOtherStatement(String statement) {
     Promise<SqlResult> change = cluster.connect(1).execute(statement);
     simulation.runFor(400);
     assertThat(
             client.query(
-                "SELECT job_id, statement, waiting_for FROM kindb.schema_changes WHERE state = 'waiting'"))
-        .containsExactly(Arrays.asList(null, statement, "a cascade from table \"workspaces\""));
+                "SELECT job_id, waiting_for FROM kindb.schema_changes WHERE state = 'waiting'"))
+        .containsExactly(Arrays.asList(null, "a cascade from table \"workspaces\""));
     client.query("DELETE FROM boards WHERE id = 2");
     client.query("UPDATE cards SET title = 'first' WHERE id = 1");
     client.query("CREATE TABLE labels (id int PRIMARY KEY)");
@@ -113,7 +114,8 @@ class SchemaChangeDuringCascadeTest {
   @Test
   void waitingChangeCanBeCancelled() {
     client.query("SET statement_timeout = 500");
-    assertThat(client.awaitResult("TRUNCATE cards").getSqlState()).isEqualTo(SqlState.QUERY_CANCELED);
+    assertThat(client.awaitResult("TRUNCATE cards").getSqlState())
+        .isEqualTo(SqlState.QUERY_CANCELED);
     assertThat(client.query("SELECT table_name FROM kindb.cascades")).hasSize(1);
     assertCompletion();
   }

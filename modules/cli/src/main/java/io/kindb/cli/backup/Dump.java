@@ -1,6 +1,5 @@
 package io.kindb.cli.backup;
 
-import io.kindb.cli.client.CommandException;
 import java.io.IOException;
 import java.io.Writer;
 import java.sql.Connection;
@@ -12,8 +11,8 @@ import java.util.function.Function;
 
 /**
  * Writes a database as plain SQL. All rows are those of one snapshot, after the cascades that were
- * running at it. The schema is that of the snapshot too, whatever DDL runs meanwhile.
- * Sequences are read after the snapshot is taken, so none is behind a value in the dump.
+ * running at it. The schema is that of the snapshot too, whatever DDL runs meanwhile. Sequences are
+ * read after the snapshot is taken, so none is behind a value in the dump.
  */
 public final class Dump {
   private static final List<String> SESSION_SETTINGS =
@@ -32,7 +31,8 @@ public final class Dump {
   private long doomedRowCount;
 
   /** Takes the snapshot and searches its cascades. Nothing is written yet, so it can be retried. */
-  private Dump(ConnectionSource source, Connection connection, Progress progress) throws SQLException, IOException {
+  private Dump(ConnectionSource source, Connection connection, Progress progress)
+      throws SQLException, IOException {
     this.progress = progress;
     snapshot = new SnapshotReader(connection);
     sequenceStatements = SequenceValues.listStatements(snapshot, source);
@@ -43,7 +43,8 @@ public final class Dump {
   public static void writeDump(ConnectionSource source, Writer output, Consumer<String> log)
       throws SQLException, IOException, InterruptedException {
     try (Connection connection = source.openConnection()) {
-      Retries.runWithRetries(() -> startDump(source, connection, new Progress(log))).writeScript(output);
+      Retries.runWithRetries(() -> startDump(source, connection, new Progress(log)))
+          .writeScript(output);
     }
   }
 

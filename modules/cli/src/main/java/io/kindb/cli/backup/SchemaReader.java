@@ -1,6 +1,7 @@
 package io.kindb.cli.backup;
 
 import static java.util.Objects.requireNonNull;
+
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -78,7 +79,10 @@ final class SchemaReader {
         (SELECT conindid FROM pg_catalog.pg_constraint WHERE contype IN ('p', 'u'))
       ORDER BY 1""";
 
-  /** Of the keys with the same columns and parent the oldest acts, and one validated key vouches for all. */
+  /**
+   * Of the keys with the same columns and parent the oldest acts, and one validated key vouches for
+   * all.
+   */
   private static final String REFERENCES_QUERY =
       """
       SELECT conrelid, conkey, confrelid, confkey, confdeltype, confdelsetcols, validated
@@ -134,7 +138,8 @@ final class SchemaReader {
    * on the columns of a foreign key shares that key's entries.
    */
   List<String> listStatementsAfterRows() throws SQLException {
-    var statements = new ArrayList<>(formatAdditions("contype = 'u' OR (contype = 'c' AND NOT convalidated)"));
+    var statements =
+        new ArrayList<>(formatAdditions("contype = 'u' OR (contype = 'c' AND NOT convalidated)"));
     statements.addAll(snapshot.queryStrings(INDEXES_QUERY.formatted(true)));
     statements.addAll(formatAdditions("contype = 'f'"));
     snapshot.queryStrings(INDEXES_QUERY.formatted(false)).stream()

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Reads the values of a dump's sequences. They are the newest ones, since no snapshot holds them. */
+/**
+ * Reads the values of a dump's sequences. They are the newest ones, since no snapshot holds them.
+ */
 final class SequenceValues {
   /** A narrower type may have left a value beyond its bounds. That sequence is exhausted. */
   private static final String VALUES_QUERY =
@@ -31,7 +33,8 @@ final class SequenceValues {
       throws SQLException {
     List<Map.Entry<Long, String>> statementsByOid =
         snapshot.queryRows(VALUES_QUERY, row -> Map.entry(row.getLong(1), row.getString(2)));
-    if (!listCurrentOids(source).containsAll(statementsByOid.stream().map(Map.Entry::getKey).toList())) {
+    if (!listCurrentOids(source)
+        .containsAll(statementsByOid.stream().map(Map.Entry::getKey).toList())) {
       throw new SQLException("a sequence was dropped while the snapshot was taken", "40001");
     }
     return statementsByOid.stream().map(Map.Entry::getValue).toList();

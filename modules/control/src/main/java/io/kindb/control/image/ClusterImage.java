@@ -52,7 +52,12 @@ public record ClusterImage(
     return switch (delta) {
       case ImageDelta.CatalogChange(CatalogDelta change, boolean transitional) ->
           new ClusterImage(
-              clusterId, revision + 1, topology, change.applyTo(catalog).withTransitional(transitional), catalog, foundingVoters);
+              clusterId,
+              revision + 1,
+              topology,
+              change.applyTo(catalog).withTransitional(transitional),
+              catalog,
+              foundingVoters);
       case ImageDelta.TopologyChange change ->
           new ClusterImage(
               clusterId,

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What turns one revision of the {@link ClusterImage} into the next. */
 public sealed interface ImageDelta {
-  /** Publishes the next catalog version, which may be {@linkplain Catalog#transitional transitional}. */
+  /**
+   * Publishes the next catalog version, which may be {@linkplain Catalog#transitional
+   * transitional}.
+   */
   @Tag(1)
   record CatalogChange(CatalogDelta delta, @Since(2) boolean transitional) implements ImageDelta {}
 

@@ -71,10 +71,7 @@ final class BlockChanges implements StagedChanges {
     return jobs.startJob(statement, first::planJob, cancellation)
         .recover(failure -> Promise.failed(convertUnknownOutcome(failure)))
         .then(
-            jobId ->
-                jobId.isEmpty()
-                    ? Promise.done()
-                    : first.stageChange(settings, cancellation));
+            jobId -> jobId.isEmpty() ? Promise.done() : first.stageChange(settings, cancellation));
   }
 
   @Override
@@ -269,7 +266,9 @@ final class BlockChanges implements StagedChanges {
       header = jobHeader;
       base = catalog;
       change = binder.apply(catalog);
-      return new JobClient.PlannedJob(new MetadataRequest.StartBlock(jobHeader), SchemaChangePlanner.planChange(catalog, change));
+      return new JobClient.PlannedJob(
+          new MetadataRequest.StartBlock(jobHeader),
+          SchemaChangePlanner.planChange(catalog, change));
     }
 
     Promise<Unit> stageChange(StatementSettings settings, Promise<Unit> cancellation) {

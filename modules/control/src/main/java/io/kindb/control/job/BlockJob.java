@@ -1,21 +1,21 @@
 package io.kindb.control.job;
 
-import io.kindb.control.metadata.JobHeader;
-import io.kindb.control.plan.Step;
-import java.util.stream.Stream;
-import java.util.List;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.Batch;
+import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.JobResult;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.plan.BatchPlan;
+import io.kindb.control.plan.Step;
 import io.kindb.integrity.SchemaStaging;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,24 +1,22 @@
 package io.kindb.control.job;
 
-import io.kindb.control.metadata.JobHeader;
 import io.kindb.catalog.CascadeReach;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Schema;
-import io.kindb.catalog.SqlState;
-import io.kindb.control.metadata.MetadataClient;
+import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.plan.Step;
-import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
 
 /**
- * Makes one statement wait for the running cascades that can reach its tables before its versions are published.
- * A job that waited for them would delay all later DDL, and its versions might hold other statements
- * back meanwhile. Safety does not depend on this, because each rollout drains them too (I14).
+ * Makes one statement wait for the running cascades that can reach its tables before its versions
+ * are published. A job that waited for them would delay all later DDL, and its versions might hold
+ * other statements back meanwhile. Safety does not depend on this, because each rollout drains them
+ * too (I14).
  */
 final class CascadeClearance {
   private final JobClient jobs;
@@ -31,9 +29,9 @@ final class CascadeClearance {
   }
 
   /**
-   * Yields true if {@code steps} may start at once. Otherwise it has released the statement's turn, if
-   * it held one, and has waited. After a few waits it yields true anyway, so that new cascades cannot
-   * starve the statement.
+   * Yields true if {@code steps} may start at once. Otherwise it has released the statement's turn,
+   * if it held one, and has waited. After a few waits it yields true anyway, so that new cascades
+   * cannot starve the statement.
    */
   Promise<Boolean> obtainClearance(JobHeader header, Catalog base, List<Step> steps) {
     List<Integer> foreignKeyIds = listAffectedKeyIds(base, steps);
@@ -69,9 +67,6 @@ final class CascadeClearance {
       target = step.delta().applyTo(target);
     }
     var reach = new CascadeReach(new Schema(base, 1), target);
-    return base.foreignKeys().stream()
-        .map(ForeignKey::id)
-        .filter(reach::isAffected)
-        .toList();
+    return base.foreignKeys().stream().map(ForeignKey::id).filter(reach::isAffected).toList();
   }
 }

@@ -48,7 +48,8 @@ public final class CascadeGate {
   public Promise<MetadataResponse> awaitCascades(MetadataRequest.AwaitCascades request) {
     removeExpiredWaiters();
     boolean first = !waitersByRequestId.containsKey(request.requestId());
-    Waiter waiter = waitersByRequestId.computeIfAbsent(request.requestId(), _ -> createWaiter(request));
+    Waiter waiter =
+        waitersByRequestId.computeIfAbsent(request.requestId(), _ -> createWaiter(request));
     waiter.requestMillis = gateway.loop().getMonotonicMillis();
     return leadership
         .waitUntil(
@@ -82,6 +83,8 @@ public final class CascadeGate {
 
   private void removeExpiredWaiters() {
     long nowMillis = gateway.loop().getMonotonicMillis();
-    waitersByRequestId.values().removeIf(waiter -> nowMillis - waiter.requestMillis > EXPIRY_MILLIS);
+    waitersByRequestId
+        .values()
+        .removeIf(waiter -> nowMillis - waiter.requestMillis > EXPIRY_MILLIS);
   }
 }

@@ -1,7 +1,5 @@
 package io.kindb.control.job;
 
-import io.kindb.control.plan.Step;
-import java.util.List;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -13,16 +11,18 @@ import io.kindb.control.metadata.JobResult;
 import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.control.plan.Step;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /** One event loop's requests about schema-change jobs. Each fails with a {@link SqlException}. */
-record JobClient(Gateway gateway, ImageFetcher fetcher, MetadataClient client, int maxCascadeWaitCount) {
+record JobClient(
+    Gateway gateway, ImageFetcher fetcher, MetadataClient client, int maxCascadeWaitCount) {
   private static final int MAX_STATEMENT_LENGTH = 4_096;
   private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
 
@@ -34,7 +34,7 @@ record JobClient(Gateway gateway, ImageFetcher fetcher, MetadataClient client, i
    * there was none to start.
    *
    * @param planner receives the cluster's catalog and the job's header, again if another statement
-   *     was ordered first. 
+   *     was ordered first.
    */
   Promise<Optional<Long>> startJob(
       String statement,
@@ -44,8 +44,8 @@ record JobClient(Gateway gateway, ImageFetcher fetcher, MetadataClient client, i
     String text = statement.substring(0, Math.min(statement.length(), MAX_STATEMENT_LENGTH));
     var clearance = new CascadeClearance(this, cancellation);
     return Tasks.repeatUntilPresent(
- () ->
- acquireTurn(requestId, cancellation)
+        () ->
+            acquireTurn(requestId, cancellation)
                 .then(
                     base ->
                         base.isEmpty()
@@ -53,7 +53,8 @@ record JobClient(Gateway gateway, ImageFetcher fetcher, MetadataClient client, i
                             : useTurn(
                                 base.get(),
                                 new JobHeader(base.get().version() + 1, requestId, text),
-                                planner, clearance)));
+                                planner,
+                                clearance)));
   }
 
   /**
@@ -103,7 +104,8 @@ record JobClient(Gateway gateway, ImageFetcher fetcher, MetadataClient client, i
   private Promise<Optional<Optional<Long>>> useTurn(
       Catalog base,
       JobHeader header,
-      BiFunction<Catalog, JobHeader, PlannedJob> planner, CascadeClearance clearance) {
+      BiFunction<Catalog, JobHeader, PlannedJob> planner,
+      CascadeClearance clearance) {
     List<Step> steps = List.of();
     PlannedJob job;
     try {

@@ -263,6 +263,6 @@ public final class JobRunner {
         state,
         progress,
         error == null ? null : error.formatText(),
- leadership.getState().findJob(header.jobId()) == null ? null : broadcast.describeWait());
+        leadership.getState().findJob(header.jobId()) == null ? null : broadcast.describeWait());
   }
 }

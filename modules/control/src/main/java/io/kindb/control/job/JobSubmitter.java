@@ -27,9 +27,15 @@ public final class JobSubmitter implements SchemaChanger {
   private final JobClient jobs;
   private final RowEvaluator evaluator;
 
-  /** {@code maxCascadeWaitCount} is how often a statement gives up its turn for running cascades. */
+  /**
+   * {@code maxCascadeWaitCount} is how often a statement gives up its turn for running cascades.
+   */
   public JobSubmitter(
-      Gateway gateway, ImageFetcher fetcher, MetadataClient client, RowEvaluator evaluator, int maxCascadeWaitCount) {
+      Gateway gateway,
+      ImageFetcher fetcher,
+      MetadataClient client,
+      RowEvaluator evaluator,
+      int maxCascadeWaitCount) {
     jobs = new JobClient(gateway, fetcher, client, maxCascadeWaitCount);
     this.evaluator = evaluator;
   }

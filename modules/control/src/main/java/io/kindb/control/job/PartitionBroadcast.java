@@ -1,11 +1,6 @@
 package io.kindb.control.job;
 
-import org.jspecify.annotations.Nullable;
 import io.kindb.catalog.Keys;
-import java.util.function.Predicate;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.HashSet;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.Leadership;
 import io.kindb.partition.protocol.Fence;
@@ -15,9 +10,14 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.PartitionRouter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to partitions until each has answered as required, or the leadership ends. */
 final class PartitionBroadcast {
@@ -36,7 +36,8 @@ final class PartitionBroadcast {
   private final PartitionRouter router;
 
   /** The last unsatisfactory answer of each partition that is still asked; null if it gave none. */
-  private final NavigableMap<Integer, @Nullable PartitionResponse> obstaclesByPartitionId = new TreeMap<>();
+  private final NavigableMap<Integer, @Nullable PartitionResponse> obstaclesByPartitionId =
+      new TreeMap<>();
 
   PartitionBroadcast(Leadership leadership, PartitionRouter router) {
     this.leadership = leadership;
@@ -52,7 +53,8 @@ final class PartitionBroadcast {
     return switch (obstacle.getValue()) {
       case PartitionResponse.FenceStatus status when status.cascadeTableId() != 0 ->
           describeCascade(status.cascadeTableId());
-      case PartitionResponse.FenceStatus _ -> "a transaction that is committing in partition " + obstacle.getKey();
+      case PartitionResponse.FenceStatus _ ->
+          "a transaction that is committing in partition " + obstacle.getKey();
       case PartitionResponse.Tombstones(var roots) ->
           describeCascade(Keys.getRelationId(roots.getFirst().tombstone().rowKey()));
       case null, default -> "a leader of partition " + obstacle.getKey();
@@ -73,7 +75,9 @@ final class PartitionBroadcast {
               }
               rootsByPartitionId.put(
                   partitionId,
-                  roots.stream().filter(root -> root.tombstone().followsAny(keyIds::contains)).toList());
+                  roots.stream()
+                      .filter(root -> root.tombstone().followsAny(keyIds::contains))
+                      .toList());
               return true;
             })
         .then(
@@ -154,7 +158,8 @@ final class PartitionBroadcast {
         1,
         root -> {
           var request =
-              new PartitionRequest.AwaitRows(List.of(root.tombstone().rowKey()), true, DRAIN_WAIT_MILLIS);
+              new PartitionRequest.AwaitRows(
+                  List.of(root.tombstone().rowKey()), true, DRAIN_WAIT_MILLIS);
           obstaclesByPartitionId.put(partitionId, new PartitionResponse.Tombstones(List.of(root)));
           return sendUntil(partitionId, request, PartitionResponse.Done.class::isInstance);
         });
@@ -176,7 +181,8 @@ final class PartitionBroadcast {
     return Tasks.runForEach(
         partitionIds,
         concurrency,
-        partitionId -> sendUntil(partitionId, request, response -> requirement.test(partitionId, response)));
+        partitionId ->
+            sendUntil(partitionId, request, response -> requirement.test(partitionId, response)));
   }
 
   private Promise<Unit> sendUntil(

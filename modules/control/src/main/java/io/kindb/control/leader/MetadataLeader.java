@@ -1,11 +1,10 @@
 package io.kindb.control.leader;
 
-import io.kindb.control.job.CascadeGate;
-import java.util.stream.Stream;
 import io.kindb.control.image.ImageStore;
 import io.kindb.control.image.ImageUpdate;
 import io.kindb.control.image.NodeDescriptor;
 import io.kindb.control.job.BlockService;
+import io.kindb.control.job.CascadeGate;
 import io.kindb.control.job.JobQueue;
 import io.kindb.control.job.JobRunner;
 import io.kindb.control.membership.MembershipRequest;
@@ -19,6 +18,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
+import java.util.stream.Stream;
 
 /** Runs the metadata leader's duties for one {@link Leadership}, and answers its requests. */
 public final class MetadataLeader {
@@ -84,7 +84,14 @@ public final class MetadataLeader {
       case MetadataRequest.AwaitJob(long jobId) -> jobQueue.awaitJob(jobId);
       case MetadataRequest.CancelJob(long jobId) -> jobQueue.cancelJob(jobId);
       case MetadataRequest.ListJobs _ ->
-          leadership.confirm().map(_ -> new MetadataResponse.Jobs(Stream.concat(jobRunner.listJobs().stream(), cascadeGate.listWaiters().stream()).toList()));
+          leadership
+              .confirm()
+              .map(
+                  _ ->
+                      new MetadataResponse.Jobs(
+                          Stream.concat(
+                                  jobRunner.listJobs().stream(), cascadeGate.listWaiters().stream())
+                              .toList()));
       case MetadataRequest.Decommission(int nodeId) ->
           topologyManager.decommissionNode(nodeId).map(MetadataResponse.Administered::new);
       case MetadataRequest.Configure(var settings) ->

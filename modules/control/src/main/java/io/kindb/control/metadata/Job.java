@@ -58,6 +58,11 @@ public record Job(
     return isRollbackPending() || (block != null && block.batchError() != null);
   }
 
+  /** Returns whether the version of the current step is {@link Catalog#transitional}. */
+  boolean isTransitional() {
+    return block != null ? block.mayCommit() : getStep().rollback().isEmpty() && !isAtLastStep();
+  }
+
   /** Returns whether the job ends with its current step. */
   public boolean isAtLastStep() {
     return stepIndex == steps.size() - 1 && !isRollbackPending() && block == null;

@@ -45,11 +45,12 @@ public sealed interface MetadataRequest {
   record AcquireTurn(TransactionId requestId) implements MetadataRequest {}
 
   /**
-   * Yields {@code Pending} until the cascades that were running at the statement's first request, and
-   * follow one of {@code foreignKeyIds}, are complete. Then yields {@code Done}.
+   * Yields {@code Pending} until the cascades that were running at the statement's first request,
+   * and follow one of {@code foreignKeyIds}, are complete. Then yields {@code Done}.
    */
   @Tag(30)
-  record AwaitCascades(TransactionId requestId, String statement, List<Integer> foreignKeyIds) implements MetadataRequest {}
+  record AwaitCascades(TransactionId requestId, String statement, List<Integer> foreignKeyIds)
+      implements MetadataRequest {}
 
   /** Gives up a turn without starting a job. Yields {@code Done}. */
   @Tag(5)

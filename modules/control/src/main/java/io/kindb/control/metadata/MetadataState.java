@@ -110,9 +110,8 @@ public record MetadataState(ClusterImage image, @Nullable Job job, List<JobResul
   }
 
   private Transition publishStep(Job newJob) {
-    Step step = newJob.getStep();
-    boolean transitional = step.rollback().isEmpty() && !newJob.isAtLastStep();
-    return applyDelta(new ImageDelta.CatalogChange(step.delta(), transitional), newJob);
+    return applyDelta(
+        new ImageDelta.CatalogChange(newJob.getStep().delta(), newJob.isTransitional()), newJob);
   }
 
   private Transition applyDelta(ImageDelta delta, @Nullable Job newJob) {

@@ -102,7 +102,8 @@ public final class ControlNode {
   }
 
   SchemaChanger getSchemaChanger(Gateway gateway, RowEvaluator evaluator, int maxCascadeWaitCount) {
-    return new JobSubmitter(gateway, fetcher, getClient(gateway.loop()), evaluator, maxCascadeWaitCount);
+    return new JobSubmitter(
+        gateway, fetcher, getClient(gateway.loop()), evaluator, maxCascadeWaitCount);
   }
 
   /** Returns the newest settings that this node knows. The node must have joined. */

@@ -23,8 +23,16 @@ public record BatchPlan(
     List<Step> commitSteps,
     List<Integer> sequenceIds) {
 
-  /** A catalog to publish, and the work that follows its rollout. */
-  record Stage(Catalog catalog, List<Work> works) {}
+  /**
+   * A catalog to publish, and the work that follows its rollout.
+   *
+   * @param needsVersion whether the batch must have published a version by this stage
+   */
+  record Stage(Catalog catalog, List<Work> works, boolean needsVersion) {
+    Stage(Catalog catalog, List<Work> works) {
+      this(catalog, works, !works.isEmpty());
+    }
+  }
 
   /** Returns the versions that lead from {@code published} back to those of {@code restored}. */
   public static BatchPlan planReversal(Catalog published, StagedCatalog restored) {
@@ -56,8 +64,7 @@ public record BatchPlan(
     Catalog previous = published;
     for (Stage stage : stages) {
       for (Catalog catalog :
-          listVersions(
-              previous, List.of(stage.catalog), steps.isEmpty() && !stage.works.isEmpty())) {
+          listVersions(previous, List.of(stage.catalog), steps.isEmpty() && stage.needsVersion)) {
         catalogs.add(catalog);
         steps.add(
             new Step(

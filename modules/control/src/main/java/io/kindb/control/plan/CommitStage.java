@@ -41,12 +41,17 @@ public final class CommitStage {
     selectLockedTables();
   }
 
-  /** Returns the versions before the decision, with those that follow a decision to commit. */
+  /**
+   * Returns the versions before the decision, with those that follow a decision to commit. Rows are
+   * committed under a version of this batch, which is transitional, so no dump has them without the
+   * view.
+   */
   public BatchPlan planBatch() {
     List<BatchPlan.Stage> stages =
         List.of(
             new BatchPlan.Stage(createPreparedCatalog(false), List.of()),
-            new BatchPlan.Stage(createPreparedCatalog(true), List.of()));
+            new BatchPlan.Stage(
+                createPreparedCatalog(true), List.of(), !writtenTableIds.isEmpty()));
     return BatchPlan.create(staged, staged.shared(), stages, listPublishedCatalogs(), List.of());
   }
 

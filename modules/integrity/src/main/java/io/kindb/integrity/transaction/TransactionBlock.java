@@ -1,6 +1,7 @@
 package io.kindb.integrity.transaction;
 
 import static java.util.Objects.requireNonNull;
+
 import io.kindb.integrity.SchemaStaging;
 import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;

@@ -78,7 +78,7 @@ final class TransactionSchema implements SchemaStaging {
     if (isStaging()) {
       return;
     }
-    if (retainsCatalog() && !schema.getCatalog().isSettled()) {
+    if (retainsCatalog() && schema.getCatalog().transitional()) {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
     if (current != null

@@ -1,20 +1,20 @@
 package io.kindb.partition.leader;
 
-import io.kindb.partition.protocol.Tombstone;
-import io.kindb.catalog.Keys;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import io.kindb.catalog.CascadeReach;
+import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tests catalog versions against the fence (I13), and advances it for a rollout (I14). */
@@ -60,7 +60,9 @@ final class FenceKeeper {
     return fence.installedVersion() > catalogVersion;
   }
 
+  /** A client waits for the rollout, so unaffected cascades yield to it as they do to reads. */
   Promise<PartitionResponse> advanceFence(PartitionRequest.AdvanceFence request) {
+    leadership.context.stepScheduler().recordClientRead();
     proposeFence(request.fence());
     long deadlineMillis = leadership.getMonotonicMillis() + request.drainTimeoutMillis();
     return fenceApplied.then(
@@ -106,12 +108,20 @@ final class FenceKeeper {
                           && !isComplete()
                       ? leadership.context.loop().sleep(DRAIN_POLL_MILLIS).map(_ -> true)
                       : Promise.of(false))
-          .map(_ -> new PartitionResponse.FenceStatus(state.getFence(), isComplete(),
-   streamAffectedTombstones().min(Comparator.comparingInt(Tombstone::depth)).map(tombstone -> Keys.getRelationId(tombstone.rowKey())).orElse(0)));
+          .map(
+              _ ->
+                  new PartitionResponse.FenceStatus(
+                      state.getFence(),
+                      isComplete(),
+                      streamAffectedTombstones()
+                          .min(Comparator.comparingInt(Tombstone::depth))
+                          .map(tombstone -> Keys.getRelationId(tombstone.rowKey()))
+                          .orElse(0)));
     }
 
     private boolean isComplete() {
-      return preparedIds.stream().noneMatch(state::isPrepared) && streamAffectedTombstones().findAny().isEmpty();
+      return preparedIds.stream().noneMatch(state::isPrepared)
+          && streamAffectedTombstones().findAny().isEmpty();
     }
 
     /** Until the node has {@code catalogVersion}, every earlier cascade counts as affected. */

@@ -117,7 +117,8 @@ public sealed interface PartitionResponse {
 
   /** {@code cascadeTableId} is the table of a tombstone that the drain waits for, or 0. */
   @Tag(17)
-  record FenceStatus(Fence fence, boolean drained, int cascadeTableId) implements PartitionResponse {}
+  record FenceStatus(Fence fence, boolean drained, int cascadeTableId)
+      implements PartitionResponse {}
 
   @Tag(18)
   record Tombstones(List<TombstoneStatus> tombstones) implements PartitionResponse {}

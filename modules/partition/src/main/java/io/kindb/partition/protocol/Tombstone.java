@@ -1,12 +1,11 @@
 package io.kindb.partition.protocol;
 
-import java.util.function.IntPredicate;
-import io.kindb.catalog.CascadeReach;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.Since;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * A deleted row whose children are not all deleted or nulled yet. Its key cannot be inserted or
@@ -36,7 +35,9 @@ public record Tombstone(
   /** The entries that reference the deleted row through one foreign key. */
   public record ChildRange(int foreignKeyId, byte[] prefix) {}
 
-  /** Returns whether a child range is that of a foreign key whose id satisfies {@code condition}. */
+  /**
+   * Returns whether a child range is that of a foreign key whose id satisfies {@code condition}.
+   */
   public boolean followsAny(IntPredicate condition) {
     return childRanges.stream().mapToInt(ChildRange::foreignKeyId).anyMatch(condition);
   }

@@ -91,7 +91,7 @@ final class ClusterViews {
         .addColumn("state", TEXT, SchemaChangeStatus::state)
         .addColumn("progress", DOUBLE, SchemaChangeStatus::progress)
         .addColumn("error", TEXT, SchemaChangeStatus::error)
-.addColumn("waiting_for", TEXT, SchemaChangeStatus::waitingFor);
+        .addColumn("waiting_for", TEXT, SchemaChangeStatus::waitingFor);
   }
 
   private static RelationDefinition<?> defineSequences() {

@@ -152,7 +152,8 @@ class CatalogFunctionsTest {
 
     @Override
     public Promise<List<SchemaChangeStatus>> listSchemaChanges() {
-      return Promise.of(List.of(new SchemaChangeStatus(1, "DROP TABLE t", "succeeded", 1, null, null)));
+      return Promise.of(
+          List.of(new SchemaChangeStatus(1, "DROP TABLE t", "succeeded", 1, null, null)));
     }
   }
 }

@@ -63,7 +63,8 @@ public final class KeyReader {
 
   /** Returns whether a partition has accepted the catalog version (I13). */
   public boolean isVersionConfirmed() {
-    return versionConfirmed || (snapshot != null && snapshot.retainsCatalog() && snapshot.isCertain());
+    return versionConfirmed
+        || (snapshot != null && snapshot.retainsCatalog() && snapshot.isCertain());
   }
 
   /** Throws what the next request would throw if the attempt has been cancelled. */
@@ -107,10 +108,15 @@ public final class KeyReader {
     if (restarted || snapshot.hasTimestamp()) {
       return Promise.failed(restart(snapshot::restartWithCertainty));
     }
-    // Some partition accepted the catalog version at the highest timestamp, so the version can read it.
+    // Some partition accepted the catalog version at the highest timestamp, so the version can read
+    // it.
     Promise<Unit> observation =
         observePartitions(ReadTime.LATEST)
-            .then(timestamp -> snapshot.retainsCatalog() ? excludeLaterVersions(timestamp) : Promise.of(timestamp))
+            .then(
+                timestamp ->
+                    snapshot.retainsCatalog()
+                        ? excludeLaterVersions(timestamp)
+                        : Promise.of(timestamp))
             .map(
                 timestamp -> {
                   snapshot.becomeCertain(timestamp, partitionCount);
@@ -120,7 +126,9 @@ public final class KeyReader {
     return observation;
   }
 
-  /** Has every partition confirm the catalog version at {@code time}. Yields the highest timestamp. */
+  /**
+   * Has every partition confirm the catalog version at {@code time}. Yields the highest timestamp.
+   */
   private Promise<Long> observePartitions(ReadTime time) {
     var request = new PartitionRequest.GetRows(tag, time, List.of());
     return Parallel.map(
@@ -132,11 +140,12 @@ public final class KeyReader {
   }
 
   /**
-   * A partition that still accepts this version has accepted no later one, and the request raises its
-   * clock. So every write of a later version follows {@code timestamp}, which is the result.
+   * A partition that still accepts this version has accepted no later one, and the request raises
+   * its clock. So every write of a later version follows {@code timestamp}, which is the result.
    */
   private Promise<Long> excludeLaterVersions(long timestamp) {
-    return observePartitions(new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN)).map(_ -> timestamp);
+    return observePartitions(new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN))
+        .map(_ -> timestamp);
   }
 
   /** Lets short scans of all partitions save a round, at the risk of a restart. */
@@ -323,7 +332,7 @@ public final class KeyReader {
       Function<ReadTime, PartitionRequest.Read> requestFactory,
       RuntimeException failure) {
     if (!isVersionConfirmed()
- || !(failure instanceof RetryException retry)
+        || !(failure instanceof RetryException retry)
         || retry.getReason() != Reason.STALE_CATALOG) {
       return Promise.failed(failure);
     }
