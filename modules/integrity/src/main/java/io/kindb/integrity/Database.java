@@ -5,6 +5,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.advisory.AdvisoryKey;
 import io.kindb.txn.advisory.AdvisoryLocks;
+import java.util.List;
 import java.util.Optional;
 
 /** One event loop's entry point for statements. Not thread-safe. */
@@ -23,4 +24,7 @@ public interface Database {
 
   /** Yields the cluster-wide lock on {@code key}, or nothing if any session holds it. */
   Promise<Optional<AdvisoryLocks.Lock>> tryAdvisoryLock(AdvisoryKey key);
+
+  /** Yields the sessions whose row locks the session {@code processId} of this loop waits for. */
+  Promise<List<Integer>> listBlockers(int processId);
 }

@@ -6,6 +6,7 @@ import io.kindb.catalog.RowPatch;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
@@ -75,8 +76,38 @@ public interface RowAccess {
    */
   boolean offerPatch(TableSchema table, @Nullable Object[] keyValues, RowPatch patch);
 
-  /** For FOR UPDATE: the transaction commits only if {@code row} is still unchanged. */
-  void lockRow(TableSchema table, Row row);
+  /**
+   * Returns whether the statement should call {@link #lockRows} for the rows that it updates or
+   * deletes, before it computes their values. Otherwise a concurrent change runs the body again.
+   */
+  boolean locksWrites();
+
+  /**
+   * Locks rows that this attempt read, in their order, until the transaction ends. Yields for each
+   * the same object if it is unchanged, its newest version if not, or null if it was deleted or
+   * skipped. Under REPEATABLE READ, a change fails the statement with SQLSTATE 40001.
+   */
+  Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy);
+
+  /**
+   * As {@link #getRows} for one key, whose row is probably passed to {@link #lockRows} in {@code
+   * mode} next. The two calls then share one request. The row may be newer than the snapshot.
+   */
+  Promise<List<@Nullable Row>> getRowToLock(
+      TableSchema table, @Nullable Object[] keyValues, RowLockMode mode);
+
+  /**
+   * Locks rows that {@link #findConflicts} has returned, so that its later calls return their
+   * newest versions. If one has lost its key, the body runs again.
+   */
+  Promise<Unit> lockConflicts(List<RowToLock> rows);
+
+  /**
+   * Fails the attempt so that the body runs again at a new snapshot, unless it cannot be run again.
+   * A statement that finds its row by a UNIQUE key calls it if that row has lost the key, since
+   * another row may have taken it in the same commit.
+   */
+  void restartIfPossible();
 
   /**
    * Must complete before rows are sent to the client from inside the body, which is needed only for

@@ -1,6 +1,7 @@
 package io.kindb.integrity;
 
 import io.kindb.catalog.SqlException;
+import io.kindb.txn.lock.LockSettings;
 import java.util.function.Consumer;
 
 /**
@@ -12,5 +13,15 @@ import java.util.function.Consumer;
 public record StatementSettings(
     long cascadeWaitMillis,
     long minCatalogVersion,
+    LockSettings lockSettings,
     Cancellation cancellation,
-    Consumer<SqlException> noticeListener) {}
+    Consumer<SqlException> noticeListener) {
+  /** Creates settings with {@link LockSettings#DEFAULT}. */
+  public StatementSettings(
+      long cascadeWaitMillis,
+      long minCatalogVersion,
+      Cancellation cancellation,
+      Consumer<SqlException> noticeListener) {
+    this(cascadeWaitMillis, minCatalogVersion, LockSettings.DEFAULT, cancellation, noticeListener);
+  }
+}

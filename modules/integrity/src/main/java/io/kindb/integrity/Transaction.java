@@ -6,7 +6,7 @@ import io.kindb.runtime.Unit;
 import java.util.List;
 
 /**
- * A transaction block. Its writes stay in the gateway until {@link #commit}.
+ * A transaction block. Its writes stay in the gateway, and its row locks are held, until it ends.
  *
  * <p>A statement that writes must finish before the next one starts. A read-only statement may stay
  * open, as a suspended portal does, and its open cursors do not see later writes.
@@ -18,7 +18,10 @@ public interface Transaction {
   /** Returns a marker for {@link #rollbackToSavepoint}. A marker needs no release. */
   int createSavepoint();
 
-  void rollbackToSavepoint(int savepoint);
+  /**
+   * Takes effect at once. The result completes when the later locks are released, and never fails.
+   */
+  Promise<Unit> rollbackToSavepoint(int savepoint);
 
   /**
    * Implements SET CONSTRAINTS. An empty {@code constraintNames} means ALL. Constraints that become
@@ -44,6 +47,9 @@ public interface Transaction {
   /** Ends the transaction. Any failure other than SQLSTATE 40003 means that nothing was changed. */
   Promise<Unit> commit(StatementSettings settings);
 
-  /** Ends the transaction and discards its writes. */
-  void rollback();
+  /**
+   * Ends the transaction and discards its writes. The result is as for {@link
+   * #rollbackToSavepoint}.
+   */
+  Promise<Unit> rollback();
 }

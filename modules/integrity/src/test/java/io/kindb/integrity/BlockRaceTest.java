@@ -4,26 +4,28 @@ import static io.kindb.catalog.ReferentialAction.CASCADE;
 import static io.kindb.catalog.ReferentialAction.NO_ACTION;
 import static io.kindb.catalog.ReferentialAction.RESTRICT;
 import static io.kindb.catalog.SqlState.FOREIGN_KEY_VIOLATION;
-import static io.kindb.catalog.SqlState.SERIALIZATION_FAILURE;
 import static io.kindb.integrity.Statements.deleteRow;
 import static io.kindb.integrity.Statements.insertRow;
 import static io.kindb.integrity.Statements.setColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ReferentialAction;
+import io.kindb.runtime.Promise;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Another client writes between two statements of a block, and the later one hides the race. */
+/**
+ * Another client's write could be hidden by a later statement of a block. The block's locks delay
+ * that write, and if they are lost, the block fails.
+ */
 class BlockRaceTest extends IntegrityTestBase {
   @ParameterizedTest
   @EnumSource(names = {"RESTRICT", "NO_ACTION", "CASCADE", "SET_NULL"})
   void childAddedAfterDeleteOfParentIsNotDeleted(ReferentialAction action) {
     addChildAfterDeleteOfParent(action);
-    client.execute(deleteRow("children", 5));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    assertBlockFails(deleteRow("children", 5));
     assertThat(selectAll("children")).containsExactly("[5, 1, 0]");
   }
 
@@ -31,19 +33,14 @@ class BlockRaceTest extends IntegrityTestBase {
   @EnumSource(names = {"RESTRICT", "NO_ACTION", "CASCADE", "SET_NULL"})
   void childAddedAfterDeleteOfParentIsNotMoved(ReferentialAction action) {
     addChildAfterDeleteOfParent(action);
-    client.execute(setColumn("children", 5, "parent_code", 2));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    assertBlockFails(setColumn("children", 5, "parent_code", 2));
   }
 
   @ParameterizedTest
   @EnumSource(names = {"RESTRICT", "NO_ACTION", "CASCADE", "SET_NULL"})
   void childAddedAfterDeleteOfParentIsNotAdoptedByNewParent(ReferentialAction action) {
     addChildAfterDeleteOfParent(action);
-    client.execute(insertRow("parents", 12, 1));
-    client.execute(setColumn("children", 5, "counter", 1));
-    client.awaitError(
-        action == RESTRICT || action == NO_ACTION ? FOREIGN_KEY_VIOLATION : SERIALIZATION_FAILURE,
-        client.startCommit());
+    assertBlockFails(insertRow("parents", 12, 1), setColumn("children", 5, "counter", 1));
   }
 
   @Test
@@ -51,9 +48,8 @@ class BlockRaceTest extends IntegrityTestBase {
     startWithParents(CASCADE);
     client.begin();
     client.execute(setColumn("parents", 10, "code", 3));
-    otherClient.execute(insertRow("children", 5, 1, 0));
-    client.execute(deleteRow("children", 5));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    overtakeBlock(insertRow("children", 5, 1, 0));
+    assertBlockFails(deleteRow("children", 5));
   }
 
   @ParameterizedTest
@@ -62,12 +58,9 @@ class BlockRaceTest extends IntegrityTestBase {
     startTracker();
     client.begin();
     client.execute(deleteRow("workspaces", 1));
-    otherClient.execute(insertRow("holds", 1, 111));
-    client.execute(deleteRow("holds", 1));
-    if (expandsDelete) {
-      assertThat(selectAll("tasks")).isEmpty();
-    }
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    overtakeBlock(insertRow("holds", 1, 111));
+    assertBlockFails(
+        deleteRow("holds", 1), Statements.selectAll(expandsDelete ? "tasks" : "users"));
   }
 
   @Test
@@ -76,9 +69,8 @@ class BlockRaceTest extends IntegrityTestBase {
     client.execute(insertRow("holds", 1, 111));
     client.begin();
     client.execute(deleteRow("workspaces", 2));
-    otherClient.execute(setColumn("projects", 11, "workspace_id", 2));
-    client.execute(deleteRow("holds", 1));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    overtakeBlock(setColumn("projects", 11, "workspace_id", 2));
+    assertBlockFails(deleteRow("holds", 1));
   }
 
   @ParameterizedTest
@@ -87,7 +79,7 @@ class BlockRaceTest extends IntegrityTestBase {
     startWithGrants(action);
     client.begin();
     client.execute(deleteRow("users", 7));
-    otherClient.execute(insertRow("grants", 1, 21, 7));
+    overtakeBlock(insertRow("grants", 1, 21, 7));
     client.execute(deleteRow("workspaces", 2));
     client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
   }
@@ -103,12 +95,8 @@ class BlockRaceTest extends IntegrityTestBase {
     client.begin();
     client.execute(insertRow("links", 1, 2, 111));
     client.execute(deleteRow("workspaces", 2));
-    otherClient.execute(setColumn("projects", 11, "workspace_id", 2));
-    if (expandsDelete) {
-      client.awaitError(FOREIGN_KEY_VIOLATION, client.start(deleteRow("tasks", 999)));
-    } else {
-      client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
-    }
+    overtakeBlock(setColumn("projects", 11, "workspace_id", 2));
+    assertBlockFails(deleteRow(expandsDelete ? "tasks" : "users", 999));
   }
 
   /** The later delete reaches node 3 in one step, and the earlier one in two. */
@@ -129,8 +117,8 @@ class BlockRaceTest extends IntegrityTestBase {
     client.begin();
     client.execute(deleteRow("nodes", 1));
     client.execute(deleteRow("owners", 7));
-    otherClient.execute(setColumn("nodes", 2, "parent_id", 1));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    overtakeBlock(setColumn("nodes", 2, "parent_id", 1));
+    assertBlockFails();
   }
 
   @Test
@@ -154,9 +142,8 @@ class BlockRaceTest extends IntegrityTestBase {
             .addForeignKey("pins", "task_id", "tasks", RESTRICT));
     client.begin();
     client.execute(deleteRow("workspaces", 1));
-    otherClient.execute(insertRow("pins", 1, 11, 111));
-    client.expectError(FOREIGN_KEY_VIOLATION, Statements.selectAll("tasks"));
-    client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
+    overtakeBlock(insertRow("pins", 1, 11, 111));
+    assertBlockFails(Statements.selectAll("tasks"));
   }
 
   @Test
@@ -184,8 +171,7 @@ class BlockRaceTest extends IntegrityTestBase {
   @EnumSource(names = {"RESTRICT", "NO_ACTION", "CASCADE", "SET_NULL"})
   void parentDeletedAfterInsertOfChildIsNotReplaced(ReferentialAction action) {
     deleteParentAfterInsertOfChild(action);
-    client.execute(insertRow("parents", 12, 1));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    assertBlockFails(insertRow("parents", 12, 1));
   }
 
   @Test
@@ -194,31 +180,27 @@ class BlockRaceTest extends IntegrityTestBase {
     client.begin();
     client.execute(insertRow("parents", 12, 3));
     client.execute(deleteRow("parents", 12));
-    otherClient.execute(insertRow("parents", 13, 3));
+    overtakeBlock(insertRow("parents", 13, 3));
     client.execute(insertRow("children", 5, 3, 0));
     otherClient.execute(deleteRow("parents", 13));
-    client.execute(insertRow("parents", 14, 3));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    assertBlockFails(insertRow("parents", 14, 3));
   }
 
   @Test
   void releasedReferenceNeedsItsParentAtCommit() {
     deleteParentAfterInsertOfChild(CASCADE);
-    client.execute(setColumn("children", 5, "parent_code", 2));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    assertBlockFails(setColumn("children", 5, "parent_code", 2));
   }
 
   @Test
   void insertedRowIsNotMovedIntoDoomedSubtree() {
     startTracker();
     client.begin();
-    client.execute(insertRow("tasks", 112, 11));
     client.execute(insertRow("tasks", 113));
-    client.execute(setColumn("tasks", 113, "project_id", 21));
     deleteWithoutCascade("workspaces", 2);
-    var commit = client.startCommit();
-    releaseCascadeFor(commit);
-    client.awaitError(FOREIGN_KEY_VIOLATION, commit);
+    Promise<Integer> move = client.start(setColumn("tasks", 113, "project_id", 21));
+    releaseCascadeFor(move);
+    client.awaitError(FOREIGN_KEY_VIOLATION, move);
   }
 
   private void addChildAfterDeleteOfParent(ReferentialAction action) {
@@ -226,14 +208,14 @@ class BlockRaceTest extends IntegrityTestBase {
     client.begin();
     client.execute(deleteRow("parents", 10));
     assertThat(selectAll("children")).isEmpty();
-    otherClient.execute(insertRow("children", 5, 1, 0));
+    overtakeBlock(insertRow("children", 5, 1, 0));
   }
 
   private void deleteParentAfterInsertOfChild(ReferentialAction action) {
     startWithParents(action);
     client.begin();
     client.execute(insertRow("children", 5, 1, 0));
-    otherClient.execute(deleteRow("parents", 10));
+    overtakeBlock(deleteRow("parents", 10));
     cluster.waitUntilIdle();
   }
 

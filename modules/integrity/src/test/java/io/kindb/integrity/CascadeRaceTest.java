@@ -10,9 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Keys;
-import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.partition.protocol.PartitionRequest.AcquireIntent;
+import io.kindb.partition.protocol.PartitionRequest.AcquireLocks;
 import io.kindb.partition.protocol.PartitionRequest.ApplySteps;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -65,9 +64,8 @@ class CascadeRaceTest extends IntegrityTestBase {
     client.begin();
     client.execute(deleteRow("projects", 11));
     assertThat(selectAll("tasks")).isEmpty();
-    otherClient.execute(insertRow("tasks", 112, 11));
-    client.execute(setColumn("tasks", 112, "project_id", 21));
-    client.awaitError(SqlState.SERIALIZATION_FAILURE, client.startCommit());
+    overtakeBlock(insertRow("tasks", 112, 11));
+    assertBlockFails(setColumn("tasks", 112, "project_id", 21));
   }
 
   @Test
@@ -86,11 +84,11 @@ class CascadeRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void duplicateIntentDoesNotStandInForLostOne() {
+  void duplicateLockDoesNotStandInForLostOne() {
     startTracker();
     Promise<Integer> delete = client.startUntilPrepare(deleteRow("workspaces", 1));
-    PartitionRequest.Envelope acquisition = client.gate.findRequest(AcquireIntent.class);
-    client.gate.holdRequests(_ -> true);
+    PartitionRequest.Envelope acquisition = client.gate.findRequest(AcquireLocks.class);
+    client.gate.disownLocks();
     otherClient.execute(insertRow("holds", 1, 111));
     assertThat(
             await(
@@ -98,13 +96,13 @@ class CascadeRaceTest extends IntegrityTestBase {
                     .gateway
                     .router()
                     .send(acquisition.partitionId(), acquisition.request())))
-        .isInstanceOf(PartitionResponse.IntentGranted.class);
+        .isInstanceOf(PartitionResponse.Locks.class);
     client.gate.releaseRequests();
     client.awaitError(FOREIGN_KEY_VIOLATION, delete);
   }
 
   @Test
-  void writerThatMeetsIntentReleasesItsLocksForProbe() {
+  void writerThatMeetsDeleteLockReleasesItsOwnForProbe() {
     startTracker();
     client.gate.holdRequests(PartitionRequest.ScanEntries.class::isInstance);
     Promise<Integer> insert = otherClient.startUntilPrepare(insertRow("holds", 1, 111));

@@ -41,11 +41,11 @@ class ContentionTest extends IntegrityTestBase {
   }
 
   @Test
-  void transactionBlocksQueueForRowOnceItIsKnownToBeContended() {
+  void transactionBlocksQueueForTheirRow() {
     startTracker();
     StatementBody<Integer> increment =
         updateColumn("workspaces", List.of(1), "counter", counter -> counter + 1);
-    runSessions(_ -> increment);
+
     var commits = new ArrayList<Promise<Unit>>();
     for (int index = 0; index < SESSION_COUNT; index++) {
       TestClient session = index % 2 == 0 ? client : otherClient;
@@ -56,14 +56,7 @@ class ContentionTest extends IntegrityTestBase {
               .then(_ -> block.commit(session.getSettings())));
     }
     await(Promise.all(commits));
-    assertThat(selectAll("workspaces")).contains("[1, 440]");
-
-    client.begin();
-    client.execute(increment);
-    Promise<Integer> besideIdleBlock = otherClient.start(increment);
-    cluster.simulation.runFor(1_100);
-    assertThat(besideIdleBlock.getValue()).isEqualTo(1);
-    client.awaitError(SqlState.SERIALIZATION_FAILURE, client.startCommit());
+    assertThat(selectAll("workspaces")).contains("[1, 40]");
   }
 
   @Test

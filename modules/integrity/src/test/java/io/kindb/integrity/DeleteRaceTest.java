@@ -137,17 +137,17 @@ class DeleteRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void deleteThatLostItsIntentProbesAgain() {
+  void deleteThatLostItsLockProbesAgain() {
     startTracker();
     Promise<Integer> delete = client.startUntilPrepare(deleteRow("workspaces", 1));
-    client.gate.holdRequests(_ -> true);
+    client.gate.disownLocks();
     otherClient.execute(insertRow("holds", 1, 111));
     client.gate.releaseRequests();
     client.awaitError(FOREIGN_KEY_VIOLATION, delete);
   }
 
   @Test
-  void intentIsRenewedDuringLongProbe() {
+  void lockIsKeptDuringLongProbe() {
     startTracker();
     client.gate.holdRequests(PartitionRequest.ScanEntries.class::isInstance);
     Promise<Integer> delete = client.start(deleteRow("workspaces", 1));

@@ -12,6 +12,7 @@ import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.txn.CommitOutcome;
 import io.kindb.txn.CommitRequest;
@@ -84,7 +85,8 @@ class FailedStepTest extends IntegrityTestBase {
   private void writePayload(byte[] key, byte[] payload) {
     var request = new CommitRequest(getTag());
     request.addCondition(
-        new Condition.RowLive(key, LockMode.UPDATE, Condition.ANY, Condition.ANY, Condition.ANY));
+        new Condition.RowLive(
+            key, LockMode.UPDATE, Condition.ANY, Condition.ANY, RowLockMode.UPDATE));
     request.addWrite(new Write.PutRow(key, payload));
     Committer committer = client.gateway.committer();
     assertThat(await(committer.commit(request, committer.createTransactionId())))

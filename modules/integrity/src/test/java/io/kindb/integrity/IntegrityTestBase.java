@@ -3,6 +3,7 @@ package io.kindb.integrity;
 import static io.kindb.integrity.Statements.insertRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import java.util.List;
@@ -50,6 +51,33 @@ abstract class IntegrityTestBase {
     cluster.simulation.runFor(1_000);
     assertThat(result.isDone()).as("done before the cascade").isFalse();
     cluster.cascadeGate.releaseRequests();
+  }
+
+  /**
+   * Checks that the locks of the client's block delay {@code write}. Then it makes the block lose
+   * them, so that the write commits between two of the block's statements.
+   */
+  void overtakeBlock(StatementBody<?> write) {
+    Promise<?> result = otherClient.start(write);
+    cluster.simulation.runFor(1_000);
+    assertThat(result.isDone()).as("done despite the block's locks").isFalse();
+    client.gate.disownLocks();
+    await(result);
+  }
+
+  /**
+   * Checks that the block fails with SQLSTATE 40001, at one of {@code statements} or at its commit.
+   */
+  void assertBlockFails(StatementBody<?>... statements) {
+    Promise<?> executed = Promise.done();
+    for (StatementBody<?> statement : statements) {
+      executed = executed.then(_ -> client.start(statement));
+    }
+    client.awaitError(SqlState.SERIALIZATION_FAILURE, executed.then(_ -> client.startCommit()));
+    if (client.transaction != null) {
+      client.transaction.rollback();
+      client.transaction = null;
+    }
   }
 
   <T> T await(Promise<T> result) {

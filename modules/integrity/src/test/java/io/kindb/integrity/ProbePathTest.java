@@ -26,16 +26,17 @@ class ProbePathTest extends IntegrityTestBase {
   }
 
   @Test
-  void blockerOfRowThatLeftSubtreeDoesNotRefuseStatementInBlock() {
+  void rowDoesNotLeaveSubtreeThatStatementInBlockProbes() {
     startTracker();
     client.begin();
     Promise<Integer> delete = startDeleteUntilHoldsAreScanned();
-    otherClient.execute(setColumn("projects", 11, "workspace_id", 2));
-    otherClient.execute(insertRow("holds", 1, 111));
+    Promise<Integer> move = otherClient.start(setColumn("projects", 11, "workspace_id", 2));
+    cluster.simulation.runFor(1_000);
     client.gate.releaseRequests();
     assertThat(await(delete)).isEqualTo(1);
     client.commit();
-    assertThat(selectAll("tasks")).containsExactly("[111, 11, 7]");
+    assertThat(await(move)).isZero();
+    assertThat(selectAll("tasks")).isEmpty();
   }
 
   /** Deletes workspace 1, and holds its probe back after it has read task 111. */

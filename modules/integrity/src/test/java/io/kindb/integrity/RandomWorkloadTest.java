@@ -37,6 +37,7 @@ class RandomWorkloadTest {
           SqlState.UNIQUE_VIOLATION,
           SqlState.FOREIGN_KEY_VIOLATION,
           SqlState.SERIALIZATION_FAILURE,
+          SqlState.DEADLOCK_DETECTED,
           SqlState.STATEMENT_COMPLETION_UNKNOWN);
 
   private RandomGenerator random;

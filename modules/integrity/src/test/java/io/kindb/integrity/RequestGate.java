@@ -2,6 +2,7 @@ package io.kindb.integrity;
 
 import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.HolderQuery;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -25,6 +26,12 @@ final class RequestGate {
   private final List<PartitionRequest.Envelope> sentRequests = new ArrayList<>();
   private final List<Runnable> heldCalls = new ArrayList<>();
   private Predicate<PartitionRequest.Envelope> isHeld = _ -> false;
+  private boolean disownsLocks;
+
+  /** Tells the leaders that all transactions have ended, so that they lose their row locks. */
+  void disownLocks() {
+    disownsLocks = true;
+  }
 
   void holdRequests(Predicate<PartitionRequest> predicate) {
     holdEnvelopes(envelope -> predicate.test(envelope.request()));
@@ -63,10 +70,25 @@ final class RequestGate {
   }
 
   EventLoop wrapLoop(EventLoop loop) {
-    Messenger messenger =
+    Messenger calling =
         overrideMethod(
             Messenger.class, loop.getMessenger(), "call", arguments -> call(loop, arguments));
+    Messenger messenger =
+        overrideMethod(Messenger.class, calling, "serve", arguments -> serve(loop, arguments));
     return overrideMethod(EventLoop.class, loop, "getMessenger", _ -> messenger);
+  }
+
+  @SuppressWarnings("unchecked")
+  private Object serve(EventLoop loop, Object[] arguments) {
+    var handler = (Messenger.RequestHandler<Object, Object>) arguments[1];
+    loop.getMessenger()
+        .serve(
+            (Service<Object, Object>) arguments[0],
+            (nodeId, request) ->
+                disownsLocks && request instanceof HolderQuery query
+                    ? Promise.of(new HolderQuery.Answer(query.ids()))
+                    : handler.handleRequest(nodeId, request));
+    return null;
   }
 
   private Promise<?> call(EventLoop loop, Object[] arguments) {

@@ -136,8 +136,7 @@ class SnapshotTest extends IntegrityTestBase {
     cluster.getNode(1).resume();
     cluster.simulation.runFor(120_000);
     assertThat(selectAll("items")).isEqualTo(initialRows);
-    client.execute(setColumn("items", 1, "rank", 5));
-    client.awaitError(SqlState.SERIALIZATION_FAILURE, client.startCommit());
+    client.expectError(SqlState.SERIALIZATION_FAILURE, setColumn("items", 1, "rank", 5));
   }
 
   @ParameterizedTest

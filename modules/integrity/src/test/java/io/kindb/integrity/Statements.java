@@ -2,12 +2,15 @@ package io.kindb.integrity;
 
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -54,6 +57,7 @@ final class Statements {
       TableSchema table = rows.getSchema().findTable(tableName);
       int columnId = table.getTable().findColumn(columnName).id();
       return rows.getRows(table, ids.stream().map(Statements::toValues).toList())
+          .then(found -> lockInKeyOrder(rows, table, found))
           .map(
               found -> {
                 List<Row> existing = found.stream().filter(Objects::nonNull).toList();
@@ -65,6 +69,20 @@ final class Statements {
                 return existing.size();
               });
     };
+  }
+
+  /** Locks the rows of an update as SQL does. */
+  private static Promise<List<Row>> lockInKeyOrder(
+      RowAccess access, TableSchema table, List<Row> rows) {
+    return !access.locksWrites()
+        ? Promise.of(rows)
+        : access.lockRows(
+            rows.stream()
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparing(Row::key, Keys.LOGICAL_ORDER))
+                .map(row -> new RowToLock(table, row, RowLockMode.UPDATE))
+                .toList(),
+            WaitPolicy.WAIT);
   }
 
   /** Inserts {@code (id, 1)}, or increments the second column if the row exists. */

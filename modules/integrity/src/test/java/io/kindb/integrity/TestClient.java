@@ -18,6 +18,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.runtime.Simulation;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.lock.LockSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -70,7 +71,12 @@ final class TestClient {
   }
 
   StatementSettings getSettings() {
-    return new StatementSettings(cascadeWaitMillis, minCatalogVersion, cancellation, notices::add);
+    return new StatementSettings(
+        cascadeWaitMillis,
+        minCatalogVersion,
+        new LockSettings(0, 0, 20),
+        cancellation,
+        notices::add);
   }
 
   <T> Promise<T> start(StatementBody<T> body) {

@@ -45,6 +45,7 @@ final class TestCluster {
 
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Map<Integer, PartitionHost> hostsByNodeId = new TreeMap<>();
+  private final Map<Integer, SimulatedNode> clientNodesById = new TreeMap<>();
   private int lastNodeId = NODE_IDS.getLast();
 
   TestCluster(CatalogBuilder catalog) {
@@ -111,7 +112,14 @@ final class TestCluster {
   }
 
   TestClient addClient(long writeMemoryBytes) {
-    SimulatedProcess process = startProcess(simulation.addNode(1), ++lastNodeId);
+    SimulatedNode node = simulation.addNode(1);
+    SimulatedProcess process = startProcess(node, ++lastNodeId);
+    // Gateways ask each other about lock waits.
+    clientNodesById.put(lastNodeId, node);
+    for (SimulatedNode client : clientNodesById.values()) {
+      clientNodesById.forEach(
+          (id, peer) -> client.getProcess().getNetwork().setPeerAddress(id, peer.getAddress()));
+    }
     var view = new FixedView(new SchemaRegistry());
     view.requestRefresh();
     var gate = new RequestGate();

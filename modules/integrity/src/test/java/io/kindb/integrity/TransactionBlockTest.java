@@ -16,6 +16,7 @@ import io.kindb.catalog.Index;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.WriteQuota;
+import io.kindb.partition.protocol.RowLockMode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -36,12 +37,12 @@ class TransactionBlockTest extends IntegrityTestBase {
   }
 
   @Test
-  void commitChecksParentsAgain() {
+  void referenceExcludesDeleteOfItsParent() {
     startTracker();
     client.begin();
     client.execute(insertRow("projects", 22, 2));
-    otherClient.execute(deleteRow("workspaces", 2));
-    client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
+    overtakeBlock(deleteRow("workspaces", 2));
+    assertBlockFails();
   }
 
   @Test
@@ -50,8 +51,8 @@ class TransactionBlockTest extends IntegrityTestBase {
     client.begin();
     client.execute(insertRow("users", 1, 5));
     client.execute(deleteRow("users", 1));
-    otherClient.execute(insertRow("users", 2, 5));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    overtakeBlock(insertRow("users", 2, 5));
+    assertBlockFails();
   }
 
   @Test
@@ -60,9 +61,8 @@ class TransactionBlockTest extends IntegrityTestBase {
     client.begin();
     client.execute(insertRow("users", 1, 5));
     client.execute(setColumn("users", 1, "code", 6));
-    otherClient.execute(insertRow("users", 2, 5));
-    client.execute(deleteRow("users", 2));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    overtakeBlock(insertRow("users", 2, 5));
+    assertBlockFails(deleteRow("users", 2));
     assertThat(selectAll("users")).containsExactly("[2, 5]");
   }
 
@@ -71,9 +71,8 @@ class TransactionBlockTest extends IntegrityTestBase {
     startWithUniqueCodes();
     client.begin();
     client.execute(insertRow("users", 1, 5));
-    otherClient.execute(insertRow("users", 2, 5));
-    client.execute(deleteRow("users", 2));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    overtakeBlock(insertRow("users", 2, 5));
+    assertBlockFails(deleteRow("users", 2));
   }
 
   @Test
@@ -111,29 +110,30 @@ class TransactionBlockTest extends IntegrityTestBase {
   }
 
   @Test
-  void commitProbesAgain() {
+  void deleteExcludesNewBlockerInItsSubtree() {
     startTracker();
     client.begin();
     client.execute(deleteRow("workspaces", 1));
-    otherClient.execute(insertRow("holds", 1, 111));
-    client.awaitError(FOREIGN_KEY_VIOLATION, client.startCommit());
+    overtakeBlock(insertRow("holds", 1, 111));
+    assertBlockFails();
   }
 
   @Test
-  void concurrentUpdateOfLockedRowFailsCommit() {
+  void lossOfLockOnUnwrittenRowFailsCommit() {
     startTracker();
     client.begin();
     client.execute(
         rows -> {
           TableSchema table = rows.getSchema().findTable("workspaces");
           return rows.getRows(table, List.<Object[]>of(Statements.toValues(1)))
-              .map(
-                  found -> {
-                    rows.lockRow(table, found.getFirst());
-                    return 1;
-                  });
+              .then(
+                  found ->
+                      rows.lockRows(
+                          List.of(new RowToLock(table, found.getFirst(), RowLockMode.FOR_UPDATE)),
+                          WaitPolicy.WAIT));
         });
     client.execute(insertRow("users", 8));
+    client.gate.disownLocks();
     otherClient.execute(setColumn("workspaces", 1, "counter", 5));
     client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
     assertThat(selectAll("users")).containsExactly("[7]");
@@ -173,8 +173,8 @@ class TransactionBlockTest extends IntegrityTestBase {
     client.begin();
     client.execute(deleteRow("workspaces", 1));
     assertThat(selectAll("tasks")).isEmpty();
-    otherClient.execute(insertRow("tasks", 112, 11));
-    client.awaitError(SERIALIZATION_FAILURE, client.startCommit());
+    overtakeBlock(insertRow("tasks", 112, 11));
+    assertBlockFails();
   }
 
   @Test

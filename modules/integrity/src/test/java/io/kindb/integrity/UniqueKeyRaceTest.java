@@ -47,8 +47,7 @@ class UniqueKeyRaceTest extends IntegrityTestBase {
   }
 
   @Test
-  void statementInBlockFindsReplacedDuplicate() {
-    client.begin();
+  void statementFindsReplacedDuplicate() {
     Promise<Integer> insert = startUntilRowRead(insertRow("parents", 3, CODE));
     replaceParent(2);
     client.gate.releaseRequests();

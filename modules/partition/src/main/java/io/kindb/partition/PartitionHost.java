@@ -4,6 +4,7 @@ import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.leader.BatchReader;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.HolderMonitor;
 import io.kindb.partition.leader.LoopContext;
 import io.kindb.partition.leader.OutcomeHorizon;
 import io.kindb.partition.leader.PartitionLeader;
@@ -12,6 +13,7 @@ import io.kindb.partition.leader.StaleEntryCollector;
 import io.kindb.partition.leader.StaleEntryQueue;
 import io.kindb.partition.leader.StepScheduler;
 import io.kindb.partition.leader.TransactionResolver;
+import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.MergedScan;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -72,6 +74,7 @@ public final class PartitionHost implements StateMachine.Factory {
 
   private final LoopContext context;
   private final FollowedTerms followedTerms;
+  private final HolderMonitor holderMonitor;
   private final long startTimestamp;
   private final FollowerBacklog followerBacklog = new FollowerBacklog();
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
@@ -107,6 +110,7 @@ public final class PartitionHost implements StateMachine.Factory {
             new LongAdder());
     startTimestamp = runtime.getClock().nextTimestamp();
     followedTerms = services.followedTerms;
+    holderMonitor = new HolderMonitor(loop, this::listRowLockTables);
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
     loop.getMessenger().serve(ReadBatch.SERVICE, this::handleBatch);
     loop.getMessenger().serve(MergedScan.SERVICE, this::handleMergedScan);
@@ -240,6 +244,7 @@ public final class PartitionHost implements StateMachine.Factory {
     context.stepScheduler().handleTick();
     context.staleEntryCollector().handleTick(listStaleEntryQueues());
     visitLeaders(PartitionLeader::handleTick);
+    holderMonitor.handleTick();
     followerBacklog.applyAll();
     loop.schedule(TICK_MILLIS, this::handleTick);
   }
@@ -248,6 +253,12 @@ public final class PartitionHost implements StateMachine.Factory {
     var queues = new ArrayList<StaleEntryQueue>();
     visitLeaders(leader -> queues.add(leader.getStaleEntries()));
     return queues;
+  }
+
+  private List<RowLockTable> listRowLockTables() {
+    var tables = new ArrayList<RowLockTable>();
+    visitLeaders(leader -> tables.add(leader.getRowLocks()));
+    return tables;
   }
 
   private void visitLeaders(Consumer<PartitionLeader> visitor) {

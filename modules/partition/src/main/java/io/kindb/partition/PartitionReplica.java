@@ -115,6 +115,11 @@ final class PartitionReplica implements StateMachine {
   }
 
   @Override
+  public byte @Nullable [] createHandoverCommand() {
+    return leader == null ? null : leader.createHandoverCommand();
+  }
+
+  @Override
   public void onLeadershipLost() {
     PartitionLeader previous = leader;
     leader = null;

@@ -3,18 +3,14 @@ package io.kindb.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.partition.protocol.AbortReason;
-import io.kindb.partition.protocol.Condition;
-import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
-import io.kindb.partition.protocol.TransactionId;
-import io.kindb.partition.protocol.Write;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CommitProtocolTest extends PartitionTestBase {
@@ -137,28 +133,14 @@ class CommitProtocolTest extends PartitionTestBase {
   }
 
   @Test
-  void intentExcludesReferencesAndIsLostWithLeadership() {
+  void deleteLockExcludesReferencesAndIsLostWithLeadership() {
     commit(insertParent(ALONE, 1, 10));
-    TransactionId age = partition.createId();
-    var acquire =
-        new PartitionRequest.AcquireIntent(TAG, age, getParentKey(1), LockMode.EXCLUSIVE, false);
-    long token = ((PartitionResponse.IntentGranted) partition.call(acquire)).intentToken();
+    Prepare delete = deleteRow(getParentKey(1));
+    long token = lockRow(delete.age(), getParentKey(1), RowLockMode.DELETE);
     assertThat(getAbortReason(insertChild(ALONE, createRow(TestPartition.CHILDREN, 5, 1))))
-        .isEqualTo(AbortReason.INTENT_CONFLICT);
+        .isEqualTo(AbortReason.ROW_LOCKED);
     partition.replaceLeader();
-    assertThat(partition.call(acquire)).isInstanceOf(PartitionResponse.IntentGranted.class);
-    var condition =
-        new Condition.RowLive(
-            getParentKey(1), LockMode.EXCLUSIVE, Condition.ANY, Condition.ANY, token);
-    var delete =
-        new Prepare(
-            partition.createId(),
-            age,
-            TAG,
-            ALONE,
-            List.of(condition),
-            List.of(new Write.DeleteRow(getParentKey(1))),
-            new PartitionRequest.ResolvedRange(0, 0));
-    assertThat(getAbortReason(delete)).isEqualTo(AbortReason.INTENT_LOST);
+    assertThat(lockRow(delete.age(), getParentKey(1), RowLockMode.DELETE)).isNotEqualTo(token);
+    assertThat(getAbortReason(addToken(delete, token))).isEqualTo(AbortReason.LOCKS_LOST);
   }
 }

@@ -1,15 +1,19 @@
 package io.kindb.partition;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import java.util.ArrayList;
@@ -54,7 +58,14 @@ abstract class PartitionTestBase {
   Prepare createPrepare(int[] participantIds, List<Condition> conditions, List<Write> writes) {
     TransactionId id = partition.createId();
     return new Prepare(
-        id, id, TAG, participantIds, conditions, writes, new PartitionRequest.ResolvedRange(0, 0));
+        id,
+        id,
+        0,
+        TAG,
+        participantIds,
+        conditions,
+        writes,
+        new PartitionRequest.ResolvedRange(0, 0));
   }
 
   /** Returns one multi-partition transaction with the content of {@code partCount} prepares. */
@@ -105,6 +116,27 @@ abstract class PartitionTestBase {
     return ((PartitionResponse.Committed) partition.call(request)).commitTimestamp();
   }
 
+  /** Locks a row that is free, and returns the owner's token. */
+  long lockRow(TransactionId owner, byte[] key, RowLockMode mode) {
+    var request =
+        new PartitionRequest.AcquireLocks(TAG, owner, List.of(new LockRequest(0, key, mode)), 0);
+    var response = (PartitionResponse.Locks) partition.call(request);
+    assertThat(response.results().getFirst().isLocked()).isTrue();
+    return response.token();
+  }
+
+  static Prepare addToken(Prepare request, long lockToken) {
+    return new Prepare(
+        request.id(),
+        request.age(),
+        lockToken,
+        request.tag(),
+        request.participantIds(),
+        request.conditions(),
+        request.writes(),
+        request.resolved());
+  }
+
   long prepare(Prepare request) {
     return ((PartitionResponse.Prepared) partition.call(request)).voteTimestamp();
   }
@@ -136,6 +168,16 @@ abstract class PartitionTestBase {
   }
 
   private static Condition requireLive(byte[] key, LockMode mode) {
-    return new Condition.RowLive(key, mode, Condition.ANY, Condition.ANY, Condition.ANY);
+    return new Condition.RowLive(
+        key,
+        mode,
+        Condition.ANY,
+        Condition.ANY,
+        switch (mode) {
+          case KEY_SHARE -> RowLockMode.KEY_SHARE;
+          case UPDATE -> RowLockMode.UPDATE;
+          case PATCH -> RowLockMode.PATCH;
+          case EXCLUSIVE -> RowLockMode.DELETE;
+        });
   }
 }

@@ -81,6 +81,7 @@ class PreparedBudgetTest extends PartitionTestBase {
     return new Prepare(
         partition.createId(),
         first.age(),
+        first.lockToken(),
         first.tag(),
         first.participantIds(),
         first.conditions(),

@@ -6,12 +6,12 @@ import io.kindb.catalog.RowPatch;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
-import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.Committed;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import java.util.List;
@@ -68,15 +68,12 @@ class RowPatchTest extends PartitionTestBase {
   }
 
   @Test
-  void patchQueuesBehindLeaseWithoutBlockingItsHolder() {
+  void patchIsRefusedUntilTheHolderOfItsRowCommits() {
     Prepare update = updateParent(ALONE, 1, 20);
-    partition.call(
-        new PartitionRequest.AcquireIntent(
-            TAG, update.age(), getParentKey(1), LockMode.UPDATE, false));
-    Promise<PartitionResponse> patch = partition.send(addToParent(2));
-    assertThat(partition.getUnappliedEntryCount()).isZero();
-    commit(update);
-    assertThat(patch.getValue()).isInstanceOf(Committed.class);
+    long token = lockRow(update.age(), getParentKey(1), RowLockMode.UPDATE);
+    assertThat(getAbortReason(addToParent(2))).isEqualTo(AbortReason.ROW_LOCKED);
+    commit(addToken(update, token));
+    commit(addToParent(2));
     assertThat(readValue(getParentKey(1), ReadTime.LATEST)).isEqualTo(22L);
   }
 
@@ -94,7 +91,7 @@ class RowPatchTest extends PartitionTestBase {
         ALONE,
         List.of(
             new Condition.RowLive(
-                key, LockMode.PATCH, Condition.ANY, Condition.ANY, Condition.ANY)),
+                key, LockMode.PATCH, Condition.ANY, Condition.ANY, RowLockMode.PATCH)),
         List.of(
             new Write.PatchRow(
                 key, new RowPatch(List.of(), List.of(new RowPatch.AddInteger(1, amount))))));

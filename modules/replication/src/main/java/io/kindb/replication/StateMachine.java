@@ -30,6 +30,15 @@ public interface StateMachine {
   void onLeadershipGained();
 
   /**
+   * Returns a command that passes this leader's volatile state to its successor, or null. It is
+   * called when a leadership transfer begins, and {@link #onLeadershipLost} follows in the same
+   * task.
+   */
+  default byte @Nullable [] createHandoverCommand() {
+    return null;
+  }
+
+  /**
    * The replica stopped leading, or began a leadership transfer. Commands that it proposed may
    * still be applied. If it leads again, {@link #onLeadershipGained} follows after they are all
    * decided.

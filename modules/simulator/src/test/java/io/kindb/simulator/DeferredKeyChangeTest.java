@@ -3,6 +3,8 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SqlResult;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,11 +36,13 @@ class DeferredKeyChangeTest extends TwoClientTestBase {
 
     client.query("BEGIN; UPDATE projects SET id = 21, workspace_id = 2 WHERE id = 11");
     client.query("DELETE FROM workspaces WHERE id = 1");
-    if (insertsConcurrently) {
-      otherClient.query("INSERT INTO tasks VALUES (111, 11)");
-    }
+    Promise<SqlResult> insert =
+        otherClient.execute(insertsConcurrently ? "INSERT INTO tasks VALUES (111, 11)" : "");
+    simulation.runFor(1_000);
 
-    assertThat(client.awaitResult("COMMIT").getSqlState())
+    // A concurrent insert waits for the lock on its parent, and is then the one that is refused.
+    SqlResult commit = client.awaitResult("COMMIT");
+    assertThat((insertsConcurrently ? simulation.await(insert) : commit).getSqlState())
         .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
     assertThat(otherClient.query("SELECT * FROM kindb.check")).isEmpty();
   }

@@ -7,6 +7,9 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.EncodedList;
 import io.kindb.runtime.RecordCodec;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -28,6 +31,7 @@ public final class CommitRequest {
 
   private final FenceTag tag;
   private final Int2ObjectMap<Participant> participants = new Int2ObjectLinkedOpenHashMap<>(3);
+  private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
   private int writeCount;
 
   public CommitRequest(FenceTag tag) {
@@ -58,6 +62,20 @@ public final class CommitRequest {
     (participant != null ? participant : getParticipant(rowKey))
         .writes()
         .add(new Write.RemoveEntry(entryKey));
+  }
+
+  /** Makes the partitions participants, which verify that these row locks are still held (I17). */
+  public void requireLocks(Int2LongMap tokensByPartitionId) {
+    lockTokensByPartitionId = new Int2LongOpenHashMap(tokensByPartitionId);
+    for (int partitionId : tokensByPartitionId.keySet()) {
+      if (!participants.containsKey(partitionId)) {
+        putEmptyParticipant(partitionId);
+      }
+    }
+  }
+
+  long getLockToken(int partitionId) {
+    return lockTokensByPartitionId.get(partitionId);
   }
 
   int getWriteCount() {

@@ -1,7 +1,6 @@
 package io.kindb.txn;
 
 import io.kindb.partition.protocol.AbortReason;
-import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * sent to the participants, which recover the outcome among themselves.
  */
 public final class Committer {
-  private static final int LOOP_INDEX_BITS = 8;
 
   private final EventLoop loop;
   private final NodeRuntime runtime;
@@ -49,8 +47,8 @@ public final class Committer {
 
   /** Returns a new id. The first id of a statement is its age in lock conflicts. */
   public TransactionId createTransactionId() {
-    int origin = runtime.getNetwork().getLocalNodeId() << LOOP_INDEX_BITS | loop.getIndex();
-    return new TransactionId(runtime.getClock().nextTimestamp(), origin);
+    return TransactionId.create(
+        runtime.getClock().nextTimestamp(), runtime.getNetwork().getLocalNodeId(), loop.getIndex());
   }
 
   /** Runs {@code attempt}, which commits {@code request}. A large one may wait for others first. */
@@ -62,7 +60,7 @@ public final class Committer {
   /** Makes one attempt to commit {@code request}, which must not be empty. Never fails. */
   public Promise<CommitOutcome> commit(CommitRequest request, TransactionId age) {
     var attempt = new Attempt(createTransactionId(), request.getParticipants());
-    attempt.sendPrepares(request.getTag(), age);
+    attempt.sendPrepares(request, age);
     return attempt.outcome;
   }
 
@@ -99,7 +97,7 @@ public final class Committer {
       ParticipantLists.selectPrimary(participantIds, loop.getRandom());
     }
 
-    void sendPrepares(FenceTag tag, TransactionId age) {
+    void sendPrepares(CommitRequest request, TransactionId age) {
       ResolvedRange resolved = getResolvedRange(id);
       if (participantIds.length > 1) {
         unresolvedTimestamps.add(id.timestamp());
@@ -111,7 +109,8 @@ public final class Committer {
             new Prepare(
                 id,
                 age,
-                tag,
+                request.getLockToken(participant.partitionId()),
+                request.getTag(),
                 ParticipantLists.createList(participantIds, participant.partitionId()),
                 participant.conditions(),
                 participant.writes(),

@@ -6,6 +6,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
+import io.kindb.txn.lock.LockRegistry;
 
 /** The transaction services of one event loop. */
 public record Gateway(
@@ -14,7 +15,8 @@ public record Gateway(
     Network network,
     ClusterView cluster,
     PartitionRouter router,
-    Committer committer) {
+    Committer committer,
+    LockRegistry lockRegistry) {
   public static Gateway create(
       EventLoop loop, NodeRuntime runtime, ClusterView cluster, FollowedTerms followedTerms) {
     var router = new PartitionRouter(loop, runtime.getNetwork(), cluster, followedTerms);
@@ -24,7 +26,8 @@ public record Gateway(
         runtime.getNetwork(),
         cluster,
         router,
-        new Committer(loop, runtime, router));
+        new Committer(loop, runtime, router),
+        new LockRegistry(loop, router));
   }
 
   /** Returns the node's newest catalog version. A node that has none serves nothing (I12). */

@@ -5,6 +5,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.ByteReader;
@@ -122,7 +123,7 @@ public final class InternalRows {
                 LockMode.UPDATE,
                 RowCodec.getVersion(storedValue),
                 Condition.ANY,
-                Condition.ANY));
+                RowLockMode.UPDATE));
     request.addWrite(new Write.PutRow(key, payload));
   }
 }

@@ -4,7 +4,9 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.ExpectedFailure;
+import io.kindb.txn.lock.LockTarget;
 import org.jspecify.annotations.Nullable;
 
 /** Ends an attempt that changed nothing and may succeed if it is repeated. */
@@ -19,8 +21,16 @@ public final class RetryException extends RuntimeException implements ExpectedFa
     WRITE_CONFLICT(30_000, "could not serialize access due to concurrent update"),
     /** A condition of a constraint check failed, or its lock was refused. */
     CHECK_CONFLICT(30_000, "could not serialize access due to concurrent changes to related rows"),
-    /** The row at the key is under an intent. */
-    ROW_BUSY(70_000, "timed out waiting for a concurrent statement on the same row"),
+    /** The participants aborted the commit because a vote was overdue. */
+    VOTE_OVERDUE(30_000, "the commit timed out waiting for a partition"),
+    /**
+     * Another transaction holds a row lock that the attempt did not ask for, or did not wait for.
+     */
+    ROW_LOCKED(Integer.MAX_VALUE, "could not obtain a row lock"),
+    /** A leader has failed, or a cascade or a dead-gateway timeout has broken the locks. */
+    LOCKS_LOST(30_000, "the transaction has lost its row locks"),
+    /** The attempt was chosen to end a cycle of waits. */
+    DEADLOCK(Integer.MAX_VALUE, "deadlock detected"),
     /** The row at the key has a tombstone. */
     CASCADE_RUNNING(70_000, "timed out waiting for a cascading delete to finish"),
     STALE_CATALOG(5_000, "this node's catalog is older than the statement requires"),
@@ -46,15 +56,26 @@ public final class RetryException extends RuntimeException implements ExpectedFa
 
   private final Reason reason;
   private final byte @Nullable [] key;
+  private final @Nullable RowLockMode lockMode;
 
   public RetryException(Reason reason) {
     this(reason, null);
   }
 
   public RetryException(Reason reason, byte @Nullable [] key) {
+    this(reason, key, null);
+  }
+
+  private RetryException(Reason reason, byte @Nullable [] key, @Nullable RowLockMode lockMode) {
     super(reason.message, null, false, false);
     this.reason = reason;
     this.key = key;
+    this.lockMode = lockMode;
+  }
+
+  /** Returns the retry of an attempt that another transaction's lock on {@code target} blocks. */
+  public static RetryException forLock(LockTarget target) {
+    return new RetryException(Reason.ROW_LOCKED, target.key(), target.mode());
   }
 
   /** Returns the retry for a refusal that no particular row read explains. */
@@ -63,8 +84,10 @@ public final class RetryException extends RuntimeException implements ExpectedFa
         switch (abortReason) {
           case ROW_EXISTS, ROW_ABSENT, ROW_CHANGED, TOMBSTONE, ENTRIES_EXIST ->
               Reason.CHECK_CONFLICT;
-          case LOCK_CONFLICT, INTENT_LOST, ALREADY_ABORTED -> Reason.CHECK_CONFLICT;
-          case INTENT_CONFLICT -> Reason.ROW_BUSY;
+          case LOCK_CONFLICT -> Reason.CHECK_CONFLICT;
+          case ALREADY_ABORTED -> Reason.VOTE_OVERDUE;
+          case ROW_LOCKED -> Reason.ROW_LOCKED;
+          case LOCKS_LOST -> Reason.LOCKS_LOST;
           case PARTITION_BEHIND -> Reason.PARTITION_BEHIND;
           case SENDER_BEHIND -> Reason.STALE_CATALOG;
           case OVERLOADED -> Reason.OVERLOADED;
@@ -91,8 +114,15 @@ public final class RetryException extends RuntimeException implements ExpectedFa
     return key;
   }
 
+  /** Returns the lock to wait for, if there is one. */
+  public @Nullable LockTarget findLockTarget() {
+    return key == null || lockMode == null ? null : new LockTarget(key, lockMode);
+  }
+
   /** Returns the error for a client whose statement is not retried any more. */
   public SqlException toSqlException() {
-    return new SqlException(SqlState.SERIALIZATION_FAILURE, reason.message);
+    return new SqlException(
+        reason == Reason.DEADLOCK ? SqlState.DEADLOCK_DETECTED : SqlState.SERIALIZATION_FAILURE,
+        reason.message);
   }
 }

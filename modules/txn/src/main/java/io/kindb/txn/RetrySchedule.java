@@ -28,8 +28,8 @@ public final class RetrySchedule {
   }
 
   /**
-   * Completes when another attempt is worthwhile, or fails with SQLSTATE 40001. The caller must
-   * hold no intents. One wait lasts well under a second, so that a cancellation is noticed.
+   * Completes when another attempt is worthwhile, or fails with SQLSTATE 40001. One wait lasts well
+   * under a second, so that a cancellation is noticed.
    *
    * @param catalogVersion the version that planned the failed attempt
    */
@@ -41,9 +41,16 @@ public final class RetrySchedule {
       return Promise.failed(new RetryException(reason).toSqlException());
     }
     return switch (retry.getReason()) {
-      case READ_RESTART -> Promise.done();
-      case WRITE_CONFLICT, CHECK_CONFLICT, PARTITION_BEHIND, OVERLOADED -> backOff();
-      case ROW_BUSY, CASCADE_RUNNING -> awaitRow(retry.getKey());
+      case READ_RESTART, ROW_LOCKED -> Promise.done();
+      case WRITE_CONFLICT,
+          CHECK_CONFLICT,
+          VOTE_OVERDUE,
+          LOCKS_LOST,
+          DEADLOCK,
+          PARTITION_BEHIND,
+          OVERLOADED ->
+          backOff();
+      case CASCADE_RUNNING -> awaitRow(retry.getKey());
       case STALE_CATALOG, CATALOG_SUPERSEDED, SCHEMA_CHANGING -> awaitNewerCatalog(catalogVersion);
     };
   }

@@ -34,8 +34,7 @@ public record RowChange(
   /** What the commit does with the key. */
   public enum Kind {
     PUT,
-    /** Nothing is written, but the row must still be {@code base}. */
-    LOCK,
+
     /** The row becomes a tombstone, which deletes or nulls its children after the commit. */
     DELETE,
     /** As {@link #DELETE}, for a row that was not read. */

@@ -3,7 +3,9 @@ package io.kindb.integrity.buffer;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.RowToLock;
 import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.RowLockMode;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,19 @@ public record RowDelta(TableSchema table, @Nullable Row oldRow, RowChange change
   /** Returns the lock that the commit takes on the row. */
   public LockMode getLockMode() {
     return changesKeyColumns() ? LockMode.EXCLUSIVE : LockMode.UPDATE;
+  }
+
+  /** Returns the row lock that a change of a stored row needs. */
+  public RowLockMode getRowLockMode() {
+    Row newRow = change.row();
+    if (newRow == null) {
+      return change.rekeyed() ? RowLockMode.KEY_UPDATE : RowLockMode.DELETE;
+    }
+    return oldRow == null
+            || (changesKeyColumns()
+                && RowToLock.changesUniqueKey(table, oldRow.values(), newRow.values()))
+        ? RowLockMode.KEY_UPDATE
+        : RowLockMode.UPDATE;
   }
 
   /** Returns whether the old and new rows have different entries in {@code index}. */

@@ -14,12 +14,12 @@ public sealed interface RowWrite {
   /** Returns the key of the row that the write finds, or for an insert the key that it takes. */
   byte[] getKey();
 
-  /** Returns the row that the write replaces or locks, if it has read one. */
+  /** Returns the row that the write replaces, if it has read one. */
   default @Nullable Row getOldRow() {
     return switch (this) {
       case Put put -> put.oldRow();
       case Delete delete -> delete.row();
-      case Lock lock -> lock.row();
+
       case BlindDelete _ -> null;
     };
   }
@@ -47,13 +47,6 @@ public sealed interface RowWrite {
     @Override
     public byte[] getKey() {
       return key;
-    }
-  }
-
-  record Lock(TableSchema table, Row row) implements RowWrite {
-    @Override
-    public byte[] getKey() {
-      return row.key();
     }
   }
 

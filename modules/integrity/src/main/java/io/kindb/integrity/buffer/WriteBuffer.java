@@ -87,13 +87,11 @@ public final class WriteBuffer {
         : exemptStatementCountsByKeyId.getOrDefault(edge.getForeignKey().id(), -1);
   }
 
-  /** Returns the tables in which a row is written, not just locked. */
+  /** Returns the tables in which a row is written. */
   public SortedSet<Integer> listChangedTableIds() {
     var tableIds = new TreeSet<Integer>();
     for (RowChange change : log) {
-      if (change.kind() != Kind.LOCK) {
-        tableIds.add(change.tableId());
-      }
+      tableIds.add(change.tableId());
     }
     return tableIds;
   }
@@ -175,7 +173,7 @@ public final class WriteBuffer {
     return change;
   }
 
-  /** Returns the last change that wrote or locked {@code row}, whose key it may since have lost. */
+  /** Returns the last change that wrote {@code row}, whose key it may since have lost. */
   public @Nullable RowChange findChange(Row row) {
     RowChange change = findChange(row.key());
     while (change != null
@@ -227,7 +225,7 @@ public final class WriteBuffer {
       List<Integer> keptForeignKeyIds,
       boolean cascaded) {
     RowChange previous = findChange(key);
-    Row row = put != null ? put.row() : kind == Kind.LOCK ? observedRow : null;
+    Row row = put != null ? put.row() : null;
     var change =
         new RowChange(
             kind,

@@ -321,7 +321,7 @@ final class CascadeLevel {
   }
 
   private void runTransaction(int partitionId, Step step, RangeProgress.Page page) {
-    SetNullTransaction.clearReference(gateway, id.cascade.id(), catalogVersion, partitionId, step)
+    SetNullTransaction.clearReference(gateway, catalogVersion, partitionId, step)
         .reportDefect(gateway.loop(), "a SET NULL transaction")
         .onComplete(
             (done, failure) -> {

@@ -4,12 +4,11 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
+import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
-import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.SetNullWrites;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.TransactionId;
@@ -17,15 +16,37 @@ import io.kindb.runtime.Promise;
 import io.kindb.txn.CommitOutcome;
 import io.kindb.txn.CommitRequest;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.lock.LockContext;
+import io.kindb.txn.lock.LockSettings;
+import io.kindb.txn.lock.LockTarget;
+import io.kindb.txn.lock.TransactionLocks;
+import io.kindb.txn.lock.TransactionLocks.OnConflict;
 import java.util.List;
 
-/** A SET NULL step that adds index entries in other partitions, and so needs a transaction. */
+/**
+ * A SET NULL step that adds index entries in other partitions, and so needs a transaction. It holds
+ * the row's lock from its read to its commit, so other writers of the row cannot starve it (I11).
+ */
 final class SetNullTransaction {
-  private SetNullTransaction() {}
+  /** A commit that loses a conflict by its age is the oldest after a few attempts. */
+  private static final int MAX_COMMIT_COUNT = 8;
+
+  private final Gateway gateway;
+  private final FenceTag tag;
+  private final TransactionId id;
+  private final TransactionLocks locks;
+  private int commitCount;
+
+  private SetNullTransaction(Gateway gateway, long catalogVersion) {
+    this.gateway = gateway;
+    tag = new FenceTag(catalogVersion, true);
+    id = gateway.committer().createTransactionId();
+    locks = new TransactionLocks(gateway, id);
+  }
 
   /** Makes one attempt. Yields true if the row no longer holds the step's reference. */
   static Promise<Boolean> clearReference(
-      Gateway gateway, TransactionId cascadeId, long catalogVersion, int partitionId, Step step) {
+      Gateway gateway, long catalogVersion, int partitionId, Step step) {
     Schema schema = gateway.cluster().getSchemas().findSchema(catalogVersion);
     if (schema == null) {
       gateway.cluster().requestRefresh();
@@ -36,38 +57,51 @@ final class SetNullTransaction {
       return Promise.of(false);
     }
     byte[] rowKey = Keys.createRowKey(partitionId, edge.getChild().getId(), step.primaryKey());
-    var tag = new FenceTag(catalogVersion, true);
-    return gateway
-        .router()
-        .send(partitionId, new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of(rowKey)))
+    var transaction = new SetNullTransaction(gateway, catalogVersion);
+    return transaction
+        .lockAndUpdate(edge, rowKey, step.referenceId())
+        .andFinally(transaction.locks::close);
+  }
+
+  private Promise<Boolean> lockAndUpdate(Edge edge, byte[] rowKey, long referenceId) {
+    var context = new LockContext(tag, LockSettings.DEFAULT, true, () -> {});
+    return locks
+        .acquireLocks(context, List.of(new LockTarget(rowKey, RowLockMode.UPDATE)), OnConflict.WAIT)
         .then(
-            response -> {
-              if (!(response instanceof PartitionResponse.Rows rows)) {
-                return Promise.of(false);
-              }
-              byte[] storedValue = rows.values().getFirst();
+            results -> {
+              byte[] storedValue = results.getFirst().value();
               Row row =
                   storedValue == null
                       ? null
                       : edge.getChild().getRowCodec().decodeRow(rowKey, storedValue);
-              return row == null
-                      || !edge.getReverseIndex().confirmReference(step.referenceId(), row)
+              return row == null || !edge.getReverseIndex().confirmReference(referenceId, row)
                   ? Promise.of(true)
-                  : commitUpdate(gateway, cascadeId, tag, edge, row);
+                  : commitUpdate(edge, row);
             });
   }
 
-  private static Promise<Boolean> commitUpdate(
-      Gateway gateway, TransactionId cascadeId, FenceTag tag, Edge edge, Row row) {
+  private Promise<Boolean> commitUpdate(Edge edge, Row row) {
     var request = new CommitRequest(tag);
     request.addCondition(
         new Condition.RowLive(
-            row.key(), LockMode.EXCLUSIVE, row.version(), Condition.ANY, Condition.ANY));
+            row.key(), LockMode.EXCLUSIVE, row.version(), Condition.ANY, RowLockMode.UPDATE));
     SetNullWrites.computeWrites(edge, row, Row.generateStamp(gateway.loop().getRandom()))
         .forEach(request::addWrite);
+    locks.addTokens(request);
     return gateway
         .committer()
-        .commit(request, cascadeId)
-        .map(CommitOutcome.Committed.class::isInstance);
+        .commit(request, id)
+        .then(
+            outcome -> {
+              if (outcome instanceof CommitOutcome.Committed) {
+                locks.recordCommit();
+                return Promise.of(true);
+              }
+              return outcome instanceof CommitOutcome.Aborted aborted
+                      && aborted.reason() == AbortReason.LOCK_CONFLICT
+                      && ++commitCount < MAX_COMMIT_COUNT
+                  ? commitUpdate(edge, row)
+                  : Promise.of(false);
+            });
   }
 }

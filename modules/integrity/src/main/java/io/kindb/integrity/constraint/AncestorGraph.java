@@ -9,6 +9,7 @@ import io.kindb.integrity.buffer.KeyMatches;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.buffer.WriteQuota;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -37,6 +38,9 @@ final class AncestorGraph {
 
     boolean walked;
 
+    /** Whether a new reference points at the key, which makes it more than an ancestor. */
+    boolean referenced;
+
     /** Whether the row is taken to exist without a read, so that only its condition verifies it. */
     boolean assumedLive;
 
@@ -50,6 +54,10 @@ final class AncestorGraph {
 
     @Nullable Row getRow() {
       return matches.getRows().isEmpty() ? null : matches.getRows().getFirst();
+    }
+
+    RowLockMode getLockMode() {
+      return referenced ? RowLockMode.KEY_SHARE : RowLockMode.ANCESTOR;
     }
 
     /** Returns the transaction's change that has taken the key away from its row, if any. */

@@ -2,7 +2,7 @@ package io.kindb.integrity.constraint;
 
 /** The purpose of a constraint check. */
 public enum CheckMode {
-  /** Reports violations at the end of a statement in a transaction block. Nothing is locked. */
+  /** Reports violations at the end of a statement in a transaction block. */
   STATEMENT,
   /** Plans a commit, and assumes without reading whatever a commit condition can verify. */
   OPTIMISTIC_COMMIT,

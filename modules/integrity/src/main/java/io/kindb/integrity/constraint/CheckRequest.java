@@ -2,6 +2,7 @@ package io.kindb.integrity.constraint;
 
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
+import io.kindb.integrity.buffer.RowDelta;
 import java.util.function.Predicate;
 
 /**
@@ -32,6 +33,15 @@ public record CheckRequest(
   /** Returns whether the check of {@code edge} is left to the commit. */
   boolean defersCheck(Edge edge) {
     return !isCommit() && timing.isDeferred(edge.getForeignKey());
+  }
+
+  /**
+   * Returns whether {@code delta} may set a reference on {@code edge} that has to be checked now.
+   */
+  boolean checksNewReference(Edge edge, RowDelta delta) {
+    return edge.isEnforcedOnWrites()
+        && !defersCheck(edge)
+        && delta.changesEntry(edge.getReverseIndex());
   }
 
   /** Returns whether references on {@code edge} refuse the removal of their parent key now. */

@@ -1,24 +1,17 @@
 package io.kindb.integrity.constraint;
 
-import static java.util.Objects.requireNonNull;
-
-import io.kindb.catalog.IndexSchema;
-import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.integrity.buffer.KeyMatches;
-import io.kindb.integrity.buffer.RowChange;
-import io.kindb.integrity.buffer.RowChange.Kind;
 import io.kindb.integrity.buffer.RowDelta;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.txn.CommitRequest;
-import io.kindb.txn.IntentSet;
 import io.kindb.txn.RetryException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -31,35 +24,30 @@ final class CommitPlan {
   private final Map<byte[], Condition> keyShareConditions = KeyMap.createMap();
   private final List<Condition> rangeConditions = new ArrayList<>(0);
   private final List<byte[]> staleEntryKeys = new ArrayList<>(0);
-  private final List<Condition> patchConditions = new ArrayList<>(0);
-  private final List<Write> patches = new ArrayList<>(0);
-
-  /** Requires a live row, with {@code keyStamp} unless that is {@link Condition#ANY}. */
-  void requireLive(byte[] key, long keyStamp) {
-    Condition condition = createParentCondition(key, keyStamp);
-    Condition existing = keyShareConditions.putIfAbsent(key, condition);
-    if (existing instanceof Condition.RowLive live && live.keyStamp() == Condition.ANY) {
-      keyShareConditions.put(key, condition);
-    } else if (existing != null
-        && !(existing instanceof Condition.RowLive live
-            && (keyStamp == Condition.ANY || keyStamp == live.keyStamp()))) {
-      throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
-    }
-  }
 
   /**
-   * Requires that a row which is not written has kept its keys and the intent {@code intentToken}.
+   * Requires a live row, with {@code keyStamp} unless that is {@link Condition#ANY}.
+   *
+   * @param mode the row lock of a parent, of an ancestor, or of a row whose subtree is closed
    */
-  void requireIntent(Row row, long intentToken) {
-    requireLive(row.key(), row.keyStamp());
+  void requireLive(byte[] key, long keyStamp, RowLockMode mode) {
+    Condition existing = keyShareConditions.get(key);
+    if (existing == null) {
+      keyShareConditions.put(key, RowConditions.createParentCondition(key, keyStamp, mode));
+      return;
+    }
+    if (!(existing instanceof Condition.RowLive live)
+        || (keyStamp != Condition.ANY
+            && live.keyStamp() != Condition.ANY
+            && keyStamp != live.keyStamp())) {
+      throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
+    }
     keyShareConditions.put(
-        row.key(),
-        new Condition.RowLive(
-            row.key(), LockMode.EXCLUSIVE, Condition.ANY, row.keyStamp(), intentToken));
-  }
-
-  static Condition createParentCondition(byte[] key, long keyStamp) {
-    return new Condition.RowLive(key, LockMode.KEY_SHARE, Condition.ANY, keyStamp, Condition.ANY);
+        key,
+        RowConditions.createParentCondition(
+            key,
+            keyStamp == Condition.ANY ? live.keyStamp() : keyStamp,
+            live.rowLockMode().covers(mode) ? live.rowLockMode() : mode));
   }
 
   void requireAbsent(byte[] key) {
@@ -90,84 +78,13 @@ final class CommitPlan {
     staleEntryKeys.addAll(matches.getStaleEntryKeys());
   }
 
-  /**
-   * Updates a row of any version, which must have {@code keyStamp} unless that is {@link
-   * Condition#ANY}.
-   */
-  void addPatch(Write.PatchRow patch, long keyStamp) {
-    patchConditions.add(patch.createCondition(keyStamp));
-    patches.add(patch);
-  }
-
-  CommitRequest createRequest(Schema schema, List<RowDelta> deltas, IntentSet intents) {
+  CommitRequest createRequest(Schema schema, List<RowDelta> deltas) {
     var request = new CommitRequest(FenceTag.forTransaction(schema.getVersion()));
-    for (RowDelta delta : deltas) {
-      request.addCondition(createRowCondition(delta, intents.getToken(delta.change().key())));
-    }
-    patchConditions.forEach(request::addCondition);
-    patches.forEach(request::addWrite);
+    // The conditions go first, so that an entry's removal finds all participants that they make.
     keyShareConditions.values().forEach(request::addCondition);
     rangeConditions.forEach(request::addCondition);
-    deltas.forEach(delta -> addWrites(request, delta));
+    deltas.forEach(delta -> RowConditions.addDelta(request, delta));
     staleEntryKeys.forEach(key -> request.addWrite(new Write.RemoveEntry(key)));
     return request;
-  }
-
-  private static Condition createRowCondition(RowDelta delta, long intentToken) {
-    RowChange change = delta.change();
-    Row base = change.base();
-    if (base == null && change.kind() != Kind.BLIND_DELETE) {
-      return new Condition.RowAbsent(change.key(), LockMode.EXCLUSIVE);
-    }
-    long version = base == null ? Condition.ANY : base.version();
-    return new Condition.RowLive(
-        change.key(), delta.getLockMode(), version, Condition.ANY, intentToken);
-  }
-
-  private static void addWrites(CommitRequest request, RowDelta delta) {
-    RowChange change = delta.change();
-    switch (change.kind()) {
-      case LOCK -> {}
-      case DELETE, BLIND_DELETE -> request.addWrite(new Write.DeleteRow(change.key()));
-      case PUT -> {
-        request.addWrite(new Write.PutRow(change.key(), requireNonNull(change.payload())));
-        addEntryWrites(request, delta);
-      }
-      case REMOVE -> {
-        if (change.base() != null) {
-          request.addWrite(new Write.RemoveRow(change.key()));
-          addEntryWrites(request, delta);
-        }
-      }
-    }
-  }
-
-  /**
-   * An index that is delete-only loses the old entry and gets no new one. A UNIQUE entry is removed
-   * by the commit itself, since it would refuse the next writer of its key.
-   */
-  private static void addEntryWrites(CommitRequest request, RowDelta delta) {
-    Row oldRow = delta.oldRow();
-    Row newRow = delta.getNewRow();
-    if (oldRow != null
-        && newRow != null
-        && oldRow.creationStamp() == newRow.creationStamp()
-        && Arrays.equals(oldRow.columnStamps(), newRow.columnStamps())) {
-      return;
-    }
-    for (IndexSchema index : delta.table().getIndexes()) {
-      byte[] oldEntry = oldRow == null ? null : index.computeEntryKey(oldRow);
-      byte[] newEntry = newRow == null ? null : index.computeEntryKey(newRow);
-      if (!Arrays.equals(oldEntry, newEntry)) {
-        if (oldEntry != null && index.isUnique()) {
-          request.addWrite(new Write.RemoveEntry(oldEntry));
-        } else if (oldEntry != null) {
-          request.addLateEntryRemoval(oldEntry, delta.change().key());
-        }
-        if (newEntry != null && index.getIndex().state().isWritable()) {
-          request.addWrite(new Write.PutEntry(newEntry));
-        }
-      }
-    }
   }
 }

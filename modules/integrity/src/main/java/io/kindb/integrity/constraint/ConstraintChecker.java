@@ -1,24 +1,17 @@
 package io.kindb.integrity.constraint;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowChange.Kind;
 import io.kindb.integrity.buffer.RowDelta;
-import io.kindb.partition.protocol.Condition;
-import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.CommitRequest;
-import io.kindb.txn.IntentSet;
 import io.kindb.txn.RetryException;
-import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,15 +22,15 @@ import org.jspecify.annotations.Nullable;
 public final class ConstraintChecker {
   private final WriteScope scope;
   private final CheckRequest request;
-  private final IntentSet intents;
+
   private final List<RowDelta> deltas;
   private final BlockHistory history;
   private final CommitPlan plan = new CommitPlan();
   private @Nullable PendingCascades ownCascades;
 
-  public ConstraintChecker(WriteScope scope, CheckRequest request, IntentSet intents) {
+  public ConstraintChecker(WriteScope scope, CheckRequest request) {
     this.scope = scope;
-    this.intents = intents;
+
     deltas = scope.buffer().collectDeltas(scope.schema(), request.startPosition());
     history =
         request.isCommit() && scope.buffer().hasSeveralStatements()
@@ -60,68 +53,60 @@ public final class ConstraintChecker {
     return request.isOptimistic();
   }
 
-  /** Fails with a violation or a {@link RetryException}. A commit check may leave intents held. */
+  /** Fails with a violation or a {@link RetryException}. Either way it may leave row locks held. */
   public Promise<Unit> checkConstraints() {
     deltas.forEach(ConstraintChecker::checkTableState);
     history.checkOwnParents();
+    Promise<Unit> checked;
+    if (scope.locks().isLocking()) {
+      var locks = new WriteLocks(scope, request, deltas);
+      checked = locks.tryLockAll().then(locked -> locked ? checkInParallel() : checkInTurn(locks));
+    } else {
+      checked = checkInParallel();
+    }
+    return checked.then(_ -> new TransientKeyCheck(scope, plan).checkHistory(history));
+  }
+
+  private Promise<Unit> checkInParallel() {
     return Promise.all(
             List.of(
-                Promise.start(() -> new UniqueCheck(scope, request, plan).checkDeltas(deltas)),
+                Promise.start(this::checkUniqueKeys),
                 Promise.start(this::checkRemovals),
-                Promise.start(
-                    () -> new ReferenceCheck(scope, request, plan).checkDeltas(deltas, history))))
-        .then(_ -> new TransientKeyCheck(scope, plan).checkHistory(history));
+                SnapshotParentCheck.checkDeltas(scope, request, deltas)
+                    .then(_ -> checkReferences())))
+        .map(_ -> Unit.VALUE);
   }
 
   /**
-   * Returns the transaction's commit, after {@link #checkConstraints} has succeeded.
-   *
-   * @param patches returns the patch that may replace the first update of a row key
+   * A violation that an earlier part finds is reported without waiting for the locks of a later
+   * one.
    */
-  public CommitRequest createCommitRequest(Function<byte[], Write.@Nullable PatchRow> patches) {
-    var unpatchedDeltas = new ArrayList<RowDelta>(deltas.size());
-    var patchedDeltas = new ArrayList<RowDelta>(0);
-    for (RowDelta delta : deltas) {
-      RowChange change = delta.change();
-      boolean patched =
-          change.base() != null
-              && change.previous() == null
-              && patches.apply(change.key()) != null
-              && intents.getToken(change.key()) == Condition.ANY;
-      (patched ? patchedDeltas : unpatchedDeltas).add(delta);
-    }
-    boolean needsKeys = !patchedDeltas.isEmpty() && mayDependOnKeys(unpatchedDeltas, patchedDeltas);
-    for (RowDelta delta : patchedDeltas) {
-      Row base = requireNonNull(delta.change().base());
-      plan.addPatch(
-          requireNonNull(patches.apply(base.key())), needsKeys ? base.keyStamp() : Condition.ANY);
-    }
-    return plan.createRequest(scope.schema(), unpatchedDeltas, intents);
+  private Promise<Unit> checkInTurn(WriteLocks locks) {
+    return locks
+        .lockRowsAndKeys()
+        .then(_ -> checkUniqueKeys())
+        .then(_ -> checkRemovals())
+        .then(_ -> SnapshotParentCheck.checkDeltas(scope, request, deltas))
+        .then(_ -> locks.lockParents())
+        .then(_ -> checkReferences());
   }
 
-  /**
-   * Returns whether a check may have used the references or UNIQUE keys of a patched row. A plain
-   * insert into another table depends only on the row's existence.
-   */
-  private boolean mayDependOnKeys(List<RowDelta> unpatchedDeltas, List<RowDelta> patchedDeltas) {
-    var patchedTableIds = new IntArraySet();
-    patchedDeltas.forEach(delta -> patchedTableIds.add(delta.table().getId()));
-    for (RowDelta delta : unpatchedDeltas) {
-      if (KeySpan.mayRelease(delta.change())
-          || delta.change().rekeyed()
-          || patchedTableIds.contains(delta.table().getId())
-          || !InsertPlan.supportsTable(scope.schema(), delta.table(), request.chains())) {
-        return true;
-      }
-    }
-    return false;
+  private Promise<Unit> checkUniqueKeys() {
+    return new UniqueCheck(scope, request, plan).checkDeltas(deltas);
+  }
+
+  private Promise<Unit> checkReferences() {
+    return new ReferenceCheck(scope, request, plan).checkDeltas(deltas, history);
+  }
+
+  /** Returns the transaction's commit, after {@link #checkConstraints} has succeeded. */
+  public CommitRequest createCommitRequest() {
+    return plan.createRequest(scope.schema(), deltas);
   }
 
   /** A delete never crosses an edge while two actions are in force on it (I16). */
   private static void checkTableState(RowDelta delta) {
-    boolean readOnly =
-        delta.table().getTable().state() != ElementState.PUBLIC
-            && delta.change().kind() != Kind.LOCK;
+    boolean readOnly = delta.table().getTable().state() != ElementState.PUBLIC;
     boolean deletes = delta.getNewRow() == null && !delta.change().rekeyed();
     if (readOnly || (deletes && delta.table().reachesChangingEdge())) {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
@@ -138,7 +123,7 @@ public final class ConstraintChecker {
   }
 
   /**
-   * Returns whether a delete needs an intent and a probe. It does not if conditions on its own
+   * Returns whether a delete needs a lock and a probe. It does not if conditions on its own
    * reverse-index ranges decide it: all blocking edges are directly below the row, and no cascade
    * of this transaction can excuse a reference on them.
    */
@@ -178,34 +163,29 @@ public final class ConstraintChecker {
     if (probeRoots.isEmpty() && !removedKeys.hasEdge(this::mayBeExcused)) {
       return removedKeys.checkKeys();
     }
-    Promise<Unit> locked = request.isCommit() ? acquireIntents() : Promise.done();
-    return locked.then(_ -> runProbe(probeRoots)).then(_ -> removedKeys.checkKeys());
+    var subtreeLocks = new SubtreeLocks(scope, plan);
+    Promise<Unit> locked = request.isCommit() ? lockSubtrees(subtreeLocks) : Promise.done();
+    return locked.then(_ -> runProbe(probeRoots, subtreeLocks)).then(_ -> removedKeys.checkKeys());
   }
 
-  /** A root with no blocking edge needs an intent too, since its cascade may excuse a blocker. */
-  private Promise<Unit> acquireIntents() {
-    var subtreeIntents = new SubtreeIntents(scope, intents, plan);
+  /** A root with no blocking edge needs a lock too, since its cascade may excuse a blocker. */
+  private Promise<Unit> lockSubtrees(SubtreeLocks subtreeLocks) {
     for (RowDelta delta : deltas) {
       if (isProbeRoot(delta, request.isOptimistic())
           || (delta.change().kind().createsTombstone() && Edges.hasCascadeSteps(delta.table()))) {
-        subtreeIntents.addRoot(delta);
+        subtreeLocks.addRoot(delta);
       } else {
-        subtreeIntents.addWrite(delta);
+        subtreeLocks.addWrite(delta);
       }
     }
-    return subtreeIntents.acquireAll();
+    return subtreeLocks.acquireAll();
   }
 
-  private Promise<Unit> runProbe(List<RowDelta> roots) {
+  private Promise<Unit> runProbe(List<RowDelta> roots, SubtreeLocks subtreeLocks) {
     var probe = new DeleteProbe(scope, request, history);
     for (RowDelta root : roots.reversed()) {
       RowChange change = root.change();
-      Row row =
-          change.base() != null
-              ? change.base()
-              : root.table()
-                  .getRowCodec()
-                  .decodeRow(change.key(), intents.getStoredValue(change.key()));
+      Row row = change.base() != null ? change.base() : subtreeLocks.decodeRoot(root);
       probe.addRow(root.table(), row, change.statementNumber());
     }
     return probe.run();

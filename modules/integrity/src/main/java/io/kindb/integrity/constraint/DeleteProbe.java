@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Searches the subtrees of deleted rows for blocking references. It reads only the edges that are
- * blocking or lead to one. Before a commit, the caller holds the {@link SubtreeIntents}: no blocker
+ * blocking or lead to one. Before a commit, the caller holds the {@link SubtreeLocks}: no blocker
  * can then appear below a root (I10), so the walk takes no locks. A row can still leave the
  * subtree, and its key can be reused outside it, so a blocker counts only if the path to it is
  * unchanged afterwards.

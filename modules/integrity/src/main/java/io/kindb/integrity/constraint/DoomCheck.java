@@ -9,10 +9,12 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.constraint.AncestorGraph.Node;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.RetryException.Reason;
+import io.kindb.txn.lock.LockTarget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -81,7 +83,8 @@ public final class DoomCheck {
    * cascade that ends during the walk leaves no tombstone, so the row is read again afterwards.
    */
   Promise<Unit> failUnlessDoomed(TableSchema table, Row row, SqlException violation) {
-    return failUnlessDoomed(table, row, violation, List.of(row));
+    return awaitWriter(row, RowLockMode.DUPLICATE_CHECK)
+        .then(_ -> failUnlessDoomed(table, row, violation, List.of(row)));
   }
 
   /** The same for a row with a buffered new primary key, whose old row the caller reads again. */
@@ -137,9 +140,8 @@ public final class DoomCheck {
                   Row blocker = children.get(index);
                   return doom.retry != null
                       ? Promise.failed(doom.retry)
-                      : failUnlessChanged(
-                          listEvidence(path.listRows(), blocker, parentsByChild.get(index)),
-                          createRefusal(edge, behavior, path.getRow(), blocker));
+                      : refuseUnlessChanged(
+                          edge, behavior, path, blocker, parentsByChild.get(index));
                 }
               }
               return Promise.done();
@@ -171,6 +173,38 @@ public final class DoomCheck {
    */
   private Promise<Unit> failUnlessChanged(List<Row> rows, RuntimeException refusal) {
     return requireSameKeys(rows, Reason.CHECK_CONFLICT).then(_ -> Promise.failed(refusal));
+  }
+
+  private Promise<Unit> refuseUnlessChanged(
+      Edge edge, DeleteBehavior behavior, RowPath path, Row blocker, List<Node> blockerParents) {
+    // PostgreSQL locks a blocker FOR KEY SHARE, and updates a row whose reference it clears.
+    RowLockMode mode =
+        behavior == DeleteBehavior.NOT_NULL_VIOLATION ? RowLockMode.UPDATE : RowLockMode.KEY_SHARE;
+    return awaitWriter(blocker, mode)
+        .then(
+            _ ->
+                failUnlessChanged(
+                    listEvidence(path.listRows(), blocker, blockerParents),
+                    createRefusal(edge, behavior, path.getRow(), blocker)));
+  }
+
+  /**
+   * Fails with a {@link RetryException} if another transaction, which may be removing {@code row},
+   * blocks {@code mode}, or has changed the row's keys. The statement then waits without the locks
+   * of its checks.
+   */
+  private Promise<Unit> awaitWriter(Row row, RowLockMode mode) {
+    if (scope.buffer().findChange(row.key()) != null) {
+      return Promise.done();
+    }
+    return scope
+        .locks()
+        .lockOrRetry(List.of(new LockTarget(row.key(), mode)))
+        .then(
+            results ->
+                AttemptLocks.hasSameKeys(results.getFirst(), row)
+                    ? Promise.done()
+                    : Promise.failed(new RetryException(Reason.CHECK_CONFLICT)));
   }
 
   private Promise<Unit> requireSameKeys(List<Row> rows, Reason retryReason) {

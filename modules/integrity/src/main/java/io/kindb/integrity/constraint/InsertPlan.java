@@ -14,7 +14,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
-import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.txn.CommitRequest;
@@ -71,16 +71,16 @@ public final class InsertPlan {
     long rowKeyHash = Keys.computeHash(row.key());
     if (insert.table().getId() != table.getId()
         || !uniqueKeyHashes.add(rowKeyHash)
-        || !addEntries(row)) {
+        || !addUniqueKeys(row)) {
       return false;
     }
     rowKeyHashes.add(rowKeyHash);
-    request.addCondition(new Condition.RowAbsent(row.key(), LockMode.EXCLUSIVE));
-    request.addWrite(new Write.PutRow(row.key(), insert.payload()));
+    RowConditions.addInsert(request, table, row, insert.payload());
     for (Edge edge : table.getParentEdges()) {
       byte[] parentKey = Edges.computeParentKey(edge, row);
       if (parentKey != null && parentKeys.add(parentKey)) {
-        request.addCondition(CommitPlan.createParentCondition(parentKey, Condition.ANY));
+        request.addCondition(
+            RowConditions.createParentCondition(parentKey, Condition.ANY, RowLockMode.KEY_SHARE));
       }
     }
     return true;
@@ -123,15 +123,9 @@ public final class InsertPlan {
   }
 
   /** Returns false if a UNIQUE key of {@code row} may be that of an earlier row. */
-  private boolean addEntries(Row row) {
+  private boolean addUniqueKeys(Row row) {
     for (IndexSchema index : table.getIndexes()) {
-      byte[] entryKey = index.getIndex().state().isWritable() ? index.computeEntryKey(row) : null;
-      if (entryKey == null) {
-        continue;
-      }
-      request.addWrite(new Write.PutEntry(entryKey));
-      byte[] uniqueKey =
-          index.isUnique() ? Edges.computeUniqueKey(index.getKeyCodec(), row.values()) : null;
+      byte[] uniqueKey = RowConditions.computeUniqueKey(index, row);
       if (uniqueKey != null) {
         if (!uniqueKeyHashes.add(Keys.computeHash(uniqueKey))) {
           return false;

@@ -13,6 +13,7 @@ import io.kindb.integrity.buffer.RowChange.Kind;
 import io.kindb.integrity.buffer.RowDelta;
 import io.kindb.integrity.constraint.AncestorGraph.Node;
 import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.RetryException;
@@ -58,17 +59,14 @@ final class ReferenceCheck {
         : neededGraph
             .load()
             .then(
-                unit -> {
+                _ -> {
                   for (Reference reference : references) {
                     if (!hasParent(reference) && !isKeptDanglingReference(reference)) {
                       return refuseReference(reference);
                     }
                   }
                   transientParents.forEach(ReferenceCheck::verifyTransientParent);
-                  return Promise.of(
-                      request.isCommit()
-                          ? AncestorCheck.lockNodes(neededGraph, scope.buffer(), plan)
-                          : unit);
+                  return AncestorCheck.lockNodes(neededGraph, scope, plan);
                 });
   }
 
@@ -86,7 +84,7 @@ final class ReferenceCheck {
         if (newRow != null) {
           addNewReference(delta, edge, newRow);
         }
-        if (oldRow != null && request.isCommit() && edge.isCascadeForWriters()) {
+        if (oldRow != null && edge.isCascadeForWriters()) {
           addOldReference(edge, oldRow);
         }
       }
@@ -111,15 +109,19 @@ final class ReferenceCheck {
             || (request.isCommit() && isSetByUpdate(delta.change(), edge))
             || request.chains().isStrict(delta.table());
     boolean walk =
-        request.isCommit()
-            && (edge.isBlockingForWriters() || (checksSubtree && edge.isCascadeForWriters()));
-    if (request.isOptimistic()
+        (edge.isBlockingForWriters() || (checksSubtree && edge.isCascadeForWriters()))
+            && (request.isCommit()
+                || edge.getParent().getParentEdges().stream().anyMatch(Edge::isCascadeForWriters));
+
+    if ((request.isOptimistic() || (!request.isCommit() && scope.locks().isKnownLive(parentKey)))
         && !walk
         && edge.getForeignKey().referencesPrimaryKey()
         && scope.buffer().findChange(parentKey) == null) {
-      plan.requireLive(parentKey, Condition.ANY);
+      plan.requireLive(parentKey, Condition.ANY, RowLockMode.KEY_SHARE);
     } else {
-      references.add(new Reference(delta.change(), edge, getGraph().addKey(edge, parentKey, walk)));
+      Node parent = getGraph().addKey(edge, parentKey, walk);
+      parent.referenced = true;
+      references.add(new Reference(delta.change(), edge, parent));
     }
   }
 
@@ -213,6 +215,10 @@ final class ReferenceCheck {
    */
   private Promise<Unit> refuseReference(Reference reference) {
     Row row = requireNonNull(reference.child.row());
+    if (reference.parent.getOwnRemoval() == null
+        && SnapshotParentCheck.appliesTo(scope, request, reference.child, reference.edge)) {
+      return Promise.failed(new RetryException(RetryException.Reason.WRITE_CONFLICT));
+    }
     SqlException violation = scope.errors().createMissingParent(reference.edge, row);
     if (!reference.child.rekeyed()) {
       return Promise.failed(violation);

@@ -241,6 +241,6 @@ final class RemovedKeyCheck {
     AncestorGraph graph = AncestorCheck.createGraph(scope, request);
     graph.addAncestors(key.delta.table(), key.row);
     graph.addAncestors(key.delta.table(), successor);
-    return graph.load().map(_ -> AncestorCheck.lockNodes(graph, scope.buffer(), plan));
+    return graph.load().then(_ -> AncestorCheck.lockNodes(graph, scope, plan));
   }
 }

@@ -64,21 +64,24 @@ final class UniqueCheck {
 
   /** Adds the claims that need a read. The condition on a new row covers its primary key. */
   private void addClaims(RowDelta delta, Row row, List<Claim> claims) {
-    if (delta.oldRow() == null && delta.change().base() == null && !request.isOptimistic()) {
+    if (delta.oldRow() == null && delta.change().base() == null && !assumesFree(row.key())) {
       claims.add(new Claim(delta, row, null, row.key()));
     }
     for (IndexSchema index : delta.table().getIndexes()) {
-      if (index.isUnique() && index.getIndex().state().isWritable() && delta.changesEntry(index)) {
-        byte[] prefix = Edges.computeUniqueKey(index.getKeyCodec(), row.values());
-        if (prefix != null
-            && request.isOptimistic()
-            && countOwnRows(delta.table(), index, prefix) == 1) {
-          plan.requireNoEntries(prefix, List.of());
-        } else if (prefix != null) {
-          claims.add(new Claim(delta, row, index, prefix));
-        }
+      byte[] prefix = RowConditions.computeNewUniqueKey(index, delta);
+      if (prefix != null
+          && assumesFree(prefix)
+          && countOwnRows(delta.table(), index, prefix) == 1) {
+        plan.requireNoEntries(prefix, List.of());
+      } else if (prefix != null) {
+        claims.add(new Claim(delta, row, index, prefix));
       }
     }
+  }
+
+  /** A verified commit reads in any case, since a backfill adds entries without a lock. */
+  private boolean assumesFree(byte[] key) {
+    return request.isCommit() ? request.isOptimistic() : scope.locks().isKnownFree(key);
   }
 
   private int countOwnRows(TableSchema table, IndexSchema index, byte[] prefix) {

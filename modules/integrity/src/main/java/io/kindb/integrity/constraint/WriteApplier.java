@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
-import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
-import io.kindb.integrity.buffer.KeyMatches;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowChange.Kind;
 import io.kindb.integrity.buffer.RowDelta;
@@ -17,7 +15,6 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Parallel;
-import io.kindb.txn.RetryException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -32,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A delete normally becomes a tombstone, and only the transaction's own children are changed
  * here. It is <i>expanded</i> into changes of all children if the row's keys are not the committed
- * ones, or if the transaction needs to see the result. ON UPDATE actions are always expanded.
+ * ones, if the transaction needs to see the result, or under REPEATABLE READ, where it must find
+ * the children that are newer than its snapshot. ON UPDATE actions are always expanded.
  */
 public final class WriteApplier {
   /**
@@ -64,7 +62,9 @@ public final class WriteApplier {
 
   /** Applies a statement's writes. After a failure, the caller must truncate the buffer. */
   public static Promise<Unit> applyWrites(WriteScope scope, List<RowWrite> writes) {
-    return new WriteApplier(scope, writes, expandsAllDeletes(writes)).applyWaves();
+    return new WriteApplier(
+            scope, writes, scope.repeatableView() != null || expandsAllDeletes(writes))
+        .applyWaves();
   }
 
   /** A statement that deletes and puts might take a key that its own tombstone would hold. */
@@ -153,11 +153,6 @@ public final class WriteApplier {
           deleteRow(scope.schema().getTable(tableId), delete.row(), actions);
       case RowWrite.BlindDelete delete ->
           buffer.append(Kind.BLIND_DELETE, tableId, delete.key(), null, null, false);
-      case RowWrite.Lock lock -> {
-        if (buffer.findChange(lock.getKey()) == null) {
-          buffer.append(Kind.LOCK, tableId, lock.getKey(), lock.row(), null, false);
-        }
-      }
     }
   }
 
@@ -249,24 +244,9 @@ public final class WriteApplier {
   }
 
   private Promise<Collection<Row>> findChildren(Action action) {
-    TableSchema table = action.edge.getChild();
-    IndexSchema index = action.edge.getReverseIndex();
     return action.expanded
-        ? scope
-            .createRowReader()
-            .matchPrefix(table, index, action.prefix)
-            .map(matches -> listExpandedChildren(action, matches))
+        ? ExpandedChildren.findAndLock(scope, action.edge, action.prefix, action.newParent == null)
         : Promise.of(buffer.findChildren(action.edge, action.prefix));
-  }
-
-  /** An expanded delete has no tombstone that could await the descendants of a deleted child. */
-  private static Collection<Row> listExpandedChildren(Action action, KeyMatches matches) {
-    if (action.newParent == null
-        && action.edge.getDeleteBehavior() == DeleteBehavior.CASCADE
-        && matches.getTombstoneKey() != null) {
-      throw new RetryException(RetryException.Reason.CASCADE_RUNNING, matches.getTombstoneKey());
-    }
-    return matches.getRows();
   }
 
   private Unit addOutcomes(Action action, Collection<Row> children, Map<byte[], Outcome> outcomes) {

@@ -6,7 +6,10 @@ import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.buffer.WriteBuffer;
 import io.kindb.integrity.buffer.WriteMemory;
 import io.kindb.integrity.buffer.WriteQuota;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.lock.LockContext;
+import io.kindb.txn.lock.LockSettings;
 import io.kindb.txn.read.KeyReader;
 import io.kindb.txn.read.Snapshot;
 import java.util.random.RandomGenerator;
@@ -16,11 +19,14 @@ import org.jspecify.annotations.Nullable;
  * What one attempt needs in order to apply and check writes.
  *
  * @param keys reads the newest state of each partition, unless it was given a snapshot
+ * @param repeatableView null under READ COMMITTED
  */
 public record WriteScope(
     Schema schema,
     WriteBuffer buffer,
     KeyReader keys,
+    AttemptLocks locks,
+    @Nullable RepeatableView repeatableView,
     ConstraintErrors errors,
     RandomGenerator random) {
   /** Returns a scope with an empty buffer, for checks of stored rows. */
@@ -34,11 +40,26 @@ public record WriteScope(
         schema,
         new WriteBuffer(new WriteQuota(new WriteMemory(0))),
         new KeyReader(gateway, schema, snapshot, cancellation::throwIfCancelled),
+        new AttemptLocks(
+            () -> {
+              throw new AssertionError("a read-only scope takes no locks");
+            },
+            new LockContext(
+                FenceTag.forTransaction(schema.getVersion()),
+                LockSettings.DEFAULT,
+                false,
+                cancellation::throwIfCancelled),
+            false),
+        null,
         errors,
         gateway.loop().getRandom());
   }
 
   public RowReader createRowReader() {
     return new RowReader(keys, buffer);
+  }
+
+  WriteScope withKeys(KeyReader otherKeys) {
+    return new WriteScope(schema, buffer, otherKeys, locks, repeatableView, errors, random);
   }
 }

@@ -8,23 +8,31 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.RowPatch;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.Cancellation;
 import io.kindb.integrity.RowAccess;
 import io.kindb.integrity.RowCursor;
+import io.kindb.integrity.RowToLock;
 import io.kindb.integrity.ScanRange;
 import io.kindb.integrity.ValueCursor;
+import io.kindb.integrity.WaitPolicy;
 import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.constraint.DoomCheck;
 import io.kindb.integrity.constraint.Edges;
 import io.kindb.integrity.constraint.InsertPlan;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.lock.LockTarget;
 import io.kindb.txn.read.KeyReader;
 import io.kindb.txn.read.Snapshot;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +44,14 @@ final class BodyAttempt implements RowAccess {
   private final TransactionState state;
   private final Schema schema;
   private final Cancellation cancellation;
-  private final boolean allowsBlindWrites;
+  private final AttemptMode.Access access;
   private final KeyReader keys;
   private final RowReader reader;
   private final StatementWrites writes;
   private @Nullable ConflictFinder conflictFinder;
   private Write.@Nullable PatchRow patch;
+  private @Nullable BodyLocks locks;
+  private boolean lockWaitsEnded;
   private boolean patchAccepted;
   private boolean schemaUsed;
   private boolean retryDisabled;
@@ -52,11 +62,11 @@ final class BodyAttempt implements RowAccess {
       Schema schema,
       Snapshot snapshot,
       Cancellation cancellation,
-      boolean allowsBlindWrites) {
+      AttemptMode.Access access) {
     this.state = state;
     this.schema = schema;
     this.cancellation = cancellation;
-    this.allowsBlindWrites = allowsBlindWrites;
+    this.access = access;
     keys =
         new KeyReader(
             state.getGateway(), schema, snapshot, state.createCancellationCheck(cancellation));
@@ -132,20 +142,32 @@ final class BodyAttempt implements RowAccess {
     if (key == null || writes.isWritten(key)) {
       return Promise.of(false);
     }
-    if (allowsBlindWrites && !retryDisabled && !Edges.needsRowForProbe(table)) {
+    if (!locksWrites() && !retryDisabled && !Edges.needsRowForProbe(table)) {
       writes.addWrite(new RowWrite.BlindDelete(table, key));
       return Promise.of(true);
     }
-    return getRows(table, List.<Object[]>of(keyValues))
-        .map(
-            rows -> {
-              Row row = rows.getFirst();
-              if (row == null || writes.isWritten(key)) {
-                return false;
-              }
-              deleteRow(table, row);
-              return true;
-            });
+    Promise<List<@Nullable Row>> read =
+        !locksWrites()
+            ? getRows(table, List.<Object[]>of(keyValues))
+            : getRowToLock(table, keyValues, RowLockMode.DELETE)
+                .then(
+                    rows -> {
+                      Row row = rows.getFirst();
+                      return row == null
+                          ? Promise.of(rows)
+                          : lockRows(
+                              List.of(new RowToLock(table, row, RowLockMode.DELETE)),
+                              WaitPolicy.WAIT);
+                    });
+    return read.map(
+        rows -> {
+          Row row = rows.getFirst();
+          if (row == null || writes.isWritten(key)) {
+            return false;
+          }
+          deleteRow(table, row);
+          return true;
+        });
   }
 
   @Override
@@ -154,13 +176,62 @@ final class BodyAttempt implements RowAccess {
     patch =
         new Write.PatchRow(
             requireNonNull(table.getPrimaryKeyCodec().encodePrefix(keyValues)), rowPatch);
-    patchAccepted = allowsBlindWrites && !retryDisabled;
+    patchAccepted = !locksWrites() && !retryDisabled;
     return patchAccepted;
   }
 
   @Override
-  public void lockRow(TableSchema table, Row row) {
-    writes.addWrite(new RowWrite.Lock(table, row));
+  public boolean locksWrites() {
+    return access != AttemptMode.Access.OPTIMISTIC;
+  }
+
+  @Override
+  public Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
+    return getLocks()
+        .lockRows(
+            sharesPatchLock()
+                ? rows.stream()
+                    .map(row -> new RowToLock(row.table(), row.row(), RowLockMode.PATCH))
+                    .toList()
+                : rows,
+            policy);
+  }
+
+  @Override
+  public Promise<List<@Nullable Row>> getRowToLock(
+      TableSchema table, @Nullable Object[] keyValues, RowLockMode mode) {
+    byte[] key = table.getPrimaryKeyCodec().encodePrefix(keyValues);
+    if (key == null) {
+      return getRows(table, List.<Object[]>of(keyValues));
+    }
+    var target = new LockTarget(key, sharesPatchLock() ? RowLockMode.PATCH : mode);
+    return prepareRead(table)
+        .then(
+            _ ->
+                !getLocks().canLockOnRead(target)
+                    ? reader.getRows(table, List.of(key))
+                    : getLocks()
+                        .readAndTryLock(target)
+                        .map(
+                            result -> {
+                              keys.recordConfirmation();
+                              byte[] value = result.value();
+                              return Collections.singletonList(
+                                  value == null ? null : table.getRowCodec().decodeRow(key, value));
+                            }));
+  }
+
+  @Override
+  public Promise<Unit> lockConflicts(List<RowToLock> rows) {
+    return lockRows(rows, WaitPolicy.WAIT)
+        .map(versions -> requireNonNull(conflictFinder).replaceHolders(rows, versions));
+  }
+
+  @Override
+  public void restartIfPossible() {
+    if (!retryDisabled) {
+      throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+    }
   }
 
   @Override
@@ -207,13 +278,19 @@ final class BodyAttempt implements RowAccess {
     return writes;
   }
 
-  Write.@Nullable PatchRow getPatch() {
-    return patch;
+  /** Returns the patch that the partition is to evaluate in place of the body's write, or null. */
+  Write.@Nullable PatchRow findPatchToCommit() {
+    return patchAccepted || (sharesPatchLock() && !writes.isEmpty()) ? patch : null;
   }
 
-  /** Returns whether the body has left its patch to the partition, without a read. */
-  boolean isPatchAccepted() {
-    return patchAccepted;
+  Promise<BodyAttempt> finishBody() {
+    endLockWaits();
+    return locks == null ? Promise.of(this) : locks.releaseTentativeLock().map(_ -> this);
+  }
+
+  /** Stops the lock requests of reads that the body has abandoned. */
+  void endLockWaits() {
+    lockWaitsEnded = true;
   }
 
   long getCatalogVersion() {
@@ -236,20 +313,35 @@ final class BodyAttempt implements RowAccess {
 
   /** Returns whether the writes would be the same whatever rows a cascade has removed since. */
   boolean hasOnlyPlainInserts() {
-    return writes.hasOnlyInserts() && !keys.isVersionConfirmed();
+    return patch == null && writes.hasOnlyInserts() && !keys.isVersionConfirmed();
   }
 
   private @Nullable InsertPlan createInsertPlan(TableSchema table) {
-    return allowsBlindWrites
-            && InsertPlan.supportsTable(schema, table, state.getResources().chains())
+    return !locksWrites() && InsertPlan.supportsTable(schema, table, state.getResources().chains())
         ? new InsertPlan(schema, table)
         : null;
   }
 
   private Promise<Unit> prepareRead(TableSchema table) {
-    if (patch == null) {
-      state.discardPatches();
-    }
+
     return state.prepareRead(schema, table, cancellation);
+  }
+
+  private boolean sharesPatchLock() {
+    return patch != null && access == AttemptMode.Access.SHARED_PATCH;
+  }
+
+  private BodyLocks getLocks() {
+    if (locks == null) {
+      Runnable cancellationCheck =
+          () -> {
+            keys.throwIfCancelled();
+            if (lockWaitsEnded) {
+              throw new SqlException(SqlState.QUERY_CANCELED, "the statement has ended");
+            }
+          };
+      locks = new BodyLocks(state, state.createAttemptLocks(schema, cancellationCheck));
+    }
+    return locks;
   }
 }

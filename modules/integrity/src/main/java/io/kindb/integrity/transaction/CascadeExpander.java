@@ -118,6 +118,7 @@ final class CascadeExpander {
     }
     running = null;
     if (failure == null) {
+      state.retainLocks();
       expansion.completion.complete(false);
     } else {
       buffer.truncate(expansion.startSize);

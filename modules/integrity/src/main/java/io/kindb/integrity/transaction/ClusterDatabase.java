@@ -12,6 +12,7 @@ import io.kindb.txn.Gateway;
 import io.kindb.txn.advisory.AdvisoryKey;
 import io.kindb.txn.advisory.AdvisoryLocks;
 import io.kindb.txn.sequence.SequenceGenerator;
+import java.util.List;
 import java.util.Optional;
 
 /** Runs transactions on the cluster's partitions. One event loop owns each instance. */
@@ -57,5 +58,10 @@ public final class ClusterDatabase implements Database {
   @Override
   public Promise<Optional<AdvisoryLocks.Lock>> tryAdvisoryLock(AdvisoryKey key) {
     return advisoryLocks.tryAcquire(key);
+  }
+
+  @Override
+  public Promise<List<Integer>> listBlockers(int processId) {
+    return resources.gateway().lockRegistry().listBlockers(processId);
   }
 }

@@ -4,13 +4,16 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.RowToLock;
 import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.constraint.DoomCheck;
 import io.kindb.integrity.constraint.Edges;
+import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Parallel;
+import io.kindb.txn.RetryException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +44,30 @@ final class ConflictFinder {
   /** Returns whether a lookup found {@code key} free. */
   boolean wasAbsent(byte[] key) {
     return holdersByKey.containsKey(key) && holdersByKey.get(key) == null;
+  }
+
+  /**
+   * Replaces the holders that have changed since they were read with {@code versions} of {@code
+   * rows}.
+   */
+  @SuppressWarnings("ReferenceEquality") // An unchanged row is the same object.
+  Unit replaceHolders(List<RowToLock> rows, List<@Nullable Row> versions) {
+    Map<byte[], Row> versionsByKey = KeyMap.createLookupMap();
+    for (int index = 0; index < rows.size(); index++) {
+      Row row = rows.get(index).row();
+      Row version = versions.get(index);
+      if (version == null || version.keyStamp() != row.keyStamp()) {
+        throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+      }
+      if (version != row) {
+        versionsByKey.put(row.key(), version);
+      }
+    }
+    if (!versionsByKey.isEmpty()) {
+      holdersByKey.replaceAll(
+          (_, holder) -> holder == null ? null : versionsByKey.getOrDefault(holder.key(), holder));
+    }
+    return Unit.VALUE;
   }
 
   Promise<List<@Nullable Row>> findConflicts(

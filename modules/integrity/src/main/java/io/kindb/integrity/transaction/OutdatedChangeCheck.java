@@ -30,15 +30,6 @@ final class OutdatedChangeCheck {
                 && scope.buffer().findChange(change.key(), firstPosition) == null);
   }
 
-  /**
-   * Checks all replaced rows but the patched ones, and the keys that were inserted and deleted
-   * again. A stored row at the key of a live insert is a unique violation instead.
-   */
-  Promise<Unit> checkBuffer(Predicate<byte[]> isPatched) {
-    return checkChanges(
-        0, change -> change.base() == null ? change.row() == null : !isPatched.test(change.key()));
-  }
-
   /** Checks every written key, including those of live inserts. */
   Promise<Unit> checkAllKeys() {
     return checkChanges(0, _ -> true);

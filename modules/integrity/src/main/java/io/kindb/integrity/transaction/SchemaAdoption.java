@@ -40,8 +40,8 @@ final class SchemaAdoption {
 
   private SchemaAdoption() {}
 
-  /** Moves the scope's buffer from {@code previous} to its schema. Returns whether rows changed. */
-  static boolean moveWrites(Schema previous, WriteScope scope) {
+  /** Moves the scope's buffer from {@code previous} to its schema. */
+  static void moveWrites(Schema previous, WriteScope scope) {
     WriteBuffer buffer = scope.buffer();
     var alteredTables = new ArrayList<TableSchema>();
     for (TableSchema table :
@@ -63,7 +63,6 @@ final class SchemaAdoption {
           "a foreign key was changed during a transaction that deletes rows");
     }
     alteredTables.forEach(table -> convertRows(scope, table));
-    return !alteredTables.isEmpty();
   }
 
   /**

@@ -10,47 +10,43 @@ import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.constraint.InsertPlan;
 import io.kindb.integrity.constraint.PendingConstraints;
-import io.kindb.integrity.constraint.WriteScope;
+import io.kindb.integrity.transaction.AttemptMode.Progress;
+import io.kindb.integrity.transaction.AttemptMode.Repetition;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.txn.IntentSet;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.RetryException.Reason;
 import io.kindb.txn.RetrySchedule;
+import io.kindb.txn.lock.LockTarget;
+import io.kindb.txn.lock.TransactionLocks.OnConflict;
 import io.kindb.txn.read.Snapshot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats attempts at one statement until one succeeds or fails for good.
- *
- * <p>The first attempt is optimistic: it updates and deletes by key, and inserts, without reading.
- * If that fails, later attempts read first. The body is run again only if what it read may have
- * changed; otherwise its writes are reused, so a refused INSERT does not draw from its sequences
- * twice. After a write conflict, an autocommit statement queues for its rows with intents, so a
- * contended row cannot starve it.
+ * Repeats attempts at one statement until one succeeds or fails for good. {@link AttemptMode}
+ * decides what each attempt repeats.
  *
  * <p>Invariant: under READ COMMITTED, a snapshot is read under one catalog version only.
  */
 final class StatementRun<T> {
-  private static final int MAX_CONTENDED_ROW_COUNT = 4_096;
-
   private final TransactionState state;
   private final StatementKind kind;
   private final StatementSettings settings;
   private final StatementBody<T> body;
   private Snapshot snapshot;
+  private AttemptMode mode;
   private @Nullable RetrySchedule retries;
-  private List<IntentSet.Target> contendedRows = List.of();
-  private boolean allowsBlindWrites;
-  private boolean optimistic = true;
   private int conflictCount;
   private @Nullable BodyAttempt bodyAttempt;
   private @Nullable WriteAttempt writeAttempt;
 
   /** The result of {@code bodyAttempt}, or null if the body has to run. */
   private @Nullable T result;
+
+  /** The position between the locks of the body and those of the checks. */
+  private long checkLockMark;
 
   StatementRun(
       TransactionState state,
@@ -65,10 +61,11 @@ final class StatementRun<T> {
         isRepeatableRead()
             ? requireNonNull(state.getRepeatableSnapshot())
             : new Snapshot(state.getGateway());
-    allowsBlindWrites = kind == StatementKind.AUTOCOMMIT;
+    mode = AttemptMode.selectFirstMode(kind);
   }
 
   Promise<T> execute() {
+    state.retainLocks();
     return Promise.repeatWhile(this::runAttempt)
         .andFinally(this::closeSnapshot)
         .map(_ -> requireNonNull(result));
@@ -79,6 +76,7 @@ final class StatementRun<T> {
     settings.cancellation().throwIfCancelled();
     Schema schema = state.getTransactionSchema().selectSchema(kind);
     writeAttempt = null;
+    state.beginAttempt(settings.lockSettings(), mode.isLocking(), kind == StatementKind.AUTOCOMMIT);
     return Promise.start(() -> runBody(schema))
         .then(attempt -> runWrites(schema, attempt))
         .handle(_ -> confirmVersion(), failure -> confirmError(schema, failure))
@@ -97,21 +95,18 @@ final class StatementRun<T> {
     if (bodyAttempt != null && bodyAttempt.getCatalogVersion() != schema.getVersion()) {
       discardResult();
     }
-    var attempt =
-        new BodyAttempt(state, schema, snapshot, settings.cancellation(), allowsBlindWrites);
+    var attempt = new BodyAttempt(state, schema, snapshot, settings.cancellation(), mode.access());
     bodyAttempt = attempt;
-    Promise<Unit> ready = Promise.done();
-    if (!contendedRows.isEmpty()) {
-      ready = getWriteAttempt(schema).lockContendedRows(contendedRows);
-    } else if (isRepeatableRead() && kind == StatementKind.IN_BLOCK) {
-      ready = attempt.getKeyReader().requireCertainty();
-    }
+    Promise<Unit> ready =
+        isRepeatableRead() && kind == StatementKind.IN_BLOCK
+            ? attempt.getKeyReader().requireCertainty()
+            : Promise.done();
     return ready
         .then(_ -> body.run(attempt))
-        .map(
+        .then(
             value -> {
               result = value;
-              return attempt;
+              return attempt.finishBody();
             });
   }
 
@@ -130,42 +125,23 @@ final class StatementRun<T> {
   }
 
   private Promise<Unit> runWrites(Schema schema, BodyAttempt attempt) {
-    Write.PatchRow patch = attempt.getPatch();
-    if (patch != null && attempt.isPatchAccepted()) {
-      return getWriteAttempt(schema).commitPatch(patch);
+    checkLockMark = state.getLockMark();
+    Write.PatchRow patch = attempt.findPatchToCommit();
+    if (patch != null) {
+      return createWriteAttempt(schema).commitPatch(patch);
     }
     StatementWrites writes = attempt.getWrites();
-    if (patch != null && !writes.changesRows()) {
-      state.discardPatches();
-    } else if (patch != null && kind == StatementKind.IN_BLOCK && !isRepeatableRead()) {
-      state.addPatch(patch);
-    }
     InsertPlan insertPlan = writes.findInsertPlan();
-    if (insertPlan != null && optimistic) {
-      return getWriteAttempt(schema).commitInserts(insertPlan);
+    if (insertPlan != null && !mode.verifies() && !mode.isLocking()) {
+      return createWriteAttempt(schema).commitInserts(insertPlan);
     }
     if (writes.mixesBlindDeletes()) {
       throw new RetryException(Reason.WRITE_CONFLICT);
     }
-    boolean hasWork =
-        switch (kind) {
-          case AUTOCOMMIT -> writes.changesRows();
-          case IN_BLOCK -> !writes.getWrites().isEmpty();
-          case RECHECK, COMMIT -> true;
-        };
-    if (!hasWork) {
-      return Promise.done();
-    }
-    // Leases on some of a statement's rows would deadlock with another's intents on all of them.
-    boolean retriesWithIntents = kind == StatementKind.AUTOCOMMIT && writes.getWrites().size() > 1;
-    boolean canQueue =
-        !retriesWithIntents
-            && contendedRows.isEmpty()
-            && !attempt.isRetryDisabled()
-            && !isRepeatableRead();
-    Promise<Unit> queued =
-        canQueue ? state.leaseContendedRows(schema, writes.getWrites()) : Promise.done();
-    return queued.then(_ -> getWriteAttempt(schema).execute(attempt, optimistic));
+    boolean checksBuffer = kind == StatementKind.RECHECK || kind == StatementKind.COMMIT;
+    return checksBuffer || !writes.isEmpty()
+        ? createWriteAttempt(schema).execute(attempt, !mode.verifies())
+        : Promise.done();
   }
 
   /** What was derived from the catalog alone needs a partition's confirmation (I13). */
@@ -193,6 +169,7 @@ final class StatementRun<T> {
   private static boolean isIndependentOfCatalog(SqlState sqlState) {
     return sqlState == SqlState.SERIALIZATION_FAILURE
         || sqlState == SqlState.STATEMENT_COMPLETION_UNKNOWN
+        || sqlState == SqlState.LOCK_NOT_AVAILABLE
         || sqlState == SqlState.QUERY_CANCELED;
   }
 
@@ -200,83 +177,111 @@ final class StatementRun<T> {
     if (writeAttempt != null) {
       writeAttempt.finish();
     }
+    if (kind == StatementKind.AUTOCOMMIT) {
+      return state.releaseStatementLocks(0).map(_ -> false);
+    }
+    state.retainLocks();
     return Promise.of(false);
   }
 
   private Promise<Boolean> handleFailure(Schema schema, RuntimeException failure) {
+    if (bodyAttempt != null) {
+      bodyAttempt.endLockWaits();
+    }
     if (writeAttempt != null) {
       writeAttempt.undoWrites();
       writeAttempt.finish();
     }
-    if (!(failure instanceof RetryException retry)) {
-      return Promise.failed(failure);
-    }
+    Promise<Unit> retried =
+        failure instanceof RetryException retry
+            ? Promise.start(() -> prepareRetry(schema, retry))
+            : Promise.failed(failure);
+    return retried.handle(
+        _ -> Promise.of(true),
+        error -> state.releaseStatementLocks(0).then(_ -> Promise.failed(error)));
+  }
+
+  /** Completes when the next attempt may begin, or fails with the client's error. */
+  private Promise<Unit> prepareRetry(Schema schema, RetryException retry) {
     settings.cancellation().throwIfCancelled();
-    if (!prepareRetry(retry.getReason())) {
-      return Promise.failed(retry.toSqlException());
-    }
+    AttemptMode.Transition transition = mode.selectTransition(describeFailure(retry.getReason()));
+    // An attempt that was not locking finds the lock again, and waits for it, in its new mode.
+    LockTarget blockedLock = mode.isLocking() ? retry.findLockTarget() : null;
+    mode = transition.nextMode();
     if (retries == null) {
       retries = new RetrySchedule(state.getGateway());
     }
     RetrySchedule schedule = retries;
-    return checkBlockCanCommit(schema, retry.getReason())
-        .then(_ -> schedule.awaitRetry(retry, schema.getVersion()))
-        .map(_ -> true);
+    return undoAttempt(transition.repetition(), retry)
+        .then(_ -> checkBlockCanCommit(retry.getReason()))
+        .then(
+            _ ->
+                blockedLock == null
+                    ? schedule.awaitRetry(retry, schema.getVersion())
+                    : awaitLock(schema, blockedLock));
+  }
+
+  private AttemptMode.Failure describeFailure(Reason reason) {
+    Progress progress = Progress.UNFINISHED;
+    if (result != null) {
+      progress =
+          requireNonNull(bodyAttempt).hasOnlyPlainInserts()
+              ? Progress.PLAIN_INSERTS
+              : Progress.FINISHED;
+    }
+    boolean canRunBody = bodyAttempt == null || !bodyAttempt.isRetryDisabled();
+    return new AttemptMode.Failure(reason, kind, isRepeatableRead(), progress, canRunBody);
+  }
+
+  private Promise<Unit> undoAttempt(Repetition repetition, RetryException retry) {
+    return switch (repetition) {
+      case NONE -> Promise.failed(retry.toSqlException());
+      // The checks lock the written rows again, and the commit compares their versions.
+      case CHECKS ->
+          state.releaseStatementLocks(
+              retry.getReason() == Reason.LOCKS_LOST || retry.getReason() == Reason.DEADLOCK
+                  ? 0
+                  : checkLockMark);
+      case READS -> {
+        result = null;
+        yield Promise.done();
+      }
+      case BODY -> {
+        discardResult();
+        yield state.releaseStatementLocks(0);
+      }
+    };
   }
 
   /**
-   * A conflict that repeats may come from an outdated change of an earlier statement, which no
-   * retry replaces. The check reads every buffered key, so it runs when the count has doubled.
+   * A conflict that repeats may come from an earlier statement's lock, which is lost or holds up
+   * the awaited cascade. No retry changes that. The check asks every partition with a lock, so it
+   * runs when the count of conflicts has doubled.
    */
-  private Promise<Unit> checkBlockCanCommit(Schema schema, Reason reason) {
+  private Promise<Unit> checkBlockCanCommit(Reason reason) {
+    boolean awaitsCascade = reason == Reason.CASCADE_RUNNING;
     boolean isBlockConflict =
         kind != StatementKind.AUTOCOMMIT
-            && (reason == Reason.WRITE_CONFLICT || reason == Reason.CHECK_CONFLICT);
-    if (!isBlockConflict || ++conflictCount == 1 || Integer.bitCount(conflictCount) != 1) {
-      return Promise.done();
-    }
-    WriteScope scope = state.createWriteScope(schema, settings.cancellation());
-    return Promise.start(
-            () -> new OutdatedChangeCheck(scope).checkBuffer(key -> state.findPatch(key) != null))
-        .recover(
-            failure -> {
-              if (!(failure instanceof RetryException retry)) {
-                return Promise.failed(failure);
-              }
-              // The next attempt meets any other refusal again, and waits for it.
-              return retry.getReason() == Reason.WRITE_CONFLICT
-                  ? Promise.failed(retry.toSqlException())
-                  : Promise.done();
-            });
+            && (awaitsCascade
+                || reason == Reason.WRITE_CONFLICT
+                || reason == Reason.CHECK_CONFLICT);
+    return isBlockConflict && ++conflictCount > 1 && Integer.bitCount(conflictCount) == 1
+        ? state.verifyLocks(awaitsCascade)
+        : Promise.done();
   }
 
-  /** Decides what the next attempt repeats. Returns false if no attempt could succeed. */
-  private boolean prepareRetry(Reason reason) {
-    boolean canRunBody = bodyAttempt == null || !bodyAttempt.isRetryDisabled();
-    if (reason == Reason.READ_RESTART) {
-      return canRunBody && !isRepeatableRead();
-    }
-    if (writeAttempt == null || !writeAttempt.wasAbortedByRecovery()) {
-      optimistic &= reason != Reason.CHECK_CONFLICT && reason != Reason.ROW_BUSY;
-    }
-    if (reason == Reason.WRITE_CONFLICT) {
-      allowsBlindWrites = false;
-      contendedRows =
-          writeAttempt != null && kind == StatementKind.AUTOCOMMIT
-              ? writeAttempt.listReplacedRows(MAX_CONTENDED_ROW_COUNT)
-              : List.of();
-      discardResult();
-      return canRunBody
-          && !isRepeatableRead()
-          && (kind == StatementKind.AUTOCOMMIT || kind == StatementKind.IN_BLOCK);
-    }
-    boolean rowsMayBeGone =
-        reason == Reason.CASCADE_RUNNING && !requireNonNull(bodyAttempt).hasOnlyPlainInserts();
-    if (result == null || (rowsMayBeGone && canRunBody)) {
-      discardResult();
-      return canRunBody;
-    }
-    return true;
+  /** Waits until {@code target} is free, and does not keep it. */
+  private Promise<Unit> awaitLock(Schema schema, LockTarget target) {
+    long mark = state.getLockMark();
+    return state
+        .createAttemptLocks(schema, state.createCancellationCheck(settings.cancellation()))
+        .acquireLocks(List.of(target), OnConflict.WAIT)
+        .handle(
+            _ -> state.releaseStatementLocks(mark),
+            failure ->
+                failure instanceof RetryException retry
+                    ? prepareRetry(schema, retry)
+                    : Promise.failed(failure));
   }
 
   /** The body runs again, under READ COMMITTED at a new snapshot. */
@@ -288,10 +293,8 @@ final class StatementRun<T> {
     }
   }
 
-  private WriteAttempt getWriteAttempt(Schema schema) {
-    if (writeAttempt == null) {
-      writeAttempt = new WriteAttempt(state, kind, settings, schema);
-    }
+  private WriteAttempt createWriteAttempt(Schema schema) {
+    writeAttempt = new WriteAttempt(state, kind, settings, schema);
     return writeAttempt;
   }
 

@@ -37,7 +37,6 @@ final class StatementWrites {
   private long byteCount;
   private int insertCount;
   private int blindDeleteCount;
-  private int lockCount;
 
   StatementWrites(WriteBuffer buffer, InsertPlanner planner) {
     this.buffer = buffer;
@@ -60,15 +59,15 @@ final class StatementWrites {
       insertCount += put.oldRow() == null ? 1 : 0;
     }
     blindDeleteCount += write instanceof RowWrite.BlindDelete ? 1 : 0;
-    lockCount += write instanceof RowWrite.Lock ? 1 : 0;
+
     if (!addToInsertPlan(write)) {
       getWrites().add(write);
     }
     buffer.checkCapacity(++writeCount, byteCount);
   }
 
-  boolean changesRows() {
-    return lockCount < writeCount;
+  boolean isEmpty() {
+    return writeCount == 0;
   }
 
   boolean hasOnlyInserts() {
@@ -113,9 +112,7 @@ final class StatementWrites {
     discardInsertPlan();
     for (; indexedWriteCount < writes.size(); indexedWriteCount++) {
       RowWrite write = writes.get(indexedWriteCount);
-      if (!(write instanceof RowWrite.Lock)) {
-        writtenKeys.add(write.getKey());
-      }
+      writtenKeys.add(write.getKey());
       if (write instanceof RowWrite.Put put) {
         indexNewRow(put.table(), put.row());
       }

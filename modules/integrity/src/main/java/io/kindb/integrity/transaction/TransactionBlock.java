@@ -15,7 +15,7 @@ import java.util.List;
 
 /** A transaction of several statements. */
 final class TransactionBlock implements Transaction {
-  private record Savepoint(int bufferSize, ConstraintTiming timing) {}
+  private record Savepoint(int bufferSize, long lockMark, ConstraintTiming timing) {}
 
   private final TransactionState state;
   private final StatementQueue statementQueue;
@@ -34,7 +34,8 @@ final class TransactionBlock implements Transaction {
 
   @Override
   public int createSavepoint() {
-    var savepoint = new Savepoint(state.getExpander().getStableSize(), state.getTiming());
+    var savepoint =
+        new Savepoint(state.getExpander().getStableSize(), state.getLockMark(), state.getTiming());
     if (savepoints.isEmpty() || !savepoints.getLast().equals(savepoint)) {
       savepoints.add(savepoint);
     }
@@ -42,11 +43,11 @@ final class TransactionBlock implements Transaction {
   }
 
   @Override
-  public void rollbackToSavepoint(int savepoint) {
+  public Promise<Unit> rollbackToSavepoint(int savepoint) {
     savepoints.subList(savepoint + 1, savepoints.size()).clear();
     state.getExpander().truncateBuffer(savepoints.getLast().bufferSize);
     state.setTiming(savepoints.getLast().timing);
-    state.discardPatches();
+    return state.releaseLocks(savepoints.getLast().lockMark);
   }
 
   @Override
@@ -91,12 +92,13 @@ final class TransactionBlock implements Transaction {
         hasWrites() || state.getTransactionSchema().isStaging()
             ? new StatementRun<>(state, StatementKind.COMMIT, settings, _ -> Promise.done())
                 .execute()
-            : Promise.done();
-    return committed.andFinally(state::close);
+            : state.verifyLocks(false);
+    return committed.handle(
+        _ -> state.close(), failure -> state.close().then(_ -> Promise.failed(failure)));
   }
 
   @Override
-  public void rollback() {
-    state.close();
+  public Promise<Unit> rollback() {
+    return state.close();
   }
 }

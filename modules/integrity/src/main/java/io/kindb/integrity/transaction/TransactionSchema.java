@@ -55,6 +55,11 @@ final class TransactionSchema implements SchemaStaging {
     return base != null;
   }
 
+  /** Returns the schema of the REPEATABLE READ snapshot, or null before the first statement. */
+  @Nullable Schema findSnapshotSchema() {
+    return snapshotSchema;
+  }
+
   /** Returns the schema of the next attempt at a statement of {@code kind}. */
   Schema selectSchema(StatementKind kind) {
     if (retainsCatalog() && hasRepeatableSnapshot()) {
@@ -81,10 +86,8 @@ final class TransactionSchema implements SchemaStaging {
     if (retainsCatalog() && schema.getCatalog().transitional()) {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
-    if (current != null
-        && current.getVersion() != schema.getVersion()
-        && SchemaAdoption.moveWrites(current, state.createWriteScope(schema, new Cancellation()))) {
-      state.discardPatches();
+    if (current != null && current.getVersion() != schema.getVersion()) {
+      SchemaAdoption.moveWrites(current, state.createWriteScope(schema, new Cancellation()));
     }
     current = schema;
     if (!hasRepeatableSnapshot()) {
@@ -158,7 +161,7 @@ final class TransactionSchema implements SchemaStaging {
     Schema previous = requireNonNull(current);
     current = compileCatalog(catalog, Set.of());
     changedTableIds = tableIds;
-    state.discardPatches();
+
     for (TableSchema table : current.getTables()) {
       TableSchema previousTable = previous.findTable(table.getId());
       if (state.getBuffer().mayHaveChanges(table.getId())
@@ -173,7 +176,6 @@ final class TransactionSchema implements SchemaStaging {
   public void setCommitCatalog(Catalog catalog, Consumer<CommitRequest> commitDecision) {
     commitSchema = compileCatalog(catalog, changedTableIds);
     decision = commitDecision;
-    state.discardPatches();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.kindb.integrity.transaction;
 
-import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -10,24 +9,27 @@ import io.kindb.integrity.IsolationLevel;
 import io.kindb.integrity.buffer.RowDelta;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.buffer.WriteBuffer;
+import io.kindb.integrity.constraint.AttemptLocks;
 import io.kindb.integrity.constraint.ConstraintTiming;
+import io.kindb.integrity.constraint.RepeatableView;
 import io.kindb.integrity.constraint.WriteScope;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.txn.CommitRequest;
 import io.kindb.txn.Gateway;
-import io.kindb.txn.RowLeases;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.lock.LockContext;
+import io.kindb.txn.lock.LockSettings;
+import io.kindb.txn.lock.TransactionLocks;
 import io.kindb.txn.read.KeyReader;
 import io.kindb.txn.read.Snapshot;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements of one transaction share. */
 final class TransactionState {
-  private static final int MAX_LEASES_PER_STATEMENT = 16;
 
   private final Gateway gateway;
   private final LoopResources resources;
@@ -38,8 +40,16 @@ final class TransactionState {
   private ConstraintTiming timing = ConstraintTiming.DECLARED;
 
   private @Nullable TransactionId age;
-  private @Nullable RowLeases leases;
-  private @Nullable BlockPatches patches;
+  private @Nullable TransactionLocks locks;
+  private LockSettings lockSettings = LockSettings.DEFAULT;
+  private boolean locking;
+  private boolean restartable;
+
+  /**
+   * The locks before this mark belong to work that is done, so no failure of a statement ends them.
+   */
+  private long retainedLockMark;
+
   private boolean usedConflictLookup;
   private boolean closed;
 
@@ -101,22 +111,69 @@ final class TransactionState {
     usedConflictLookup = true;
   }
 
-  void addPatch(Write.PatchRow patch) {
-    if (patches == null) {
-      patches = new BlockPatches(resources.leasedPatchKeys());
-    }
-    patches.addPatch(patch);
+  /** Sets how the next attempt locks. See {@link AttemptLocks} and {@link LockContext}. */
+  void beginAttempt(LockSettings settings, boolean isLocking, boolean isRestartable) {
+    lockSettings = settings;
+    locking = isLocking;
+    restartable = isRestartable;
   }
 
-  Write.@Nullable PatchRow findPatch(byte[] key) {
-    return patches == null ? null : patches.findPatch(key);
+  TransactionLocks getLocks() {
+    if (locks == null) {
+      locks = new TransactionLocks(gateway, getAge());
+    }
+    return locks;
   }
 
-  void discardPatches() {
-    if (patches != null) {
-      patches.recordDiscard();
-      patches = null;
+  long getLockMark() {
+    return locks == null ? 0 : locks.getMark();
+  }
+
+  /** Keeps the locks so far until the transaction ends or rolls back to a savepoint. */
+  void retainLocks() {
+    if (locks != null) {
+      locks.discardValues(retainedLockMark);
+      retainedLockMark = locks.getMark();
     }
+  }
+
+  /** Releases the locks after {@code mark} that are not retained. */
+  Promise<Unit> releaseStatementLocks(long mark) {
+    return releaseLocks(Math.max(mark, retainedLockMark));
+  }
+
+  Promise<Unit> releaseLocks(long mark) {
+    return locks == null ? Promise.done() : locks.releaseLocks(mark);
+  }
+
+  /** As {@link TransactionLocks#verifyLocks}, but fails with the client's error. */
+  Promise<Unit> verifyLocks(boolean awaitsCascade) {
+    return locks == null
+        ? Promise.done()
+        : locks
+            .verifyLocks(awaitsCascade)
+            .recover(
+                failure ->
+                    Promise.failed(
+                        failure instanceof RetryException retry
+                            ? retry.toSqlException()
+                            : failure));
+  }
+
+  void addLockTokens(CommitRequest request) {
+    if (locks != null) {
+      locks.addTokens(request);
+    }
+  }
+
+  AttemptLocks createAttemptLocks(Schema schema, Runnable cancellationCheck) {
+    var context =
+        new LockContext(
+            FenceTag.forTransaction(schema.getVersion()),
+            lockSettings,
+            restartable,
+            cancellationCheck);
+    return new AttemptLocks(this::getLocks, context, locking);
   }
 
   /** Returns a check that stops the requests of a statement that was cancelled or abandoned. */
@@ -135,8 +192,22 @@ final class TransactionState {
 
   WriteScope createWriteScope(Schema schema, Runnable cancellationCheck) {
     var keys = new KeyReader(gateway, schema, null, cancellationCheck);
+    Schema snapshotSchema = getTransactionSchema().findSnapshotSchema();
+    RepeatableView view =
+        repeatableSnapshot == null || snapshotSchema == null
+            ? null
+            : new RepeatableView(
+                repeatableSnapshot.getTimestamp(),
+                snapshotSchema,
+                new KeyReader(gateway, schema, repeatableSnapshot, cancellationCheck));
     return new WriteScope(
-        schema, buffer, keys, resources.node().getErrors(), gateway.loop().getRandom());
+        schema,
+        buffer,
+        keys,
+        createAttemptLocks(schema, cancellationCheck),
+        view,
+        resources.node().getErrors(),
+        gateway.loop().getRandom());
   }
 
   /** Completes when {@code table} can be read: the transaction's own cascades are visible in it. */
@@ -149,44 +220,21 @@ final class TransactionState {
     return expander.expandIf(schema, cancellation, cascades -> cascades.affectsWrites(writes));
   }
 
-  /** Queues for those committed rows of {@code writes} on which conflicts are likely. */
-  Promise<Unit> leaseContendedRows(Schema schema, List<RowWrite> writes) {
-    var rows = new ArrayList<Row>(0);
-    for (RowWrite write : writes) {
-      Row row = write.getOldRow();
-      if (row != null
-          && rows.size() < MAX_LEASES_PER_STATEMENT
-          && resources.contendedKeys().isContended(row.key())
-          && buffer.findChange(row.key()) == null
-          && (patches == null || !patches.avoidsConflict(row.key()))) {
-        rows.add(row);
-      }
-    }
-    if (rows.isEmpty()) {
-      return Promise.done();
-    }
-    if (leases == null) {
-      leases = new RowLeases(gateway, resources.contendedKeys(), getAge());
-    }
-    return leases.leaseRows(FenceTag.forTransaction(schema.getVersion()), rows);
-  }
-
-  /** Records one change of the committed transaction. */
-  void recordCommit(Schema schema, RowDelta delta) {
-    resources.chains().recordCommit(schema, delta);
-    if (leases != null) {
-      leases.recordConsumed(delta.change().key());
+  /** Records the committed transaction, whose commit has released its locks. */
+  void recordCommit(Schema schema, List<RowDelta> deltas) {
+    deltas.forEach(delta -> resources.chains().recordCommit(schema, delta));
+    if (locks != null) {
+      locks.recordCommit();
     }
   }
 
-  void close() {
+  /** Ends the transaction. The result completes when its locks are released. */
+  Promise<Unit> close() {
     closed = true;
-    if (leases != null) {
-      leases.release();
-    }
     buffer.close();
     if (repeatableSnapshot != null) {
       repeatableSnapshot.close();
     }
+    return locks == null ? Promise.done() : locks.close();
   }
 }

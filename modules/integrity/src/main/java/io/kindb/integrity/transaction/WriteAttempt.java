@@ -1,5 +1,7 @@
 package io.kindb.integrity.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -25,9 +27,9 @@ import io.kindb.runtime.Unit;
 import io.kindb.txn.CommitOutcome;
 import io.kindb.txn.CommitRequest;
 import io.kindb.txn.Gateway;
-import io.kindb.txn.IntentSet;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.RetryException.Reason;
+import io.kindb.txn.lock.LockTarget;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +43,10 @@ final class WriteAttempt {
   private final StatementKind kind;
   private final StatementSettings settings;
   private final WriteScope scope;
-  private final IntentSet intents;
+
   private int startPosition = NOT_APPLIED;
   private @Nullable ConstraintChecker checker;
   private boolean committed;
-  private boolean abortedByRecovery;
 
   WriteAttempt(
       TransactionState state, StatementKind kind, StatementSettings settings, Schema schema) {
@@ -53,14 +54,6 @@ final class WriteAttempt {
     this.kind = kind;
     this.settings = settings;
     scope = state.createWriteScope(schema, settings.cancellation());
-    intents =
-        new IntentSet(
-            state.getGateway(), FenceTag.forTransaction(schema.getVersion()), state.getAge());
-  }
-
-  /** Queues for rows on which an earlier attempt met a conflict, before the body reads them. */
-  Promise<Unit> lockContendedRows(List<IntentSet.Target> rows) {
-    return intents.acquireAll(rows);
   }
 
   Promise<Unit> execute(BodyAttempt body, boolean optimistic) {
@@ -76,8 +69,7 @@ final class WriteAttempt {
             })
         .then(
             _ -> {
-              var check =
-                  new ConstraintChecker(scope, createCheckRequest(body, optimistic), intents);
+              var check = new ConstraintChecker(scope, createCheckRequest(body, optimistic));
               checker = check;
               return check
                   .checkConstraints()
@@ -87,7 +79,7 @@ final class WriteAttempt {
                               ? commit(
                                   state
                                       .getTransactionSchema()
-                                      .completeRequest(check.createCommitRequest(state::findPatch)),
+                                      .completeRequest(check.createCommitRequest()),
                                   check.getDeltas())
                               : Promise.of(unit));
             })
@@ -97,18 +89,13 @@ final class WriteAttempt {
   /** Commits a statement that consists of {@code patch}, which needs no buffer and no checks. */
   Promise<Unit> commitPatch(Write.PatchRow patch) {
     var request = new CommitRequest(FenceTag.forTransaction(scope.schema().getVersion()));
-    request.addCondition(patch.createCondition(Condition.ANY));
+    request.addCondition(patch.createCondition());
     request.addWrite(patch);
     return commit(request, List.of());
   }
 
   Promise<Unit> commitInserts(InsertPlan plan) {
     return commit(plan.getRequest(), List.of());
-  }
-
-  /** Returns whether the commit failed only because a vote was overdue. */
-  boolean wasAbortedByRecovery() {
-    return abortedByRecovery;
   }
 
   boolean isVersionConfirmed() {
@@ -120,22 +107,9 @@ final class WriteAttempt {
     return !committed && checker != null && checker.isOptimistic();
   }
 
-  /**
-   * Returns up to {@code maxCount} of the existing rows that the attempt read and planned to write.
-   */
-  List<IntentSet.Target> listReplacedRows(int maxCount) {
-    return checker == null
-        ? List.of()
-        : checker.getDeltas().stream()
-            .filter(delta -> delta.oldRow() != null)
-            .limit(maxCount)
-            .map(delta -> new IntentSet.Target(delta.change().key(), delta.getLockMode()))
-            .toList();
-  }
-
-  /** Releases the intents and the buffer. */
+  /** Lets expansions change the buffer again. */
   void finish() {
-    intents.release();
+
     state.getExpander().endWrites();
   }
 
@@ -175,6 +149,7 @@ final class WriteAttempt {
 
   private Promise<Unit> commit(CommitRequest request, List<RowDelta> deltas) {
     Gateway gateway = state.getGateway();
+    state.addLockTokens(request);
     return gateway
         .committer()
         .runInTurn(
@@ -207,17 +182,17 @@ final class WriteAttempt {
 
   private Promise<Unit> finishCommit(List<RowDelta> deltas, CommitOutcome.Committed result) {
     committed = true;
+    state.recordCommit(scope.schema(), deltas);
     var cascadeRoots = new ArrayList<byte[]>(0);
     for (RowDelta delta : deltas) {
-      intents.recordConsumed(delta.change().key());
-      state.recordCommit(scope.schema(), delta);
+
       if (result.mayCascade()
           && delta.change().kind().createsTombstone()
           && Edges.hasCascadeSteps(delta.table())) {
         cascadeRoots.add(delta.change().key());
       }
     }
-    intents.release();
+
     return cascadeRoots.isEmpty()
         ? Promise.done()
         : new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRoots);
@@ -225,33 +200,26 @@ final class WriteAttempt {
 
   /** A refusal at a row that the transaction read, or assumed to exist, invalidates its writes. */
   private RetryException createRetry(CommitOutcome.Aborted aborted) {
-    abortedByRecovery = aborted.reason() == AbortReason.ALREADY_ABORTED;
     Condition condition = aborted.condition();
-    byte[] key =
-        condition == null || condition instanceof Condition.NoEntries ? null : condition.key();
-    if (condition != null
-        && condition.mode() == LockMode.PATCH
-        && aborted.reason() != AbortReason.INTENT_CONFLICT) {
-      if (kind == StatementKind.AUTOCOMMIT) {
-        return new RetryException(Reason.WRITE_CONFLICT);
-      }
-      state.getResources().leasedPatchKeys().recordConflict(condition.key());
+    if (condition == null) {
+      return RetryException.forAbort(aborted.reason(), null);
     }
+    if (aborted.reason() == AbortReason.ROW_LOCKED) {
+      return RetryException.forLock(
+          new LockTarget(condition.key(), requireNonNull(condition.rowLockMode())));
+    }
+    byte[] key = condition instanceof Condition.NoEntries ? null : condition.key();
     RowChange change = key == null ? null : scope.buffer().findChange(key);
-    if (change == null || (change.base() == null && change.kind() == Kind.PUT)) {
-      return RetryException.forAbort(aborted.reason(), key);
-    }
-    if (change.base() != null) {
-      state.getResources().contendedKeys().recordConflict(change.key());
-    }
+    boolean replacesRow = change != null && (change.base() != null || change.kind() != Kind.PUT);
     boolean invalidated =
         switch (aborted.reason()) {
-          case ROW_EXISTS, ROW_ABSENT, ROW_CHANGED, TOMBSTONE -> true;
-          case LOCK_CONFLICT, INTENT_CONFLICT ->
-              kind == StatementKind.AUTOCOMMIT && change.base() != null;
+          case ROW_EXISTS, ROW_ABSENT, ROW_CHANGED, TOMBSTONE -> replacesRow;
+          // The statement queues for the row instead of being refused again.
+          case LOCK_CONFLICT ->
+              change != null && change.base() != null && !scope.locks().isLocking();
           default -> false;
         };
-    return invalidated
+    return invalidated || condition.mode() == LockMode.PATCH
         ? new RetryException(Reason.WRITE_CONFLICT)
         : RetryException.forAbort(aborted.reason(), key);
   }

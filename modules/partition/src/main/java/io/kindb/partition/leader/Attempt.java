@@ -4,6 +4,7 @@ import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write attempt on the leader that has no applied outcome yet. Legal transitions:
@@ -30,6 +31,9 @@ final class Attempt {
   final Promise<PartitionResponse> vote = new Promise<>();
 
   Phase phase = Phase.WAITING;
+
+  /** The transaction whose row locks end if the attempt commits. */
+  @Nullable TransactionId rowLockOwner;
 
   /** Whether the commit may wait for the next log entry while nothing waits for its locks. */
   boolean mayCommitLazily;

@@ -3,6 +3,7 @@ package io.kindb.partition.leader;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.SetNullWrites;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.Write;
@@ -44,6 +45,7 @@ final class CascadeWrites {
   boolean tryLockRow(byte[] rowKey) {
     var lock = new RowLock(rowKey, LockMode.EXCLUSIVE);
     return !isRemoved(rowKey)
+        && !leadership.rowLocks.isBlocked(rowKey, RowLockMode.DELETE, null)
         && leadership.locks.findConflicts(lock).isEmpty()
         && addedLocks.add(lock);
   }

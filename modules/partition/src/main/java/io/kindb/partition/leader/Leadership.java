@@ -6,6 +6,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.LockTable;
 import io.kindb.partition.lock.PendingWrites;
+import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.read.VersionHistory;
 import io.kindb.partition.state.Effect;
@@ -38,6 +39,8 @@ final class Leadership {
   final PartitionState state;
   final StorageSession storage;
   final LockTable locks = new LockTable();
+  final RowLockTable rowLocks;
+  final MovedKeys movedKeys = new MovedKeys();
   final PendingWrites pendingWrites = new PendingWrites();
   final VersionHistory history;
 
@@ -56,6 +59,7 @@ final class Leadership {
     this.replica = replica;
     this.state = state;
     storage = replica.getStorage();
+    rowLocks = new RowLockTable(() -> context.loop().getRandom().nextLong() | 1);
     history = new VersionHistory(context.historyBudget(), nextTimestamp());
   }
 

@@ -1,12 +1,15 @@
 package io.kindb.partition.leader;
 
 import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.lock.RowLockHolder;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.KeyMap;
@@ -40,7 +43,7 @@ final class Participant {
 
   private final Leadership leadership;
   private final PrepareEvaluator evaluator;
-  private final IntentTable intents;
+
   private final TombstoneTracker tombstones;
   private final OutcomeSweeper sweeper;
   private final Map<TransactionId, Attempt> attemptsById = new LinkedHashMap<>();
@@ -48,12 +51,11 @@ final class Participant {
   Participant(
       Leadership leadership,
       FenceKeeper fence,
-      IntentTable intents,
       TombstoneTracker tombstones,
       OutcomeSweeper sweeper) {
     this.leadership = leadership;
     this.evaluator = new PrepareEvaluator(leadership, fence);
-    this.intents = intents;
+
     this.tombstones = tombstones;
     this.sweeper = sweeper;
     leadership.state.getPrepared().forEach(this::inheritPrepared);
@@ -65,12 +67,9 @@ final class Participant {
     if (earlierVote != null) {
       return earlierVote;
     }
-    var locks = new ArrayList<RowLock>(request.conditions().size());
-    for (Condition condition : request.conditions()) {
-      // No patch can build on one that may still abort.
-      boolean mayAbort = condition.mode() == LockMode.PATCH && request.participantIds().length > 1;
-      locks.add(new RowLock(condition.key(), mayAbort ? LockMode.UPDATE : condition.mode()));
-    }
+    RowLockHolder holder =
+        request.lockToken() == 0 ? null : leadership.rowLocks.findHolder(request.age());
+    List<RowLock> locks = listCommitLocks(request, holder);
     Attempt attempt =
         addAttempt(
             request.id(),
@@ -79,7 +78,11 @@ final class Participant {
             request.participantIds(),
             gatewayNodeId);
     var blockers = new ArrayList<LockOwner>(0);
-    PartitionResponse.Aborted refusal = collectBlockers(request, locks, attempt, blockers);
+    attempt.rowLockOwner = holder == null ? null : request.age();
+    PartitionResponse.Aborted refusal =
+        request.lockToken() != (holder == null ? 0 : holder.getToken())
+            ? new PartitionResponse.Aborted(AbortReason.LOCKS_LOST, -1)
+            : collectBlockers(request, locks, blockers);
     if (refusal != null) {
       voteNo(attempt, refusal);
       return attempt.vote;
@@ -187,46 +190,48 @@ final class Participant {
   }
 
   /**
-   * Consumes the attempt's own intents and finds whom it must wait for. Returns a refusal or null.
+   * Returns the locks of the conditions, followed by one for each row lock that they do not cover.
+   * Those are replicated with the vote, so they exclude others under a later leader too (I17).
    */
+  private static List<RowLock> listCommitLocks(
+      PartitionRequest.Prepare request, @Nullable RowLockHolder holder) {
+    var locks = new ArrayList<RowLock>(request.conditions().size());
+    for (Condition condition : request.conditions()) {
+      // No patch can build on one that may still abort.
+      boolean mayAbort = condition.mode() == LockMode.PATCH && request.participantIds().length > 1;
+      locks.add(new RowLock(condition.key(), mayAbort ? LockMode.UPDATE : condition.mode()));
+    }
+    if (holder != null) {
+      Map<byte[], LockMode> modesByKey = KeyMap.createLookupMap();
+      locks.forEach(lock -> modesByKey.put(lock.key(), lock.mode()));
+      for (LockRequest held : holder.listGrantedLocks()) {
+        LockMode mode = held.mode().getCommitMode();
+        LockMode taken = modesByKey.get(held.key());
+        if (taken == null
+            || (taken != mode && taken != LockMode.EXCLUSIVE && mode != LockMode.KEY_SHARE)) {
+          locks.add(new RowLock(held.key(), mode));
+        }
+      }
+    }
+    return locks;
+  }
+
+  /** Finds the commits that the attempt must wait for. Returns a refusal or null. */
   private PartitionResponse.@Nullable Aborted collectBlockers(
-      PartitionRequest.Prepare request,
-      List<RowLock> locks,
-      Attempt attempt,
-      List<LockOwner> blockers) {
-    Map<byte[], LockOwner> consumedIntents = null;
-    for (int index = 0; index < locks.size(); index++) {
-      long heldToken = intents.getHeldToken(locks.get(index).key(), request.age());
-      if (request.conditions().get(index) instanceof Condition.RowLive live
-          && live.intentToken() != Condition.ANY
-          && live.intentToken() != heldToken) {
-        return new PartitionResponse.Aborted(AbortReason.INTENT_LOST, index);
+      PartitionRequest.Prepare request, List<RowLock> locks, List<LockOwner> blockers) {
+    int conditionCount = request.conditions().size();
+    for (int index = 0; index < conditionCount && !leadership.rowLocks.isEmpty(); index++) {
+      Condition condition = request.conditions().get(index);
+      RowLockMode mode = condition.rowLockMode();
+      if (mode != null && leadership.rowLocks.isBlocked(condition.key(), mode, request.age())) {
+        return new PartitionResponse.Aborted(AbortReason.ROW_LOCKED, index);
       }
     }
     for (int index = 0; index < locks.size(); index++) {
-      byte[] key = locks.get(index).key();
-      if (intents.getHeldToken(key, request.age()) != 0) {
-        LockOwner intent = intents.consumeIntent(key, request.age());
-        attempt.owner.requestRelease().onValue(_ -> leadership.locks.release(intent));
-        consumedIntents = consumedIntents == null ? KeyMap.createMap() : consumedIntents;
-        consumedIntents.put(key, intent);
-      }
-      LockOwner ownIntent = consumedIntents == null ? null : consumedIntents.get(key);
       for (LockOwner conflict : leadership.locks.findConflicts(locks.get(index))) {
-        if (conflict == ownIntent
-            || (ownIntent != null
-                && (conflict.isIntent() || conflict.hasOnlyLock(LockMode.PATCH)))) {
-          continue; // The other intents and the patches of the row are queued behind this attempt's
-          // intent.
-        }
-        // A patch holds no other lock, so it can queue with the writers of a contended row.
-        boolean queues =
-            attempt.owner.hasOnlyLock(LockMode.PATCH) && conflict.hasOnlyLock(LockMode.UPDATE);
-        if (conflict.isIntent() && !queues) {
-          return new PartitionResponse.Aborted(AbortReason.INTENT_CONFLICT, index);
-        }
         if (request.participantIds().length > 1 && !conflict.canBeAwaitedBy(request.age())) {
-          return new PartitionResponse.Aborted(AbortReason.LOCK_CONFLICT, index);
+          return new PartitionResponse.Aborted(
+              AbortReason.LOCK_CONFLICT, index < conditionCount ? index : -1);
         }
         blockers.add(conflict);
       }
@@ -243,6 +248,7 @@ final class Participant {
       voteNo(attempt, refusal);
       return;
     }
+
     long timestamp = leadership.nextTimestamp();
     Mutation mutation = attempt.pending.getMutation();
     if (request.participantIds().length == 1) {
@@ -255,6 +261,7 @@ final class Participant {
             attempt.vote.complete(
                 new PartitionResponse.Committed(timestamp, mutation.startsCascade()));
           });
+      releaseRowLocks(attempt);
     } else {
       proposeYesVote(
           attempt,
@@ -314,6 +321,18 @@ final class Participant {
     } else {
       leadership.flushProposals();
     }
+    if (commitTimestamp != PartitionRequest.Resolve.ABORT) {
+      releaseRowLocks(attempt);
+    }
+  }
+
+  /** The next holder still waits for the commit locks, so it reads what this attempt wrote. */
+  private void releaseRowLocks(Attempt attempt) {
+    RowLockHolder holder =
+        attempt.rowLockOwner == null ? null : leadership.rowLocks.findHolder(attempt.rowLockOwner);
+    if (holder != null) {
+      leadership.rowLocks.removeHolder(holder);
+    }
   }
 
   private void finishAttempt(Attempt attempt, long commitTimestamp) {
@@ -354,6 +373,7 @@ final class Participant {
             prepare.content().readMutation(),
             prepare.participantIds(),
             Network.NO_NODE);
+    attempt.rowLockOwner = prepare.age();
     leadership.locks.enqueue(owner, List.of());
     attempt.pending.publish(prepare.voteTimestamp());
     attempt.phase = Attempt.Phase.PREPARED;

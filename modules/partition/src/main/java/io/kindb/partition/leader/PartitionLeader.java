@@ -1,12 +1,15 @@
 package io.kindb.partition.leader;
 
 import io.kindb.catalog.Keys;
+import io.kindb.partition.lock.RowLockTable;
+import io.kindb.partition.protocol.HeldLocks;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.PartitionFormat;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.Bytes;
@@ -26,7 +29,7 @@ public final class PartitionLeader {
   private final Leadership leadership;
   private final FenceKeeper fence;
   private final ReadHandler reads;
-  private final IntentTable intents;
+  private final RowLockHandler rowLocks;
   private final TombstoneTracker tombstones;
   private final OutcomeSweeper sweeper;
   private final Participant participant;
@@ -42,15 +45,15 @@ public final class PartitionLeader {
     leadership = new Leadership(context, replica, state);
     fence = new FenceKeeper(leadership);
     reads = new ReadHandler(leadership, fence);
-    intents = new IntentTable(leadership, fence);
+    rowLocks = new RowLockHandler(leadership, fence);
     var cleanup = new CleanupWriter(leadership);
     var subtrees = new SubtreeRemover(leadership, fence, cleanup, this::awaitEvaluatedAttempts);
     tombstones = new TombstoneTracker(leadership, cleanup, subtrees);
     staleEntries = new StaleEntryQueue(leadership);
     sequences = new SequenceAllocator(leadership);
     sweeper = new OutcomeSweeper(leadership);
-    participant = new Participant(leadership, fence, intents, tombstones, sweeper);
-    steps = new StepHandler(leadership, fence, intents, tombstones, cleanup);
+    participant = new Participant(leadership, fence, tombstones, sweeper);
+    steps = new StepHandler(leadership, fence, rowLocks, tombstones, cleanup);
     state.getTombstones().forEach(tombstones::startTombstone);
   }
 
@@ -72,7 +75,7 @@ public final class PartitionLeader {
   public void handleTick() {
     openResponses.removeIf(Promise::isDone);
     leadership.history.handleTick();
-    intents.dropExpiredIntents();
+    leadership.movedKeys.removeExpiredKeys(leadership.getMonotonicMillis());
     participant.handleTimeouts(Network.NO_NODE);
     sweeper.sweepIfDue();
     staleEntries.forgetIfDue();
@@ -81,6 +84,22 @@ public final class PartitionLeader {
 
   public StaleEntryQueue getStaleEntries() {
     return staleEntries;
+  }
+
+  public RowLockTable getRowLocks() {
+    return leadership.rowLocks;
+  }
+
+  /**
+   * Returns the log entry that passes the row locks to the next leader, or null if there are none.
+   */
+  public byte @Nullable [] createHandoverCommand() {
+    List<HeldLocks> holders = rowLocks.listHeldLocks();
+    return holders.isEmpty()
+        ? null
+        : PartitionFormat.encodeEffects(
+            leadership.context.runtime().getClusterVersion(),
+            List.of(new Effect.HandOverLocks(holders)));
   }
 
   public void handleNodeLoss(int nodeId) {
@@ -123,11 +142,9 @@ public final class PartitionLeader {
       case PartitionRequest.RemoveEntries remove -> steps.removeEntries(remove.entryKeys());
       case PartitionRequest.AwaitRows await -> tombstones.awaitRows(await);
       case PartitionRequest.ListTombstones _ -> tombstones.listRunningRoots();
-      case PartitionRequest.AcquireIntent acquire -> intents.acquireIntent(acquire);
-      case PartitionRequest.ReleaseIntent release -> {
-        intents.releaseIntent(release);
-        yield Promise.of(PartitionResponse.DONE);
-      }
+      case PartitionRequest.AcquireLocks acquire -> rowLocks.acquireLocks(acquire);
+      case PartitionRequest.ReleaseLocks release -> rowLocks.releaseLocks(release);
+      case PartitionRequest.DescribeLocks(TransactionId owner) -> rowLocks.describeLocks(owner);
       case PartitionRequest.AllocateSequenceValues allocate -> sequences.allocateValues(allocate);
       case PartitionRequest.SetSequenceValue set -> sequences.setValue(set);
       case PartitionRequest.Pin pin -> reads.pin(pin);

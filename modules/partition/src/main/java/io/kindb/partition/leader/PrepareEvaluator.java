@@ -12,6 +12,7 @@ import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
@@ -103,6 +104,9 @@ final class PrepareEvaluator {
     }
     if (storedValue == null) {
       return AbortReason.ROW_ABSENT;
+    }
+    if (live.rowLockMode() == RowLockMode.KEY_UPDATE) {
+      leadership.movedKeys.addKey(live.key(), leadership.getMonotonicMillis());
     }
     boolean unchanged =
         (live.version() == Condition.ANY || live.version() == RowCodec.getVersion(storedValue))

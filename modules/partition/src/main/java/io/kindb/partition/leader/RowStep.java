@@ -4,6 +4,7 @@ import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Tombstone;
 import java.util.List;
 
@@ -37,6 +38,10 @@ final class RowStep {
 
   boolean deletesRow() {
     return edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
+  }
+
+  RowLockMode getLockMode() {
+    return deletesRow() ? RowLockMode.DELETE : RowLockMode.UPDATE;
   }
 
   /** Returns the work of the evaluation, in point reads. Each child range takes a seek. */

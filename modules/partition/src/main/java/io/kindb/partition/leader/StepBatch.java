@@ -63,11 +63,11 @@ final class StepBatch {
   }
 
   /** Completes when the batch is applied. Its steps may still wait for their descendants. */
-  Promise<Unit> start(IntentTable intents) {
+  Promise<Unit> start() {
     var locks = new ArrayList<RowLock>(rowKeys.size());
     var blockers = new ArrayList<LockOwner>(0);
     for (byte[] rowKey : rowKeys) {
-      intents.dropIntents(rowKey);
+
       locks.add(new RowLock(rowKey, LockMode.EXCLUSIVE));
       blockers.addAll(leadership.locks.findConflicts(locks.getLast()));
     }

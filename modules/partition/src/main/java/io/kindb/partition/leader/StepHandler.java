@@ -23,7 +23,7 @@ final class StepHandler {
 
   private final Leadership leadership;
   private final FenceKeeper fence;
-  private final IntentTable intents;
+  private final RowLockHandler rowLocks;
   private final TombstoneTracker tombstones;
   private final CleanupWriter cleanup;
 
@@ -33,13 +33,13 @@ final class StepHandler {
   StepHandler(
       Leadership leadership,
       FenceKeeper fence,
-      IntentTable intents,
+      RowLockHandler rowLocks,
       TombstoneTracker tombstones,
       CleanupWriter cleanup) {
     this.cleanup = cleanup;
     this.leadership = leadership;
     this.fence = fence;
-    this.intents = intents;
+    this.rowLocks = rowLocks;
     this.tombstones = tombstones;
   }
 
@@ -106,12 +106,25 @@ final class StepHandler {
     }
     // A repeated step that has already created its tombstone only has to wait for it.
     steps.removeIf(tombstones::attachCreator);
+    steps.removeIf(this::deferIfLocked);
     if (steps.isEmpty()) {
       return StepScheduler.Batch.EMPTY;
     }
     var batch = new StepBatch(leadership, fence, tombstones, steps);
-    Promise<Unit> applied = batch.start(intents);
+    Promise<Unit> applied = batch.start();
     return new StepScheduler.Batch(batch.computeCost(), applied);
+  }
+
+  /** A step on a row that a transaction has locked waits by itself, and delays no other step. */
+  private boolean deferIfLocked(RowStep step) {
+    if (!leadership.rowLocks.isBlocked(step.rowKey, step.getLockMode(), null)) {
+      return false;
+    }
+    rowLocks.runUnderLock(
+        step.rowKey,
+        step.getLockMode(),
+        () -> new StepBatch(leadership, fence, tombstones, new ArrayList<>(List.of(step))).start());
+    return true;
   }
 
   private List<RowStep> takeSteps(ArrayDeque<StepRun> queue) {

@@ -98,7 +98,10 @@ final class SubtreeRemover {
         .then(
             isDrained -> {
               // A later version may have allowed rows without a parent, as DROP NOT NULL does.
-              if (!isDrained || fence.hasAcceptedVersionAbove(catalogVersion)) {
+              // Only steps wait for row locks.
+              if (!isDrained
+                  || fence.hasAcceptedVersionAbove(catalogVersion)
+                  || leadership.rowLocks.hasLockedKey(leadership::isClosed)) {
                 return Promise.done();
               }
               prefixes.forEach(prefix -> cleanup.addRange(prefix, Bytes.computePrefixEnd(prefix)));

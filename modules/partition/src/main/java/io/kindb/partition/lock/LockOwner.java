@@ -1,6 +1,5 @@
 package io.kindb.partition.lock;
 
-import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.Promise;
@@ -9,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One transaction, intent or batch of cascade steps in a {@link LockTable}. It waits until the
- * conflicting owners that arrived before it are released, and then holds all its locks.
+ * One commit or batch of cascade steps in a {@link LockTable}. It waits until the conflicting
+ * owners that arrived before it are released, and then holds all its locks.
  */
 public final class LockOwner {
   final Promise<Unit> granted = new Promise<>();
@@ -22,7 +21,6 @@ public final class LockOwner {
   /** Emptied when the table keeps only the hashes of the keys. */
   List<RowLock> locks;
 
-  boolean intent;
   boolean decided;
   int blockerCount;
 
@@ -35,12 +33,6 @@ public final class LockOwner {
   public LockOwner(TransactionId age, List<RowLock> locks) {
     this.effectiveAge = age;
     this.locks = locks;
-  }
-
-  public static LockOwner createIntent(TransactionId age, RowLock lock) {
-    var owner = new LockOwner(age, List.of(lock));
-    owner.intent = true;
-    return owner;
   }
 
   /** Completes when the owner holds its locks, unless it is released first. */
@@ -72,23 +64,9 @@ public final class LockOwner {
     }
   }
 
-  /** Returns whether the owner's only lock has {@code mode}. */
-  public boolean hasOnlyLock(LockMode mode) {
-    return locks.size() == 1 && locks.getFirst().mode() == mode;
-  }
-
-  public boolean isIntent() {
-    return intent;
-  }
-
   /** Notes that only this partition's log stands between the owner and its release. */
   public void markDecided() {
     decided = true;
-  }
-
-  /** Turns a held intent into an ordinary lock, which others may wait for and nobody drops. */
-  public void convertIntentToLock() {
-    intent = false;
   }
 
   /**

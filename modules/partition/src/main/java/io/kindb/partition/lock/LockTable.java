@@ -14,8 +14,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Grants row locks in arrival order. A waiting owner's claims conflict with later requests just as
- * held locks do, so a stream of key-share locks cannot starve a delete.
+ * Grants commit locks, which last from a vote until its outcome is applied, in arrival order. A
+ * waiting owner's claims conflict with later requests just as held locks do, so a stream of
+ * key-share locks cannot starve a delete.
  */
 public final class LockTable {
   /** One lock of an owner, in a list with the other sharers or the other writers of its key. */

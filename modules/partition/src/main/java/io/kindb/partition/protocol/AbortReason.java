@@ -19,11 +19,11 @@ public enum AbortReason {
   /** An older transaction holds or awaits a conflicting lock, or the wait timed out. */
   @Tag(5)
   LOCK_CONFLICT,
-  /** Another statement holds a conflicting intent on the row. */
+  /** Another transaction holds a conflicting row lock. */
   @Tag(6)
-  INTENT_CONFLICT,
+  ROW_LOCKED,
   @Tag(7)
-  INTENT_LOST,
+  LOCKS_LOST,
   @Tag(8)
   PARTITION_BEHIND,
   @Tag(9)

@@ -2,6 +2,7 @@ package io.kindb.partition.protocol;
 
 import io.kindb.runtime.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What must hold for a partition to vote yes. It is locked until the outcome is applied. */
 public sealed interface Condition {
@@ -10,15 +11,24 @@ public sealed interface Condition {
 
   byte[] key();
 
+  /** Returns the commit lock that the condition takes. */
   LockMode mode();
+
+  /** Returns the row lock that no other transaction may be blocking, or null if there is none. */
+  @Nullable RowLockMode rowLockMode();
 
   /** There is neither a row nor a tombstone at {@code key}. */
   @Tag(1)
-  record RowAbsent(byte[] key, LockMode mode) implements Condition {}
+  record RowAbsent(byte[] key, LockMode mode) implements Condition {
+    @Override
+    public @Nullable RowLockMode rowLockMode() {
+      return mode == LockMode.EXCLUSIVE ? RowLockMode.INSERT : null;
+    }
+  }
 
-  /** The row exists, has this version and key stamp, and is still under this intent. */
+  /** The row exists, and has this version and key stamp. */
   @Tag(2)
-  record RowLive(byte[] key, LockMode mode, long version, long keyStamp, long intentToken)
+  record RowLive(byte[] key, LockMode mode, long version, long keyStamp, RowLockMode rowLockMode)
       implements Condition {}
 
   /** No entry starts with {@code key}, apart from {@code ignoredEntryKeys}. */
@@ -27,6 +37,11 @@ public sealed interface Condition {
     @Override
     public LockMode mode() {
       return LockMode.EXCLUSIVE;
+    }
+
+    @Override
+    public RowLockMode rowLockMode() {
+      return RowLockMode.INSERT;
     }
   }
 }

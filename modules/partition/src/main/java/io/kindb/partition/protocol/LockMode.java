@@ -2,12 +2,12 @@ package io.kindb.partition.protocol;
 
 import io.kindb.runtime.Tag;
 
-/** The strength of a row lock. */
+/** The strength of a commit lock. */
 public enum LockMode {
   /** A reference to the row, or an ancestor check. */
   @Tag(0)
   KEY_SHARE,
-  /** An update that keeps the row's key stamp, or FOR UPDATE. */
+  /** An update that keeps the row's key stamp. */
   @Tag(1)
   UPDATE,
   /** An insert, a delete, or an update that changes the key stamp. */

@@ -138,13 +138,16 @@ public sealed interface PartitionRequest {
    * {@code Committed}, {@code Aborted} or {@code OutcomeUnknown}; all but the last are replicated
    * first.
    *
-   * @param age the id of the statement's first attempt, for wait-die
+   * @param age the id that all attempts of the transaction share, for wait-die and row locks
+   * @param lockToken the token of the row locks that {@code age} must still hold here, or 0. A
+   *     commit releases them.
    * @param resolved lets the partition forget outcomes without asking the other participants
    */
   @Tag(6)
   record Prepare(
       TransactionId id,
       TransactionId age,
+      long lockToken,
       FenceTag tag,
       int[] participantIds,
       List<Condition> conditions,
@@ -173,28 +176,33 @@ public sealed interface PartitionRequest {
   record RecoverVote(TransactionId id) implements PartitionRequest {}
 
   /**
-   * Takes an intent: a lock in the leader's memory that the partition may drop at any time, and
-   * does drop five seconds after it was last acquired. Repeating the request with the same {@code
-   * owner} renews it and returns the same token if it is still held. {@code Prepare} consumes it.
-   * Yields {@code IntentGranted}, or {@code Aborted} (a row that is absent must be confirmed by a
-   * read).
+   * Takes row locks, and reads their rows. The locks are in the leader's memory until their
+   * transaction ends. The request can be repeated. Yields {@code Locks}.
    *
-   * @param owner the age of the statement
-   * @param mode EXCLUSIVE for a delete's probe; UPDATE to queue for a contended row
-   * @param holdsOtherIntents whether waiting could deadlock, so that wait-die applies
+   * @param waitMillis 0, or for a single lock how long the response may wait for it. A lock that is
+   *     still {@code BUSY} then keeps its position in the queue.
    */
   @Tag(9)
-  record AcquireIntent(
-      FenceTag tag, TransactionId owner, byte[] key, LockMode mode, boolean holdsOtherIntents)
+  record AcquireLocks(FenceTag tag, TransactionId owner, List<LockRequest> locks, long waitMillis)
       implements PartitionRequest {}
 
-  /** Yields {@code Done}. */
+  /**
+   * Releases the held and queued locks whose numbers are in {@code [startNumber, endNumber)}.
+   * Yields {@code Done}.
+   */
   @Tag(10)
-  record ReleaseIntent(byte[] key, long intentToken) implements PartitionRequest {}
+  record ReleaseLocks(TransactionId owner, long startNumber, long endNumber)
+      implements PartitionRequest {
+    public static final long END_OF_TRANSACTION = Long.MAX_VALUE;
+  }
+
+  /** Yields {@code LockStatus}. */
+  @Tag(60)
+  record DescribeLocks(TransactionId owner) implements PartitionRequest {}
 
   /**
-   * Waits until the rows {@code keys} have no prepared write, no intent, and no tombstone (or, with
-   * {@code childrenOnly}, none with unfinished steps). Yields {@code Done} or {@code TimedOut}.
+   * Waits until the rows {@code keys} have no prepared write and no tombstone (or, with {@code
+   * childrenOnly}, none with unfinished steps). Yields {@code Done} or {@code TimedOut}.
    */
   @Tag(11)
   record AwaitRows(List<byte[]> keys, boolean childrenOnly, long timeoutMillis)

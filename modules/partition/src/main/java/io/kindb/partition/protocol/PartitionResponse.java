@@ -80,9 +80,7 @@ public sealed interface PartitionResponse {
   @Tag(11)
   record Committed(long commitTimestamp, boolean mayCascade) implements PartitionResponse {}
 
-  /**
-   * A no vote or a refused intent. {@code conditionIndex} is -1 unless a condition is the cause.
-   */
+  /** A no vote. {@code conditionIndex} is -1 unless a condition is the cause. */
   @Tag(12)
   record Aborted(AbortReason reason, int conditionIndex) implements PartitionResponse {}
 
@@ -90,8 +88,24 @@ public sealed interface PartitionResponse {
   @Tag(13)
   record OutcomeUnknown() implements PartitionResponse {}
 
+  /**
+   * The results in the order of the requests.
+   *
+   * @param token stays the same for as long as the transaction loses no lock in this partition
+   */
   @Tag(14)
-  record IntentGranted(long intentToken, byte[] storedValue) implements PartitionResponse {}
+  record Locks(long token, List<LockResult> results) implements PartitionResponse {}
+
+  /**
+   * A transaction's locks in this partition.
+   *
+   * @param token 0 if the leader does not know the transaction
+   * @param blockers the transactions that it waits for
+   * @param blocksCascade whether a cascade step waits for it
+   */
+  @Tag(60)
+  record LockStatus(long token, List<TransactionId> blockers, boolean blocksCascade)
+      implements PartitionResponse {}
 
   @Tag(15)
   record TimedOut() implements PartitionResponse {}

@@ -37,8 +37,9 @@ public sealed interface Write {
   /** Updates a row as the leader finds it. */
   @Tag(6)
   record PatchRow(byte[] key, RowPatch patch) implements Write {
-    public Condition createCondition(long keyStamp) {
-      return new Condition.RowLive(key, LockMode.PATCH, Condition.ANY, keyStamp, Condition.ANY);
+    public Condition createCondition() {
+      return new Condition.RowLive(
+          key, LockMode.PATCH, Condition.ANY, Condition.ANY, RowLockMode.PATCH);
     }
   }
 }

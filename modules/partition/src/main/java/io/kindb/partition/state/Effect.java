@@ -1,6 +1,7 @@
 package io.kindb.partition.state;
 
 import io.kindb.partition.protocol.Fence;
+import io.kindb.partition.protocol.HeldLocks;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
@@ -65,4 +66,12 @@ public sealed interface Effect {
 
   @Tag(9)
   record ComputeChecksum(long checksumId, @Since(2) int formatVersion) implements Effect {}
+
+  /**
+   * Passes the row locks of a leader that transfers leadership to the next one, which clears them
+   * from the state before it answers for any lock.
+   */
+  @Tag(10)
+  @Since(2)
+  record HandOverLocks(List<HeldLocks> holders) implements Effect {}
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.partition.protocol.Fence;
+import io.kindb.partition.protocol.HeldLocks;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
@@ -12,6 +13,7 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Since;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,11 +36,13 @@ public final class PartitionState {
       List<Effect.Prepare> prepared,
       OutcomeTable.Image outcomes,
       List<Tombstone> tombstones,
-      List<byte[]> staleEntryKeys) {}
+      List<byte[]> staleEntryKeys,
+      @Since(2) List<HeldLocks> handedOverLocks) {}
 
   private static final Codec<Image> IMAGE_CODEC = RecordCodec.create(Image.class);
   private static final Image INITIAL_IMAGE =
-      new Image(Fence.INITIAL, List.of(), OutcomeTable.Image.EMPTY, List.of(), List.of());
+      new Image(
+          Fence.INITIAL, List.of(), OutcomeTable.Image.EMPTY, List.of(), List.of(), List.of());
   private static final byte[] ENTRY_VALUE = {};
   private static final int MIN_BATCH_WRITE_COUNT = 48;
 
@@ -52,6 +56,7 @@ public final class PartitionState {
   private final ArrayList<byte[]> staleEntryKeys;
 
   private Fence fence;
+  private List<HeldLocks> handedOverLocks;
 
   /** {@code serializedState} is a value of {@link #serialize}, or null for a new partition. */
   public PartitionState(
@@ -66,6 +71,7 @@ public final class PartitionState {
             ? INITIAL_IMAGE
             : version.decode(IMAGE_CODEC, serializedState, "a checkpoint of a partition");
     fence = image.fence;
+    handedOverLocks = image.handedOverLocks;
     staleEntryKeys = new ArrayList<>(image.staleEntryKeys);
     outcomes = new OutcomeTable(image.outcomes);
     image.prepared.forEach(prepare -> preparedById.put(prepare.id(), prepare));
@@ -80,7 +86,8 @@ public final class PartitionState {
             List.copyOf(getPrepared()),
             outcomes.createImage(),
             List.copyOf(getTombstones()),
-            staleEntryKeys));
+            staleEntryKeys,
+            handedOverLocks));
   }
 
   public Fence getFence() {
@@ -101,6 +108,10 @@ public final class PartitionState {
 
   public List<byte[]> getStaleEntryKeys() {
     return staleEntryKeys;
+  }
+
+  public List<HeldLocks> getHandedOverLocks() {
+    return handedOverLocks;
   }
 
   public @Nullable Tombstone findTombstone(byte[] rowKey) {
@@ -128,6 +139,7 @@ public final class PartitionState {
       case Effect.ForgetStaleEntries(int count) -> staleEntryKeys.subList(0, count).clear();
       case Effect.AdvanceFence advance -> fence = fence.advanceTo(advance.fence());
       case Effect.ForgetOutcomes forget -> outcomes.forgetOutcomes(forget);
+      case Effect.HandOverLocks handover -> handedOverLocks = handover.holders();
       case Effect.ComputeChecksum _ -> {}
     }
   }

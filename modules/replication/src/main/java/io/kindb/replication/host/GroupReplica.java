@@ -141,6 +141,10 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
     return raft;
   }
 
+  byte @Nullable [] createHandoverCommand() {
+    return servingLeader == null ? null : stateMachine.createHandoverCommand();
+  }
+
   RaftLog getLog() {
     return log;
   }

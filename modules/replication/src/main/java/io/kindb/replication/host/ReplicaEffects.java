@@ -6,6 +6,7 @@ import io.kindb.replication.raft.RaftContext;
 import io.kindb.replication.raft.RaftMessage;
 import io.kindb.replication.store.GroupJournal;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out the effects of one replica's Raft core. */
 final class ReplicaEffects implements RaftContext {
@@ -81,5 +82,10 @@ final class ReplicaEffects implements RaftContext {
   @Override
   public RandomGenerator getRandom() {
     return services.loop.getRandom();
+  }
+
+  @Override
+  public byte @Nullable [] createHandoverCommand() {
+    return replica.createHandoverCommand();
   }
 }

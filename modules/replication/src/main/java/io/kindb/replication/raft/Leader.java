@@ -77,6 +77,11 @@ public final class Leader {
     if (!isServing() || peer == null || !peer.isVoter || !peer.isCaughtUp(MAX_TRANSFER_LAG)) {
       return false;
     }
+    byte[] handoverCommand = state.context.createHandoverCommand();
+    if (handoverCommand != null) {
+      propose(handoverCommand);
+      flush();
+    }
     transferTarget = peer;
     transferTicks = 0;
     continueTransfer();

@@ -1,6 +1,7 @@
 package io.kindb.replication.raft;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The effects of one replica. No method calls back into the replica before it returns. */
 public interface RaftContext {
@@ -30,6 +31,9 @@ public interface RaftContext {
   void sendEntries(CatchUp catchUp);
 
   void sendSnapshot(CatchUp catchUp);
+
+  /** Returns the last command that a leader appends before it transfers leadership, or null. */
+  byte @Nullable [] createHandoverCommand();
 
   RandomGenerator getRandom();
 }

@@ -136,4 +136,9 @@ final class ScriptedReplica implements RaftContext {
   public RandomGenerator getRandom() {
     return random;
   }
+
+  @Override
+  public byte[] createHandoverCommand() {
+    return null;
+  }
 }

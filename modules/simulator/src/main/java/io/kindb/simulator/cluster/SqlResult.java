@@ -35,6 +35,7 @@ public record SqlResult(
   /** Returns whether the query may succeed if it is sent again. */
   public boolean isTransientFailure() {
     return isOutcomeUnknown()
+        || getSqlState() == SqlState.DEADLOCK_DETECTED
         || getSqlState() == SqlState.SERIALIZATION_FAILURE
         || getSqlState() == SqlState.LOCK_NOT_AVAILABLE
         || getSqlState() == SqlState.CANNOT_CONNECT_NOW;

@@ -20,8 +20,15 @@ public record Query(
   /** One non-recursive WITH item. {@code columnNames} is empty if the statement lists none. */
   public record CommonTable(String name, List<String> columnNames, Query query) {}
 
-  /** {@code FOR strength [OF tableNames]}, with neither NOWAIT nor SKIP LOCKED. */
-  public record RowLock(Strength strength, List<String> tableNames) {
+  /** {@code FOR strength [OF tableNames] [NOWAIT | SKIP LOCKED]}. */
+  public record RowLock(Strength strength, List<String> tableNames, WaitOption waitOption) {
+    /** The keywords at the end. */
+    public enum WaitOption {
+      WAIT,
+      NOWAIT,
+      SKIP_LOCKED
+    }
+
     /** The keywords after FOR. */
     public enum Strength {
       UPDATE,

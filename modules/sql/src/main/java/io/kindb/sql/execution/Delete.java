@@ -4,6 +4,8 @@ import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.WaitPolicy;
+import io.kindb.partition.protocol.RowLockMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -13,17 +15,22 @@ import java.util.List;
  * Deletes the target row of each input row, and emits the input row. The layout is {@link
  * Update}'s.
  */
-public record Delete(Operator input, TableSchema table) implements Operator {
+public record Delete(Operator input, RowLocker locker, TableSchema table) implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     int handleIndex = table.getTable().columns().size();
-    return input
-        .open(frame, NO_LIMIT)
-        .mapRows(
-            row -> {
-              frame.getRowAccess().deleteRow(table, (Row) row[handleIndex]);
-              return row;
-            });
+    RowSource source =
+        frame.getRowAccess().locksWrites()
+            ? locker
+                .openInKeyOrder(frame, input, RowLockMode.DELETE)
+                .mapBatches(
+                    batch -> locker.lockRows(frame, batch, RowLockMode.DELETE, WaitPolicy.WAIT))
+            : input.open(frame, NO_LIMIT);
+    return source.mapRows(
+        row -> {
+          frame.getRowAccess().deleteRow(table, (Row) row[handleIndex]);
+          return row;
+        });
   }
 
   @Override

@@ -45,7 +45,7 @@ public record Limit(Operator input, BoundExpression count, BoundExpression offse
     };
   }
 
-  private static RowSource skipRows(RowSource source, long skipCount) {
+  static RowSource skipRows(RowSource source, long skipCount) {
     long[] remaining = {skipCount};
     return source.mapBatches(
         batch -> Promise.of(batch.subList(takeRows(remaining, batch), batch.size())));

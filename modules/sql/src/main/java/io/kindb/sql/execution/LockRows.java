@@ -1,25 +1,96 @@
 package io.kindb.sql.execution;
 
-import io.kindb.catalog.Row;
-import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.WaitPolicy;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.runtime.Promise;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * FOR UPDATE: locks the row of {@code table} whose handle is at {@code handleIndex} of each row.
+ * FOR UPDATE and the weaker locking clauses. Rows are locked in the order of the input, and no more
+ * of them than the consumer uses. A row that is skipped or no longer qualifies does not count.
+ *
+ * @param ordered whether the query has an ORDER BY
  */
-public record LockRows(Operator input, TableSchema table, int handleIndex) implements Operator {
+public record LockRows(
+    Operator input, RowLocker locker, RowLockMode mode, WaitPolicy policy, boolean ordered)
+    implements Operator {
+  /** A sort under a limit keeps this many more rows, and is repeated if they are all dropped. */
+  private static final long SPARE_SORTED_ROW_COUNT = 1_024;
+
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    return input
-        .open(frame, rowLimit)
-        .mapRows(
-            row -> {
-              frame.getRowAccess().lockRow(table, (Row) row[handleIndex]);
-              return row;
-            });
+    var run = new Run(frame, openInput(frame, rowLimit), rowLimit);
+    return new ConcatenatedSource(run::lockNextRows);
+  }
+
+  private RowSource openInput(Frame frame, long rowLimit) {
+    if (rowLimit == NO_LIMIT && !ordered) {
+      return locker.openInKeyOrder(frame, input, mode);
+    }
+    if (!(input instanceof Sort) || rowLimit >= NO_LIMIT - SPARE_SORTED_ROW_COUNT) {
+      return locker.openInput(frame, input, mode, rowLimit);
+    }
+    long keptCount = rowLimit + SPARE_SORTED_ROW_COUNT;
+    long[] readCount = {0};
+    Supplier<RowSource> firstRows =
+        () ->
+            Limit.truncateSource(input.open(frame, keptCount), keptCount)
+                .mapRows(
+                    row -> {
+                      readCount[0]++;
+                      return row;
+                    });
+    Supplier<RowSource> otherRows =
+        () ->
+            readCount[0] < keptCount
+                ? RowSource.EMPTY
+                : Limit.skipRows(input.open(frame, NO_LIMIT), keptCount);
+    return ConcatenatedSource.of(List.of(firstRows, otherRows), Supplier::get);
   }
 
   @Override
   public PlanDescription describe() {
-    return PlanDescription.of("LockRows on " + table.getTable().name(), input);
+    String names =
+        locker.tables().stream()
+            .map(locked -> locked.table().getTable().name())
+            .collect(Collectors.joining(", "));
+    return PlanDescription.of("LockRows on " + names, input);
+  }
+
+  private final class Run {
+    private final Frame frame;
+    private final RowSource source;
+    private List<@Nullable Object[]> unlockedRows = List.of();
+    private long remainingCount;
+
+    Run(Frame frame, RowSource source, long rowLimit) {
+      this.frame = frame;
+      this.source = source;
+      remainingCount = rowLimit;
+    }
+
+    Promise<Optional<RowSource>> lockNextRows() {
+      if (remainingCount == 0) {
+        return Promise.of(Optional.empty());
+      }
+      return (unlockedRows.isEmpty() ? source.readBatch() : Promise.of(unlockedRows))
+          .then(batch -> batch.isEmpty() ? Promise.of(Optional.empty()) : lockFirstRows(batch));
+    }
+
+    private Promise<Optional<RowSource>> lockFirstRows(List<@Nullable Object[]> batch) {
+      int rowCount = (int) Math.min(remainingCount, batch.size());
+      unlockedRows = batch.subList(rowCount, batch.size());
+      return locker
+          .lockRows(frame, batch.subList(0, rowCount), mode, policy)
+          .map(
+              rows -> {
+                remainingCount -= rows.size();
+                return Optional.of(frame.createSource(rows.iterator()));
+              });
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.sql.execution;
 
 import io.kindb.runtime.Promise;
 import java.time.ZoneId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a session that its statements read and change. */
@@ -24,6 +25,9 @@ public interface SessionContext {
    * terminates}. Sends a warning and yields false if the signal was not delivered.
    */
   Promise<Boolean> signalSession(int processId, boolean terminates);
+
+  /** Yields the process ids of the sessions whose row locks a session of any node waits for. */
+  Promise<List<Integer>> listBlockers(int processId);
 
   /** Returns the value that SHOW would print, or null if the setting does not exist. */
   @Nullable String findSetting(String name);

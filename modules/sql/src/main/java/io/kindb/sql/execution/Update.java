@@ -1,7 +1,12 @@
 package io.kindb.sql.execution;
 
 import io.kindb.catalog.Row;
+import io.kindb.integrity.RowToLock;
+import io.kindb.integrity.WaitPolicy;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
+import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,17 +16,59 @@ import org.jspecify.annotations.Nullable;
  *
  * @param newValues an expression for each column id
  */
-public record Update(Operator input, RowConstraints constraints, List<BoundExpression> newValues)
+public record Update(
+    Operator input, RowLocker locker, RowConstraints constraints, List<BoundExpression> newValues)
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    if (frame.getRowAccess().locksWrites()) {
+      return locker
+          .openInKeyOrder(frame, input, RowLockMode.UPDATE)
+          .mapBatches(batch -> lockAndUpdate(frame, batch));
+    }
     RowSource source = input.open(frame, NO_LIMIT);
     return () ->
-        source.readBatch().then(batch -> frame.evaluateRows(batch, row -> updateRow(frame, row)));
+        source
+            .readBatch()
+            .then(
+                batch ->
+                    frame.evaluateRows(
+                        batch, row -> updateRow(frame, row, computeValues(frame, row))));
   }
 
-  private @Nullable Object[] updateRow(Frame frame, @Nullable Object[] row) {
-    @Nullable Object[] values = constraints.validateRow(frame, frame.evaluateAll(newValues, row));
+  /**
+   * The new values decide the lock's mode, so they are computed first, and again if the row
+   * changes.
+   */
+  private Promise<List<@Nullable Object[]>> lockAndUpdate(
+      Frame frame, List<@Nullable Object[]> batch) {
+    var valuesByRow = new IdentityHashMap<@Nullable Object[], @Nullable Object[]>();
+    return frame
+        .evaluateRows(
+            batch,
+            row -> {
+              @Nullable Object[] values = computeValues(frame, row);
+              valuesByRow.put(row, values);
+              return RowToLock.forUpdate(constraints.table(), (Row) row[values.length], values);
+            })
+        .then(targets -> locker.lockTargets(frame, batch, targets, WaitPolicy.WAIT))
+        .then(
+            rows ->
+                frame.evaluateRows(
+                    rows,
+                    row -> {
+                      @Nullable Object[] values = valuesByRow.get(row);
+                      return updateRow(
+                          frame, row, values != null ? values : computeValues(frame, row));
+                    }));
+  }
+
+  private @Nullable Object[] computeValues(Frame frame, @Nullable Object[] row) {
+    return constraints.validateRow(frame, frame.evaluateAll(newValues, row));
+  }
+
+  private @Nullable Object[] updateRow(
+      Frame frame, @Nullable Object[] row, @Nullable Object[] values) {
     frame.getRowAccess().updateRow(constraints.table(), (Row) row[values.length], values);
     return new ColumnRange(0, values.length).mergeRow(row, values, 0);
   }

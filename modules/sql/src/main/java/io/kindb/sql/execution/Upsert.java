@@ -5,8 +5,11 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.integrity.RowAccess;
+import io.kindb.integrity.RowToLock;
+import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +46,7 @@ public record Upsert(
       Frame frame, List<@Nullable Object[]> batch) {
     var written = new ArrayList<@Nullable Object[]>();
     return findConflicts(frame, batch)
+        .then(conflicts -> lockConflicts(frame, conflicts, batch.size()))
         .then(_ -> Batches.forEachInTurn(batch, proposed -> applyRow(frame, proposed, written)))
         .map(_ -> written);
   }
@@ -54,6 +58,36 @@ public record Upsert(
         arbiters.stream()
             .map(arbiter -> access.findConflicts(constraints.table(), arbiter.orElse(null), rows))
             .toList());
+  }
+
+  /**
+   * DO UPDATE locks a conflicting row whatever its condition. DO NOTHING only waits for its writer.
+   */
+  private Promise<Unit> lockConflicts(
+      Frame frame, List<List<@Nullable Row>> conflictsByArbiter, int rowCount) {
+    if (!frame.getRowAccess().locksWrites()) {
+      return Promise.done();
+    }
+    RowLockMode mode = action == null ? RowLockMode.DUPLICATE_CHECK : selectLockMode(action);
+    var targets = new ArrayList<RowToLock>();
+    for (int index = 0; index < rowCount; index++) {
+      for (List<@Nullable Row> conflicts : conflictsByArbiter) {
+        Row existing = conflicts.get(index);
+        if (existing != null) {
+          targets.add(new RowToLock(constraints.table(), existing, mode));
+        }
+      }
+    }
+    return targets.isEmpty() ? Promise.done() : frame.getRowAccess().lockConflicts(targets);
+  }
+
+  private RowLockMode selectLockMode(Action update) {
+    boolean assignsKey =
+        RowToLock.hasUniqueColumn(
+            constraints.table(),
+            id ->
+                !(update.newValues.get(id) instanceof BoundColumn column && column.index() == id));
+    return assignsKey ? RowLockMode.KEY_UPDATE : RowLockMode.UPDATE;
   }
 
   private Promise<Unit> applyRow(

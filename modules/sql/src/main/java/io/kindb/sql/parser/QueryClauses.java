@@ -7,8 +7,10 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FIRST;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FOR;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.KEY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LIMIT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LOCKED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NEXT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NO;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOWAIT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.OF;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.OFFSET;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ONLY;
@@ -16,6 +18,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROW;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROWS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_vex;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SHARE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SKIP_;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UPDATE;
 
 import io.kindb.sql.ast.Expression;
@@ -108,8 +111,15 @@ final class QueryClauses {
       strength = node.acceptTokens(KEY) ? RowLock.Strength.KEY_SHARE : RowLock.Strength.SHARE;
       node.requireTokens(SHARE);
     }
-    return new RowLock(
-        strength, node.acceptTokens(OF) ? NameConverter.readSimpleNames(node) : List.of());
+    List<String> tableNames =
+        node.acceptTokens(OF) ? NameConverter.readSimpleNames(node) : List.of();
+    RowLock.WaitOption waitOption = RowLock.WaitOption.WAIT;
+    if (node.acceptTokens(NOWAIT)) {
+      waitOption = RowLock.WaitOption.NOWAIT;
+    } else if (node.acceptTokens(SKIP_, LOCKED)) {
+      waitOption = RowLock.WaitOption.SKIP_LOCKED;
+    }
+    return new RowLock(strength, tableNames, waitOption);
   }
 
   private static void refuseDuplicate(SyntaxNode node, boolean duplicate, String clause) {

@@ -4,11 +4,14 @@ import io.kindb.catalog.Table;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.FromItem;
+import io.kindb.sql.execution.ColumnRange;
 import io.kindb.sql.execution.Delete;
 import io.kindb.sql.execution.DeleteByKey;
 import io.kindb.sql.execution.Distinct;
 import io.kindb.sql.execution.KeyLookup;
 import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.RowLocker;
+import io.kindb.sql.execution.TableSource;
 import io.kindb.sql.execution.Update;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
@@ -20,6 +23,7 @@ final class ModifyPlanner {
   private final TargetTable target;
   private final Scope scope;
   private final Operator matchingRows;
+  private final RowLocker locker;
   private final @Nullable PatchPlanner patchPlanner;
 
   ModifyPlanner(
@@ -37,11 +41,15 @@ final class ModifyPlanner {
             ? new PatchPlanner(environment.context(), stored)
             : null;
     List<BoundExpression> conjuncts = new ClauseBinder(scope, "WHERE").bindConjuncts(where);
+
     Operator joined =
         new JoinPlanner(
                 environment.context(), fromBinder.getColumnCount(), from.tree().getColumns())
             .planTree(from.tree(), conjuncts, DesiredOrder.NONE)
             .operator();
+    var source = new TableSource(target.getSchema(), true);
+    var targetNode = new JoinTree.Stored(source, new ColumnRange(0, source.getColumnCount()));
+    locker = new LockPlanner(joined, from.tree(), List.of(targetNode), conjuncts).getLocker();
     matchingRows =
         otherItems.isEmpty()
             ? joined
@@ -57,7 +65,10 @@ final class ModifyPlanner {
   WritePlan planUpdate(List<DmlStatement.Assignment> assignments, boolean returnsRows) {
     var update =
         new Update(
-            matchingRows, target.bindConstraints(), target.bindAssignments(assignments, scope));
+            matchingRows,
+            locker,
+            target.bindConstraints(),
+            target.bindAssignments(assignments, scope));
     return new WritePlan(
         returnsRows || patchPlanner == null ? update : patchPlanner.planPatch(update), scope);
   }
@@ -69,6 +80,6 @@ final class ModifyPlanner {
         && !lookup.key().hasMultipleValues()) {
       return new WritePlan(new DeleteByKey(lookup), scope);
     }
-    return new WritePlan(new Delete(matchingRows, target.getSchema()), scope);
+    return new WritePlan(new Delete(matchingRows, locker, target.getSchema()), scope);
   }
 }

@@ -5,24 +5,22 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.execution.Filter;
-import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowOrder;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
-import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Plans one SELECT block with its ORDER BY, LIMIT and locking clauses. The operators are, from the
- * bottom: joins, aggregation, HAVING, windows, those of {@link OutputPlanner}, limit and locking.
+ * bottom: joins, aggregation, HAVING, windows, those of {@link OutputPlanner} or {@link
+ * LockPlanner}, and limit.
  */
 final class SelectPlanner {
   private final Environment environment;
@@ -66,16 +64,27 @@ final class SelectPlanner {
                 from.tree(), conjuncts, plainRows ? translateOrder(order) : DesiredOrder.NONE);
     boolean ordered = source.ordered() && plainRows && !translateOrder(order).keys().isEmpty();
     Operator operator = grouped ? planGrouping(source.operator(), keys, having) : source.operator();
-    List<UnaryOperator<Operator>> locks = planLocks(plainRows && distinctColumns.isEmpty());
-    BitSet readColumns = context.collectColumns(outputs.getValues());
-    readColumns.or(context.collectColumns(calls.listGroupedExpressions()));
-    operator =
-        new OutputPlanner(context, calls, outputs.getValues(), order, distinctColumns)
-            .planOutputs(calls.planWindows(operator, readColumns), ordered, query.limit() != null);
-    operator = QueryPlanner.planLimit(environment, query, operator);
-    for (UnaryOperator<Operator> lock : locks) {
-      operator = lock.apply(operator);
+    List<JoinTree.Stored> lockedTables = listLockedTables(plainRows && distinctColumns.isEmpty());
+    if (lockedTables.isEmpty()) {
+      BitSet readColumns = context.collectColumns(outputs.getValues());
+      readColumns.or(context.collectColumns(calls.listGroupedExpressions()));
+      operator =
+          new OutputPlanner(context, calls, outputs.getValues(), order, distinctColumns)
+              .planOutputs(
+                  calls.planWindows(operator, readColumns), ordered, query.limit() != null);
+    } else {
+      context.recordRowLock();
+      operator =
+          new LockPlanner(operator, from.tree(), lockedTables, conjuncts)
+              .planLockedOutputs(
+                  operator,
+                  fromBinder.getColumnCount(),
+                  outputs.getValues(),
+                  order,
+                  ordered,
+                  Objects.requireNonNull(query.lock()));
     }
+    operator = QueryPlanner.planLimit(environment, query, operator);
     return QueryPlan.of(operator, outputs.getVisibleColumns());
   }
 
@@ -168,19 +177,12 @@ final class SelectPlanner {
     return key;
   }
 
-  /** Carries the handle of each locked table through the projection, to lock only returned rows. */
-  private List<UnaryOperator<Operator>> planLocks(boolean plainRows) {
+  private List<JoinTree.Stored> listLockedTables(boolean plainRows) {
     if (query.lock() != null && !plainRows) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "FOR UPDATE is not allowed with DISTINCT, GROUP BY, aggregate, window or set-returning functions");
     }
-    var locks = new ArrayList<UnaryOperator<Operator>>();
-    for (JoinTree.Stored table : fromBinder.getLockedTables()) {
-      int handleIndex = outputs.addValue(new BoundColumn(table.range().end() - 1, SqlType.ANY, -1));
-      locks.add(input -> new LockRows(input, table.source().table(), handleIndex));
-      context.recordRowLock();
-    }
-    return locks;
+    return List.copyOf(fromBinder.getLockedTables());
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.sql.plan;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.execution.BlockingPidsCall;
 import io.kindb.sql.execution.SignalCall;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.CastContext;
@@ -10,7 +11,7 @@ import io.kindb.sql.type.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Binds {@code pg_cancel_backend} and {@code pg_terminate_backend}. */
+/** Binds {@code pg_cancel_backend}, {@code pg_terminate_backend} and {@code pg_blocking_pids}. */
 final class SignalBinder {
   private SignalBinder() {}
 
@@ -22,7 +23,9 @@ final class SignalBinder {
     if (terminates && call.arguments().size() == 2) {
       throw SqlException.createUnsupported("pg_terminate_backend with a timeout");
     }
-    if (!(terminates || name.equals("pg_cancel_backend")) || call.arguments().size() != 1) {
+    boolean listsBlockers = name.equals("pg_blocking_pids");
+    if (!(terminates || listsBlockers || name.equals("pg_cancel_backend"))
+        || call.arguments().size() != 1) {
       return null;
     }
     CallBinder.checkNoAggregateClause(call);
@@ -31,6 +34,8 @@ final class SignalBinder {
             .getCoercer()
             .coerce(
                 binder.bindAll(call.arguments()).getFirst(), SqlType.INTEGER, CastContext.IMPLICIT);
-    return context.addSlot(new SignalCall(terminates, List.of(processId)), SqlType.BOOLEAN, -1);
+    return listsBlockers
+        ? context.addSlot(new BlockingPidsCall(List.of(processId)), SqlType.INTEGER_ARRAY, -1)
+        : context.addSlot(new SignalCall(terminates, List.of(processId)), SqlType.BOOLEAN, -1);
   }
 }

@@ -222,9 +222,15 @@ final class ClientSession implements Session {
     timer.restartTimeout(interruption);
     Promise<T> result = Promise.start(operation);
     result.onComplete((_, failure) -> finishOperation(interruption, failure));
+    // Once the client knows of a rollback, its next request through any node finds the rows
+    // unlocked.
     return result.handle(
         value -> block.awaitReversal().map(_ -> value),
         failure -> block.awaitReversal().then(_ -> Promise.failed(failure)));
+  }
+
+  Promise<List<Integer>> listBlockers() {
+    return engine.getServices().database().listBlockers(state.getProcessId());
   }
 
   private void finishOperation(Interruption interruption, @Nullable RuntimeException failure) {

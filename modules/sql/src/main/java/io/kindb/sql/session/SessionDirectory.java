@@ -8,6 +8,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,17 @@ public final class SessionDirectory {
   private static final long SIGNAL_TIMEOUT_MILLIS = 2_000;
   private static final Service<Signal, Receipt> SERVICE =
       new Service<>(70, RecordCodec.create(Signal.class), RecordCodec.create(Receipt.class));
+  private static final Service<BlockerQuery, Blockers> BLOCKER_SERVICE =
+      new Service<>(77, RecordCodec.create(BlockerQuery.class), RecordCodec.create(Blockers.class));
 
   /** {@code requiredKey} is null if the sender is an authenticated session. */
   record Signal(int processId, boolean terminates, @Nullable CancelKey requiredKey) {}
 
   record Receipt(boolean delivered) {}
+
+  record BlockerQuery(int processId) {}
+
+  record Blockers(List<Integer> processIds) {}
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -44,6 +51,7 @@ public final class SessionDirectory {
     lastSessionNumber = loop.getIndex();
     loop.getMessenger()
         .serve(SERVICE, (_, signal) -> Promise.of(new Receipt(deliverSignal(signal))));
+    loop.getMessenger().serve(BLOCKER_SERVICE, (_, query) -> listBlockers(query.processId));
   }
 
   /** Adds the session that {@code factory} creates for an unused process id. */
@@ -60,18 +68,35 @@ public final class SessionDirectory {
 
   /** Yields false if there is no such session. Fails if its node is unreachable. */
   Promise<Boolean> sendSignal(Signal signal) {
-    if (signal.processId <= 0) {
-      return Promise.of(false);
-    }
-    int nodeId = signal.processId >> SESSION_BITS;
+    return signal.processId <= 0
+        ? Promise.of(false)
+        : callSession(SERVICE, signal.processId, signal).map(Receipt::delivered);
+  }
+
+  /** Yields no blocker for a session that does not exist or whose node is unreachable. */
+  Promise<List<Integer>> fetchBlockers(int processId) {
+    return processId <= 0
+        ? Promise.of(List.of())
+        : callSession(BLOCKER_SERVICE, processId, new BlockerQuery(processId))
+            .map(Blockers::processIds)
+            .recover(_ -> Promise.of(List.of()));
+  }
+
+  private <Q, R> Promise<R> callSession(Service<Q, R> service, int processId, Q request) {
+    int nodeId = processId >> SESSION_BITS;
     return loop.getMessenger()
         .call(
-            SERVICE,
+            service,
             nodeId == 0 ? runtime.getNetwork().getLocalNodeId() : nodeId,
-            signal.processId % SESSION_NUMBER_COUNT,
-            signal,
-            SIGNAL_TIMEOUT_MILLIS)
-        .map(Receipt::delivered);
+            processId % SESSION_NUMBER_COUNT,
+            request,
+            SIGNAL_TIMEOUT_MILLIS);
+  }
+
+  private Promise<Blockers> listBlockers(int processId) {
+    ClientSession session = sessionsByProcessId.get(processId);
+    return (session == null ? Promise.<List<Integer>>of(List.of()) : session.listBlockers())
+        .map(Blockers::new);
   }
 
   private boolean deliverSignal(Signal signal) {

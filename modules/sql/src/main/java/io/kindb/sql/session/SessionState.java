@@ -10,7 +10,9 @@ import io.kindb.runtime.Promise;
 import io.kindb.sql.execution.SessionContext;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.sql.execution.SessionSequences;
+import io.kindb.txn.lock.LockSettings;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +98,8 @@ final class SessionState implements SessionContext {
     return new StatementSettings(
         current.getCascadeWaitMillis(),
         current.getMinCatalogVersion(),
+        new LockSettings(
+            processId, current.getLockTimeoutMillis(), current.getDeadlockTimeoutMillis()),
         cancellation,
         notice -> sendNotice(SessionClient.Severity.NOTICE, notice));
   }
@@ -191,6 +195,11 @@ final class SessionState implements SessionContext {
                         .formatted(targetProcessId, failure.getMessage())));
   }
 
+  @Override
+  public Promise<List<Integer>> listBlockers(int targetProcessId) {
+    return directory.fetchBlockers(targetProcessId);
+  }
+
   private Promise<Boolean> warnOfUndeliveredSignal(String message) {
     sendNotice(SessionClient.Severity.WARNING, new SqlException(SqlState.WARNING, message));
     return Promise.of(false);
@@ -208,7 +217,6 @@ final class SessionState implements SessionContext {
 
   @Override
   public long getLockTimeoutMillis() {
-    return SettingParsers.parseDurationMillis(
-        getSettings().getCurrent().getValue(Setting.LOCK_TIMEOUT));
+    return settings.getCurrent().getLockTimeoutMillis();
   }
 }

@@ -24,6 +24,8 @@ enum Setting {
   CLIENT_STALL_TIMEOUT(
       "client_stall_timeout", "1min", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
   DATE_STYLE("DateStyle", "ISO, MDY", true, SettingParsers::normalizeDateStyle),
+  DEADLOCK_TIMEOUT(
+      "deadlock_timeout", "1s", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
   DEFAULT_TABLE_ACCESS_METHOD(
       "default_table_access_method", "heap", false, SettingParsers.acceptOnly("heap")),
   DEFAULT_TABLESPACE("default_tablespace", "", false, SettingParsers.acceptOnly("")),
@@ -48,7 +50,7 @@ enum Setting {
   /** A hint without effect, like {@link #WORK_MEM}. Drivers and poolers send both at startup. */
   JIT("jit", "off", false, SettingParsers::normalizeBoolean),
   LC_COLLATE("lc_collate", "C", false, null),
-  /** Applies to advisory locks, since no statement waits for another lock that a client holds. */
+
   LOCK_TIMEOUT("lock_timeout", "0", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
   MAX_INDEX_KEYS("max_index_keys", "32", false, null),

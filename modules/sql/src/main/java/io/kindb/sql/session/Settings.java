@@ -22,6 +22,8 @@ final class Settings {
   private final long cascadeWaitMillis;
   private final long minCatalogVersion;
   private final long statementTimeoutMillis;
+  private final long lockTimeoutMillis;
+  private final long deadlockTimeoutMillis;
   private final ZoneId timeZone;
   private final ConnectionSettings connectionSettings;
 
@@ -33,6 +35,8 @@ final class Settings {
     minCatalogVersion = Long.parseLong(getValue(Setting.MIN_CATALOG_VERSION));
     statementTimeoutMillis =
         SettingParsers.parseDurationMillis(getValue(Setting.STATEMENT_TIMEOUT));
+    lockTimeoutMillis = SettingParsers.parseDurationMillis(getValue(Setting.LOCK_TIMEOUT));
+    deadlockTimeoutMillis = SettingParsers.parseDurationMillis(getValue(Setting.DEADLOCK_TIMEOUT));
     timeZone = TimeZones.getNamedZone(getValue(Setting.TIME_ZONE));
   }
 
@@ -87,6 +91,14 @@ final class Settings {
 
   long getCascadeWaitMillis() {
     return cascadeWaitMillis;
+  }
+
+  long getLockTimeoutMillis() {
+    return lockTimeoutMillis;
+  }
+
+  long getDeadlockTimeoutMillis() {
+    return deadlockTimeoutMillis;
   }
 
   long getMinCatalogVersion() {

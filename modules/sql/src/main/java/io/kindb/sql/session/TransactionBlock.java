@@ -190,12 +190,18 @@ final class TransactionBlock {
     endBlock(false);
   }
 
-  /** Completes when the schema changes of the last rollback no longer affect other sessions. */
+  /**
+   * Completes when the row locks and schema changes of the last rollback no longer affect other
+   * sessions.
+   */
   Promise<Unit> awaitReversal() {
     return reversal;
   }
 
-  /** Reacts to an error: an explicit block fails, and any other is rolled back. */
+  /**
+   * Reacts to an error: an explicit block fails, and any other is rolled back. As in PostgreSQL, a
+   * failed block at once releases the row locks that no ROLLBACK TO can keep.
+   */
   void abort() {
     if (getStatus() == TransactionStatus.IDLE) {
       rollback();
@@ -204,18 +210,24 @@ final class TransactionBlock {
     mode = Mode.FAILED;
     if (savepoints.isEmpty()) {
       rollbackTransaction();
+    } else if (transaction != null) {
+      addReversal(transaction.rollbackToSavepoint(savepoints.getLast().writeMarker));
     }
   }
 
   private void rollbackTransaction() {
     if (stagedChanges != null) {
-      reversal = stagedChanges.rollback();
+      addReversal(stagedChanges.rollback());
       stagedChanges = null;
     }
     if (transaction != null) {
-      transaction.rollback();
+      addReversal(transaction.rollback());
       transaction = null;
     }
+  }
+
+  private void addReversal(Promise<Unit> completion) {
+    reversal = reversal.isDone() ? completion : reversal.then(_ -> completion);
   }
 
   private void endBlock(boolean committed) {
@@ -267,7 +279,7 @@ final class TransactionBlock {
     int index = findSavepoint(name);
     Savepoint savepoint = savepoints.get(index);
     portalCloser.accept(savepoint.number);
-    getTransaction().rollbackToSavepoint(savepoint.writeMarker);
+    addReversal(getTransaction().rollbackToSavepoint(savepoint.writeMarker));
     savepoints.subList(index + 1, savepoints.size()).clear();
     settings.restoreState(savepoint.settings);
     mode = Mode.EXPLICIT;

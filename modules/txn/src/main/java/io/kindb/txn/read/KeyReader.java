@@ -67,6 +67,11 @@ public final class KeyReader {
         || (snapshot != null && snapshot.retainsCatalog() && snapshot.isCertain());
   }
 
+  /** Records that a partition has accepted the catalog version on a request for locks. */
+  public void recordConfirmation() {
+    versionConfirmed = true;
+  }
+
   /** Throws what the next request would throw if the attempt has been cancelled. */
   public void throwIfCancelled() {
     cancellationCheck.run();

@@ -62,7 +62,7 @@ public final class Snapshot {
     releasePin();
   }
 
-  long getTimestamp() {
+  public long getTimestamp() {
     return timestamp;
   }
 

@@ -1,41 +1,49 @@
 package io.kindb.integrity.constraint;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowDelta;
-import io.kindb.partition.protocol.LockMode;
-import io.kindb.runtime.Bytes;
+import io.kindb.partition.protocol.LockResult;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.txn.IntentSet;
 import io.kindb.txn.Parallel;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.lock.LockTarget;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The intents that keep other writers out of the subtrees that a commit deletes (I10).
+ * The row locks that keep other writers out of the subtrees that a commit deletes (I10).
  *
  * <p>Other writers lock a row's <i>stored</i> ancestors. If the transaction itself brings a row
- * below a deleted root, they do not find that root, so the row needs an intent too.
+ * below a deleted root, they do not find that root, so the row needs such a lock too.
  */
-final class SubtreeIntents {
+final class SubtreeLocks {
   /** A new key of a parent, which adopts the dangling references under {@code prefix}. */
   private record Adoption(Edge edge, byte[] prefix) {}
 
   private final WriteScope scope;
-  private final IntentSet intents;
+
   private final CommitPlan plan;
-  private final Set<byte[]> keys = new TreeSet<>(Bytes.ORDER);
+  private final Set<byte[]> keys = new TreeSet<>(Keys.LOGICAL_ORDER);
+  private final Map<byte[], LockResult> resultsByKey = KeyMap.createLookupMap();
   private final List<Adoption> adoptions = new ArrayList<>(0);
   private final List<Row> adoptedRows = new ArrayList<>(0);
 
-  SubtreeIntents(WriteScope scope, IntentSet intents, CommitPlan plan) {
+  SubtreeLocks(WriteScope scope, CommitPlan plan) {
     this.scope = scope;
-    this.intents = intents;
+
     this.plan = plan;
   }
 
@@ -69,15 +77,30 @@ final class SubtreeIntents {
     return Parallel.forEach(adoptions, this::addAdoptedRows)
         .then(
             _ ->
-                intents.acquireAll(
-                    keys.stream()
-                        .map(key -> new IntentSet.Target(key, LockMode.EXCLUSIVE))
-                        .toList()))
+                scope
+                    .locks()
+                    .acquireLocks(
+                        keys.stream().map(key -> new LockTarget(key, RowLockMode.DELETE)).toList()))
         .map(
-            _ -> {
-              adoptedRows.forEach(row -> plan.requireIntent(row, intents.getToken(row.key())));
+            results -> {
+              if (!results.stream().allMatch(LockResult::isLocked)) {
+                throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+              }
+              Iterator<LockResult> remaining = results.iterator();
+              keys.forEach(key -> resultsByKey.put(key, remaining.next()));
+              adoptedRows.forEach(
+                  row -> plan.requireLive(row.key(), row.keyStamp(), RowLockMode.DELETE));
               return Unit.VALUE;
             });
+  }
+
+  /** Returns the row of a delete that did not read it, as its lock found it. */
+  Row decodeRoot(RowDelta delete) {
+    byte[] key = delete.change().key();
+    return delete
+        .table()
+        .getRowCodec()
+        .decodeRow(key, requireNonNull(requireNonNull(resultsByKey.get(key)).value()));
   }
 
   private Promise<Unit> addAdoptedRows(Adoption adoption) {

@@ -1,0 +1,145 @@
+package io.kindb.integrity.transaction;
+
+import io.kindb.catalog.Row;
+import io.kindb.catalog.RowCodec;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.integrity.RowToLock;
+import io.kindb.integrity.WaitPolicy;
+import io.kindb.integrity.buffer.RowChange;
+import io.kindb.integrity.buffer.WriteQuota;
+import io.kindb.integrity.constraint.AttemptLocks;
+import io.kindb.partition.protocol.LockResult;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.lock.LockTarget;
+import io.kindb.txn.lock.TransactionLocks.OnConflict;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locks the rows that one run of a statement's body has read, and finds their newest versions.
+ *
+ * <p>A statement that reads one row by key tries its lock on that same request. The lock is
+ * <i>tentative</i> until the statement asks for it, since the row may fail the statement's
+ * condition.
+ */
+final class BodyLocks {
+  private record TentativeLock(LockTarget target, long mark) {}
+
+  private final TransactionState state;
+  private final AttemptLocks locks;
+  private @Nullable TentativeLock tentativeLock;
+  private int lockedRowCount;
+
+  BodyLocks(TransactionState state, AttemptLocks locks) {
+    this.state = state;
+    this.locks = locks;
+  }
+
+  /** Returns whether {@link #readAndTryLock} may replace the read of {@code target}. */
+  boolean canLockOnRead(LockTarget target) {
+    return state.getRepeatableSnapshot() == null
+        && lockedRowCount == 0
+        && tentativeLock == null
+        && state.getBuffer().findChange(target.key()) == null
+        && !state.getLocks().isHeld(target);
+  }
+
+  /** Yields the newest stored value of the row, whether or not its lock was free. */
+  Promise<LockResult> readAndTryLock(LockTarget target) {
+    tentativeLock = new TentativeLock(target, state.getLockMark());
+    return locks.acquireLocks(List.of(target), OnConflict.SKIP).map(List::getFirst);
+  }
+
+  /** Releases a tentative lock that the statement has not asked for. */
+  Promise<Unit> releaseTentativeLock() {
+    TentativeLock released = tentativeLock;
+    tentativeLock = null;
+    return released == null ? Promise.done() : state.releaseStatementLocks(released.mark);
+  }
+
+  /** See {@link RowAccess#lockRows}. */
+  Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
+    var targets = new ArrayList<LockTarget>(rows.size());
+    for (RowToLock row : rows) {
+      if (isStored(row.row())) {
+        targets.add(new LockTarget(row.row().key(), row.mode()));
+      }
+    }
+    lockedRowCount += rows.size();
+    WriteQuota.checkRowCount(lockedRowCount);
+    if (tentativeLock != null
+        && !targets.isEmpty()
+        && isSameLock(tentativeLock.target, targets.getFirst())) {
+      tentativeLock = null;
+    }
+    OnConflict onConflict =
+        switch (policy) {
+          case WAIT -> OnConflict.WAIT;
+          case NOWAIT -> OnConflict.STOP;
+          case SKIP_LOCKED -> OnConflict.SKIP;
+        };
+    return releaseTentativeLock()
+        .then(_ -> locks.acquireLocks(targets, onConflict))
+        .map(results -> selectVersions(rows, results.iterator(), policy));
+  }
+
+  private List<@Nullable Row> selectVersions(
+      List<RowToLock> rows, Iterator<LockResult> results, WaitPolicy policy) {
+    var versions = new ArrayList<@Nullable Row>(rows.size());
+    for (RowToLock row : rows) {
+      LockResult result = isStored(row.row()) ? results.next() : null;
+      if (result != null
+          && result.status() == LockResult.Status.BUSY
+          && policy == WaitPolicy.NOWAIT) {
+        throw new SqlException(
+            SqlState.LOCK_NOT_AVAILABLE,
+            "could not obtain lock on row in relation \"%s\""
+                .formatted(row.table().getTable().name()));
+      }
+      versions.add(result == null ? row.row() : selectVersion(row, result));
+    }
+    return versions;
+  }
+
+  private @Nullable Row selectVersion(RowToLock target, LockResult result) {
+    Row row = target.row();
+    byte[] value = result.value();
+    if (result.status() == LockResult.Status.BUSY) {
+      return null;
+    }
+    boolean unchanged =
+        value == null ? result.isLocked() : RowCodec.getVersion(value) <= row.version();
+    if (unchanged || state.getBuffer().findChange(row.key()) != null) {
+      return row;
+    }
+    Row newest = value == null ? null : target.table().getRowCodec().decodeRow(row.key(), value);
+
+    if (state.getRepeatableSnapshot() == null && result.status() != LockResult.Status.MOVED) {
+      return newest;
+    }
+    if (newest != null
+        && newest.creationStamp() == row.creationStamp()
+        && target.mode() == RowLockMode.KEY_SHARE
+        && !RowToLock.changesUniqueKey(target.table(), row.values(), newest.values())) {
+      return row;
+    }
+    throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+  }
+
+  /** No other transaction sees a row that this one has inserted. */
+  private boolean isStored(Row row) {
+    RowChange change = state.getBuffer().findChange(row.key());
+    return change == null ? row.version() != 0 : change.base() != null;
+  }
+
+  private static boolean isSameLock(LockTarget first, LockTarget second) {
+    return first.mode() == second.mode() && Arrays.equals(first.key(), second.key());
+  }
+}

@@ -1,0 +1,240 @@
+package io.kindb.partition.leader;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
+import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.lock.RowLockClaim;
+import io.kindb.partition.lock.RowLockHolder;
+import io.kindb.partition.lock.RowLockTable;
+import io.kindb.partition.protocol.HeldLocks;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.LockRequest;
+import io.kindb.partition.protocol.LockResult;
+import io.kindb.partition.protocol.LockResult.Status;
+import io.kindb.partition.protocol.PartitionRequest.AcquireLocks;
+import io.kindb.partition.protocol.PartitionRequest.ReleaseLocks;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.Effect;
+import io.kindb.partition.state.RowLock;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Answers the requests for row locks.
+ *
+ * <p>Invariant (I17): a lock is reported only after the commits that passed the row locks before it
+ * have been applied. Later ones find the lock and are refused. So the reported row stays the newest
+ * one, and a transaction that voted under a lock of an earlier leader has ended.
+ */
+final class RowLockHandler {
+  /** How long a committed cascade waits for a row before it breaks the holders' locks (I11). */
+  static final long CASCADE_WAIT_MILLIS = 5_000;
+
+  private static final long CLOSED_RANGE_POLL_MILLIS = 10;
+
+  private final Leadership leadership;
+  private final FenceKeeper fence;
+  private final RowLockTable table;
+
+  /** Completes when no later leader can adopt the locks that this one has adopted. */
+  private final Promise<Unit> handoverConsumed = new Promise<>();
+
+  RowLockHandler(Leadership leadership, FenceKeeper fence) {
+    this.leadership = leadership;
+    this.fence = fence;
+    table = leadership.rowLocks;
+    List<HeldLocks> inheritedLocks = leadership.state.getHandedOverLocks();
+    inheritedLocks.forEach(held -> table.adoptHolder(held.owner(), held.token(), held.locks()));
+    if (inheritedLocks.isEmpty()) {
+      handoverConsumed.complete(Unit.VALUE);
+    } else {
+      leadership.propose(
+          new Effect.HandOverLocks(List.of()), () -> handoverConsumed.complete(Unit.VALUE));
+    }
+  }
+
+  /** Returns the granted locks for the next leader. This one must answer nothing afterwards. */
+  List<HeldLocks> listHeldLocks() {
+    return table.getHolders().stream()
+        .filter(holder -> holder.getOwner().hasGateway())
+        .map(
+            holder ->
+                new HeldLocks(holder.getOwner(), holder.getToken(), holder.listGrantedLocks()))
+        .toList();
+  }
+
+  Promise<PartitionResponse> acquireLocks(AcquireLocks request) {
+    PartitionResponse refusal = fence.findRefusal(request.tag());
+    if (refusal != null) {
+      return Promise.of(refusal);
+    }
+    if (!leadership.closedPrefixes.isEmpty()
+        && request.locks().stream().map(LockRequest::key).anyMatch(leadership::isClosed)) {
+      return getLoop().sleep(CLOSED_RANGE_POLL_MILLIS).then(_ -> acquireLocks(request));
+    }
+    RowLockHolder holder = table.getOrAddHolder(request.owner());
+    List<RowLockClaim> claims = claimLocks(holder, request);
+    if (claims.getFirst().isWaiting()) {
+      return awaitGrant(claims.getFirst(), request.waitMillis())
+          .then(_ -> reportClaims(holder, claims));
+    }
+    if (claims.stream().allMatch(RowLockClaim::isGranted)) {
+      return reportClaims(holder, claims);
+    }
+    // The holder's commit may have been acknowledged, with its outcome still on the way here.
+    return awaitCommits(claims).then(_ -> reportClaims(holder, claimLocks(holder, request)));
+  }
+
+  Promise<PartitionResponse> releaseLocks(ReleaseLocks request) {
+    RowLockHolder holder = table.findHolder(request.owner());
+    if (holder != null && request.endNumber() == ReleaseLocks.END_OF_TRANSACTION) {
+      table.removeHolder(holder);
+    } else if (holder != null) {
+      table.releaseRange(holder, request.startNumber(), request.endNumber());
+    }
+    return Promise.of(PartitionResponse.DONE);
+  }
+
+  Promise<PartitionResponse> describeLocks(TransactionId owner) {
+    RowLockHolder holder = table.findHolder(owner);
+    List<TransactionId> blockers =
+        (holder == null ? List.<RowLockClaim>of() : holder.listWaitingClaims())
+            .stream()
+                .flatMap(claim -> table.listBlockers(claim).stream())
+                .map(RowLockHolder::getOwner)
+                .distinct()
+                .toList();
+    return confirmResponse(
+        new PartitionResponse.LockStatus(
+            holder == null ? 0 : holder.getToken(),
+            blockers,
+            holder != null && table.blocksUrgentClaim(holder)));
+  }
+
+  /**
+   * Runs {@code action} when a cascade step may change the row {@code key}. The action must take
+   * the row's commit lock before it returns.
+   */
+  void runUnderLock(byte[] key, RowLockMode mode, Runnable action) {
+    RowLockHolder holder =
+        table.getOrAddHolder(TransactionId.createLocal(leadership.nextTimestamp()));
+    RowLockClaim claim = claimLock(holder, new LockRequest(0, key, mode), true, true);
+    claim
+        .awaitEndOfWait()
+        .onValue(
+            _ ->
+                getLoop()
+                    .execute(
+                        () -> {
+                          if (claim.isGranted() && leadership.isActive()) {
+                            action.run();
+                          }
+                          table.removeHolder(holder);
+                        }));
+  }
+
+  private List<RowLockClaim> claimLocks(RowLockHolder holder, AcquireLocks request) {
+    var claims = new ArrayList<RowLockClaim>(request.locks().size());
+    for (LockRequest lock : request.locks()) {
+      claims.add(claimLock(holder, lock, request.waitMillis() > 0, request.tag().cascadeStep()));
+    }
+    return claims;
+  }
+
+  private RowLockClaim claimLock(
+      RowLockHolder holder, LockRequest lock, boolean waits, boolean urgent) {
+    RowLockClaim claim = table.acquire(holder, lock, waits, urgent);
+    if (urgent && claim.isWaiting()) {
+      getLoop().schedule(CASCADE_WAIT_MILLIS, () -> breakBlockers(claim));
+    }
+    return claim;
+  }
+
+  /** Other steps that wait for the row may be granted first, and release it at once. */
+  private void breakBlockers(RowLockClaim claim) {
+    if (leadership.isActive() && claim.isWaiting()) {
+      table.listBlockers(claim).stream()
+          .filter(holder -> holder.getOwner().hasGateway())
+          .forEach(table::removeHolder);
+      getLoop().schedule(CASCADE_WAIT_MILLIS, () -> breakBlockers(claim));
+    }
+  }
+
+  /** Completes in a task of its own, so that the table is not changed within one of its calls. */
+  private Promise<Unit> awaitGrant(RowLockClaim claim, long timeoutMillis) {
+    var ended = new Promise<Unit>();
+    EventLoop.Timer timer = getLoop().schedule(timeoutMillis, () -> ended.complete(Unit.VALUE));
+    claim.awaitEndOfWait().onValue(unit -> getLoop().execute(() -> ended.complete(unit)));
+    return ended.andFinally(timer::cancel);
+  }
+
+  private Promise<PartitionResponse> reportClaims(RowLockHolder holder, List<RowLockClaim> claims) {
+    if (claims.getFirst().isWaiting()) {
+      var busy = new LockResult(Status.BUSY, null);
+      return confirmResponse(new PartitionResponse.Locks(holder.getToken(), List.of(busy)));
+    }
+    return awaitCommits(claims)
+        .then(
+            _ ->
+                leadership.isActive()
+                    ? confirmResponse(
+                        new PartitionResponse.Locks(
+                            holder.getToken(), claims.stream().map(this::reportClaim).toList()))
+                    : Promise.of(leadership.createNotLeader()));
+  }
+
+  /** Waits for every writer, so that the reported value includes each acknowledged commit (I6). */
+  private Promise<List<Unit>> awaitCommits(List<RowLockClaim> claims) {
+    var owners = new ArrayList<LockOwner>(0);
+    for (RowLockClaim claim : claims) {
+      LockRequest lock = claim.getRequest();
+      boolean exclusive = lock.mode().getCommitMode() == LockMode.EXCLUSIVE;
+      owners.addAll(
+          leadership.locks.findConflicts(
+              new RowLock(lock.key(), exclusive ? LockMode.EXCLUSIVE : LockMode.UPDATE)));
+    }
+    return Leadership.awaitReleases(owners);
+  }
+
+  /** A lock on a row that does not exist is not kept. */
+  private LockResult reportClaim(RowLockClaim claim) {
+    byte[] key = claim.getRequest().key();
+    RowLockMode mode = claim.getRequest().mode();
+    byte[] value = leadership.storage.get(key);
+    if (value == null && mode != RowLockMode.INSERT) {
+      table.releaseClaim(claim);
+      return new LockResult(
+          leadership.movedKeys.contains(key) ? Status.MOVED : Status.ABSENT, null);
+    }
+    if (!claim.isGranted()) {
+      return new LockResult(Status.BUSY, value);
+    }
+    if (mode == RowLockMode.DUPLICATE_CHECK) {
+      table.releaseClaim(claim);
+    }
+    boolean free = mode == RowLockMode.INSERT && value == null && isFree(key);
+    return new LockResult(free ? Status.LOCKED_FREE : Status.LOCKED, value);
+  }
+
+  private boolean isFree(byte[] key) {
+    Schema schema = leadership.context.schemas().findLatestSchema();
+    boolean isRowKey = schema != null && schema.findTable(Keys.getRelationId(key)) != null;
+    return isRowKey
+        ? leadership.state.findTombstone(key) == null
+        : leadership.scanKeys(key, Bytes.computePrefixEnd(key), 1).isEmpty();
+  }
+
+  private Promise<PartitionResponse> confirmResponse(PartitionResponse response) {
+    return handoverConsumed.then(_ -> leadership.confirmResponse(response));
+  }
+
+  private EventLoop getLoop() {
+    return leadership.context.loop();
+  }
+}

@@ -1,0 +1,15 @@
+package io.kindb.partition.protocol;
+
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Service;
+import java.util.List;
+
+/** Asks one event loop of a gateway which of its transactions {@code ids} are still running. */
+public record HolderQuery(List<TransactionId> ids) {
+  /** The service that carries queries. Its shard is the index of the loop. */
+  public static final Service<HolderQuery, Answer> SERVICE =
+      new Service<>(36, RecordCodec.create(HolderQuery.class), RecordCodec.create(Answer.class));
+
+  /** The transactions that have ended, or that a previous run of the node began. */
+  public record Answer(List<TransactionId> endedIds) {}
+}

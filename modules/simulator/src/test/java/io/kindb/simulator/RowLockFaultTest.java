@@ -1,0 +1,192 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Row locks while nodes stop, leaders change and cascades need the locked rows (I17). */
+class RowLockFaultTest extends RowLockTestBase {
+  private static final String LOCK_ALL = "SELECT id FROM tasks ORDER BY id FOR UPDATE";
+
+  /** Enough rows that every partition has one. */
+  @BeforeEach
+  void addTasks() {
+    client.query("INSERT INTO tasks SELECT id, 2, 0 FROM generate_series(100, 163) id");
+  }
+
+  @Test
+  void idleHolderKeepsItsLocks() {
+    client.query("BEGIN; " + LOCK_ALL);
+
+    simulation.runFor(120_000);
+
+    assertLocksAreHeldUntilCommit();
+  }
+
+  @Test
+  void locksFollowLeadershipWhenANodeStops() {
+    client.query("BEGIN; " + LOCK_ALL);
+
+    cluster.stopNode(2);
+
+    assertLocksAreHeldUntilCommit();
+  }
+
+  @Test
+  void locksAndWaitersFollowMoves() {
+    client.query("BEGIN; " + LOCK_ALL);
+    Promise<SqlResult> waiter = startBlocked(thirdClient, "UPDATE tasks SET state = state + 1");
+
+    int nodeIndex = cluster.addNode();
+    cluster.waitUntilReady();
+    simulation.runUntil(() -> countLeadersOf(nodeIndex) > 0);
+    simulation.runFor(30_000);
+
+    assertThat(waiter.isDone()).isFalse();
+    assertLocksAreHeldUntilCommit();
+    assertThat(format(awaitUnblocked(waiter))).isEqualTo("UPDATE 67");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "INSERT INTO projects VALUES (4)"})
+  void crashOfALeaderFailsTheHolderThatOthersHaveOvertaken(String holderStatement) {
+    client.query("BEGIN; " + LOCK_ALL + "; " + holderStatement);
+
+    cluster.crashNode(2);
+    List<?> freedRows = otherClient.query(LOCK_ALL + " SKIP LOCKED");
+
+    assertThat(freedRows).isNotEmpty();
+    assertThat(format(client.awaitResult("COMMIT"))).isEqualTo("40001");
+    assertThat(countRows("projects")).isEqualTo(3);
+  }
+
+  @Test
+  void locksOfADeadGatewayEndWithinSeconds() {
+    client.query("BEGIN; UPDATE tasks SET state = 1");
+
+    cluster.crashNode(0);
+    simulation.runFor(7_000);
+
+    assertThat(otherClient.query(LOCK_ALL + " NOWAIT")).hasSize(67);
+  }
+
+  @Test
+  void cascadeWaitsForAHolderThatCommits() {
+    client.query("BEGIN; UPDATE tasks SET state = 1 WHERE id = 100");
+    Promise<SqlResult> delete = otherClient.execute("DELETE FROM projects WHERE id = 2");
+    simulation.runFor(3_000);
+    assertThat(thirdClient.query("SELECT id FROM tasks WHERE id >= 100"))
+        .containsExactly(List.of(100L));
+
+    client.query("COMMIT");
+
+    awaitUnblocked(delete).requireSuccess();
+    assertThat(countRows("tasks WHERE id >= 100")).isZero();
+  }
+
+  @Test
+  void holderThatWaitsForTheCascadeIsADeadlock() {
+    client.query("BEGIN; UPDATE tasks SET state = 1 WHERE id = 100");
+    otherClient.execute("DELETE FROM projects WHERE id = 2");
+    simulation.runFor(300);
+
+    assertThat(format(runUnblocked(client, "INSERT INTO holds VALUES (1, 100)")))
+        .isEqualTo("40P01");
+    assertThat(countRows("tasks WHERE id >= 100")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE tasks SET state = 1 WHERE id = 100",
+        "SELECT FROM tasks WHERE id = 100 FOR KEY SHARE"
+      })
+  void cascadeBreaksTheLockOfAnIdleHolder(String holderStatement) {
+    client.query("BEGIN; " + holderStatement);
+    Promise<SqlResult> delete = otherClient.execute("DELETE FROM projects WHERE id = 2");
+
+    simulation.runFor(5_500);
+
+    delete.getValue().requireSuccess();
+    assertThat(countRows("tasks WHERE id >= 100")).isZero();
+    assertThat(format(client.awaitResult("COMMIT"))).isEqualTo("40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 2_000})
+  void colocatedCascadeWaitsForAHolder(int rowCount) {
+    client.query(
+        "CREATE TABLE notes (project_id int REFERENCES projects ON DELETE CASCADE, id int, PRIMARY KEY (project_id, id))");
+    client.query("INSERT INTO notes SELECT 3, generate_series(1, %d)".formatted(rowCount));
+    client.query("BEGIN; SELECT FROM notes WHERE project_id = 3 AND id = 7 FOR SHARE");
+    otherClient.execute("DELETE FROM projects WHERE id = 3");
+    simulation.runFor(3_000);
+    assertThat(thirdClient.query("SELECT id FROM notes")).containsExactly(List.of(7L));
+
+    client.query("COMMIT");
+
+    simulation.runFor(300);
+    assertThat(countRows("notes")).isZero();
+  }
+
+  @Test
+  void setNullThatNeedsATransactionCompletesOnAFrequentlyUpdatedRow() {
+    client.query(
+        "CREATE TABLE reviews (id int PRIMARY KEY, kind int, project_id int REFERENCES projects ON DELETE SET NULL, view_count bigint)");
+    client.query("CREATE INDEX ON reviews (kind, project_id)");
+    client.query("INSERT INTO reviews VALUES (1, 2, 3, 0)");
+    startWriters(4, _ -> "UPDATE reviews SET view_count = view_count + 1 WHERE id = 1");
+
+    client.execute("DELETE FROM projects WHERE id = 3");
+    simulation.runFor(500);
+
+    assertThat(countRows("reviews WHERE project_id IS NULL")).isOne();
+  }
+
+  @Test
+  void overlappingReferencesDoNotStarveALockOfTheirParent() {
+    startWriters(
+        6,
+        id ->
+            "BEGIN; INSERT INTO tasks VALUES (%d, 3); SELECT pg_sleep(0.02 + %d %% 7 * 0.01); COMMIT"
+                .formatted(1_000 + id, id));
+
+    Promise<SqlResult> lock = client.execute("SELECT id FROM projects WHERE id = 3 FOR UPDATE");
+    simulation.runFor(2_000);
+
+    assertThat(lock.isDone()).isTrue();
+  }
+
+  private void startWriters(int writerCount, IntFunction<String> statements) {
+    int[] statementCount = {0};
+    for (int index = 0; index < writerCount; index++) {
+      SimulatedConnection writer = cluster.connect(index % 3);
+      Promise.repeatWhile(
+          () -> writer.execute(statements.apply(statementCount[0]++)).map(_ -> true));
+    }
+    simulation.runFor(100);
+  }
+
+  private long countLeadersOf(int nodeIndex) {
+    return IntStream.rangeClosed(1, 8)
+        .filter(
+            partitionId ->
+                cluster.findClusterView(0).getReplicaNodeIds(partitionId)[0]
+                    == cluster.getNodeId(nodeIndex))
+        .count();
+  }
+
+  private void assertLocksAreHeldUntilCommit() {
+    assertThat(otherClient.query(LOCK_ALL + " SKIP LOCKED")).isEmpty();
+    client.query("UPDATE tasks SET state = 5 WHERE id = 100; COMMIT");
+  }
+}

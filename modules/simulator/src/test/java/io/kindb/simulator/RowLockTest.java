@@ -1,0 +1,389 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SqlResult;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Who waits for whom, and what a statement does after its wait. The expected values are
+ * PostgreSQL's.
+ */
+class RowLockTest extends RowLockTestBase {
+  private static final String LOCK_PROJECT = "SELECT id FROM projects WHERE id = 1 FOR ";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          KEY SHARE     | UPDATE
+          SHARE         | NO KEY UPDATE, UPDATE
+          NO KEY UPDATE | SHARE, NO KEY UPDATE, UPDATE
+          UPDATE        | KEY SHARE, SHARE, NO KEY UPDATE, UPDATE
+          """)
+  void strengthsConflict(String held, String expectedConflicts) {
+    client.query("BEGIN; " + LOCK_PROJECT + held);
+
+    List<String> conflicts =
+        Stream.of("KEY SHARE", "SHARE", "NO KEY UPDATE", "UPDATE")
+            .filter(
+                strength ->
+                    otherClient.awaitResult(LOCK_PROJECT + strength + " NOWAIT").getSqlState()
+                        == SqlState.LOCK_NOT_AVAILABLE)
+            .toList();
+
+    assertThat(String.join(", ", conflicts)).isEqualTo(expectedConflicts);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE projects SET counter = 5 WHERE id = 1  | UPDATE projects SET counter = counter + 1 WHERE id = 1 RETURNING counter | [[6]] | [[1]]
+          UPDATE projects SET counter = 5 WHERE id = 1  | UPDATE projects SET counter = counter + 1 WHERE id = 1 | UPDATE 1 | UPDATE 1
+          UPDATE projects SET counter = 5 WHERE id = 1  | UPDATE projects SET counter = 7 WHERE id = 1 AND counter = 0 | UPDATE 0 | UPDATE 1
+          UPDATE projects SET counter = 5 WHERE id = 1  | DELETE FROM projects WHERE counter = 0 | DELETE 2 | DELETE 3
+          UPDATE projects SET counter = 5 WHERE id = 1  | SELECT id, counter FROM projects ORDER BY counter, id LIMIT 2 FOR SHARE | [[1, 5], [2, 0]] | [[1, 0], [2, 0]]
+          UPDATE projects SET counter = 5 WHERE id = 1  | SELECT id FROM projects WHERE counter = 0 ORDER BY id LIMIT 1 FOR UPDATE | [[2]] | [[1]]
+          UPDATE projects SET counter = 5 WHERE id = 1  | INSERT INTO projects VALUES (1) | 23505 | 23505
+          UPDATE projects SET counter = 5 WHERE id = 1  | INSERT INTO projects VALUES (1) ON CONFLICT (id) DO UPDATE SET counter = projects.counter + 1 RETURNING counter | [[6]] | [[1]]
+          UPDATE tasks SET state = 1 - state            | UPDATE tasks SET state = 2 WHERE state = 0 | UPDATE 0 | UPDATE 3
+          UPDATE tasks SET project_id = 2 WHERE id = 11 | SELECT t.id, p.id FROM tasks t LEFT JOIN projects p ON p.id = project_id WHERE t.id = 11 FOR UPDATE OF t | [[11, null]] | [[11, 1]]
+          UPDATE tasks SET project_id = 2 WHERE id = 11 | UPDATE tasks SET state = code FROM projects p WHERE p.id = project_id | UPDATE 2 | UPDATE 3
+          UPDATE projects SET id = 4 WHERE id = 3       | UPDATE projects SET counter = 1 WHERE code = 30 RETURNING id | [[4]] | [[3]]
+          UPDATE projects SET code = 31 WHERE id = 3    | INSERT INTO projects VALUES (4, 30) | INSERT 0 1 | 23505
+          DELETE FROM projects WHERE id = 3             | UPDATE projects SET counter = 1 WHERE id = 3 | UPDATE 0 | UPDATE 1
+          DELETE FROM projects WHERE id = 3             | DELETE FROM projects WHERE id = 3 | DELETE 0 | DELETE 1
+          DELETE FROM projects WHERE id = 3             | INSERT INTO projects VALUES (3) | INSERT 0 1 | 23505
+          DELETE FROM projects WHERE id = 3             | INSERT INTO tasks VALUES (31, 3) | 23503 | INSERT 0 1
+          DELETE FROM projects WHERE id = 1             | INSERT INTO holds VALUES (1, 11) | 23503 | INSERT 0 1
+          DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (3) | UPDATE projects SET counter = 1 WHERE id = 3 AND code = 30 | UPDATE 0 | UPDATE 1
+          INSERT INTO projects VALUES (4, 40)           | INSERT INTO projects VALUES (4, 41) | 23505 | INSERT 0 1
+          INSERT INTO projects VALUES (4, 40)           | UPDATE projects SET code = 40 WHERE id = 3 | 23505 | UPDATE 1
+          INSERT INTO projects VALUES (4, 40)           | INSERT INTO projects VALUES (5, 40) ON CONFLICT DO NOTHING | INSERT 0 0 | INSERT 0 1
+          INSERT INTO projects VALUES (4, 40)           | INSERT INTO projects VALUES (5, 40) ON CONFLICT (code) DO UPDATE SET counter = 1 RETURNING id | [[4]] | [[5]]
+          INSERT INTO tasks VALUES (31, 3)              | SELECT id FROM projects WHERE id = 3 FOR UPDATE | [[3]] | [[3]]
+          INSERT INTO tasks VALUES (31, 3)              | UPDATE projects SET id = 4 WHERE id = 3 | 23503 | UPDATE 1
+          INSERT INTO holds VALUES (1, 11)              | DELETE FROM tasks WHERE id = 11 | 23503 | DELETE 1
+          INSERT INTO holds VALUES (1, 11)              | DELETE FROM projects WHERE id = 1 | 23503 | DELETE 1
+          SELECT FROM projects WHERE id = 3 FOR UPDATE; DELETE FROM projects WHERE id = 3 | INSERT INTO tasks VALUES (31, 3) | 23503 | INSERT 0 1
+          """)
+  void statementWaitsForTheHolder(
+      String first, String second, String afterCommit, String afterRollback) {
+    for (boolean inBlock : List.of(false, true)) {
+      for (String end : List.of("COMMIT", "ROLLBACK")) {
+        client.query("BEGIN; " + first);
+        if (inBlock) {
+          otherClient.query("BEGIN");
+        }
+        Promise<SqlResult> waiter = startBlocked(otherClient, second);
+
+        client.query(end);
+
+        assertThat(format(awaitUnblocked(waiter)))
+            .as("inBlock=%s, end=%s", inBlock, end)
+            .isEqualTo(end.equals("COMMIT") ? afterCommit : afterRollback);
+        otherClient.query("COMMIT");
+        client.query("DROP TABLE holds, tasks, projects");
+        createTracker();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE projects SET counter = 5 WHERE id = 1        | INSERT INTO tasks VALUES (14, 1) | INSERT 0 1
+          UPDATE projects SET counter = 5 WHERE id = 1        | UPDATE projects SET counter = 6 WHERE id = 1 AND counter = 5 | UPDATE 0
+          UPDATE projects SET counter = 5 WHERE id = 1        | SELECT counter FROM projects WHERE id = 1 | [[0]]
+          UPDATE projects SET counter = 5 WHERE id = 1 AND counter = 9 | DELETE FROM projects WHERE id = 1 | DELETE 1
+          UPDATE projects SET counter = 5 WHERE id = 4        | INSERT INTO projects VALUES (4) | INSERT 0 1
+          INSERT INTO projects VALUES (4)                     | UPDATE projects SET counter = 5 WHERE id = 4 | UPDATE 0
+          INSERT INTO projects VALUES (4)                     | INSERT INTO tasks VALUES (41, 4) | 23503
+          INSERT INTO projects VALUES (1) ON CONFLICT DO NOTHING | DELETE FROM projects WHERE id = 1 | DELETE 1
+          INSERT INTO holds VALUES (1, 11)                    | UPDATE tasks SET project_id = 2 WHERE id = 11 | UPDATE 1
+          SELECT FROM projects WHERE id = 1 FOR UPDATE        | INSERT INTO holds VALUES (1, 11) | INSERT 0 1
+          SELECT FROM projects WHERE id = 1 FOR UPDATE        | INSERT INTO projects VALUES (1) | 23505
+          SELECT FROM projects WHERE id = 1 FOR UPDATE        | INSERT INTO tasks VALUES (11, 1) | 23505
+          SELECT FROM tasks ORDER BY state, id LIMIT 1 FOR UPDATE | SELECT id FROM tasks ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED | [[12]]
+          SELECT FROM tasks WHERE id <> 12 FOR SHARE          | UPDATE tasks SET state = 1 WHERE id IN (SELECT id FROM tasks FOR UPDATE SKIP LOCKED) RETURNING id | [[12]]
+          """)
+  void statementDoesNotWait(String first, String second, String expected) {
+    for (boolean inBlock : List.of(false, true)) {
+      client.query("BEGIN; " + first);
+      if (inBlock) {
+        otherClient.query("BEGIN");
+      }
+
+      assertThat(format(runUnblocked(otherClient, second)))
+          .as("inBlock=%s", inBlock)
+          .isEqualTo(expected);
+
+      otherClient.query("COMMIT");
+      client.query("COMMIT");
+      client.query("DROP TABLE holds, tasks, projects");
+      createTracker();
+    }
+  }
+
+  @Test
+  void restrictedDeleteWaitsForTheDeleteOfItsBlocker() {
+    client.query("INSERT INTO holds VALUES (1, 11)");
+    client.query("BEGIN; DELETE FROM holds");
+    Promise<SqlResult> delete = startBlocked(otherClient, "DELETE FROM projects WHERE id = 1");
+
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 1");
+  }
+
+  @Test
+  void waitersAreServedInOrder() {
+
+    client.query("BEGIN; " + LOCK_PROJECT + "UPDATE");
+    List<Promise<SqlResult>> waiters =
+        IntStream.rangeClosed(1, 5)
+            .mapToObj(
+                digit ->
+                    startBlocked(
+                        cluster.connect(digit % 3),
+                        "BEGIN; UPDATE projects SET counter = 10 * counter + %d WHERE id = 1; COMMIT"
+                            .formatted(digit)))
+            .toList();
+
+    client.query("COMMIT");
+
+    simulation.await(Promise.all(waiters)).forEach(SqlResult::requireSuccess);
+    assertThat(countRows("projects WHERE counter = 12345")).isOne();
+  }
+
+  /** PostgreSQL updates no row here, although the key had one before and after the other commit. */
+  @ParameterizedTest
+  @CsvSource({"3, id = 3", "4, code = 30"})
+  void updateByKeyFindsTheRowThatHasReplacedItsRow(int newId, String condition) {
+    client.query(
+        "BEGIN; DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (%d, 30, 5)"
+            .formatted(newId));
+    Promise<SqlResult> update =
+        startBlocked(
+            otherClient,
+            "UPDATE projects SET counter = counter + 1 WHERE %s RETURNING counter"
+                .formatted(condition));
+
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(update))).isEqualTo("[[6]]");
+  }
+
+  @Test
+  void waiterHoldsNoRowThatFollowsTheOneItWaitsFor() {
+    client.query("BEGIN; SELECT FROM tasks WHERE id = 12 FOR UPDATE");
+    startBlocked(otherClient, "BEGIN; UPDATE tasks SET state = 1");
+
+    assertThat(format(runUnblocked(thirdClient, "SELECT id FROM tasks FOR UPDATE SKIP LOCKED")))
+        .isEqualTo("[[13]]");
+  }
+
+  @Test
+  void limitIsReachedBeyondTheRowsThatItsSortKept() {
+    client.query("INSERT INTO tasks SELECT id, 2, id FROM generate_series(100, 1299) id");
+    client.query("BEGIN; SELECT FROM tasks WHERE state < 1200 FOR UPDATE");
+
+    assertThat(
+            format(
+                otherClient.awaitResult(
+                    "SELECT id FROM tasks ORDER BY state LIMIT 2 FOR UPDATE SKIP LOCKED")))
+        .isEqualTo("[[1200], [1201]]");
+  }
+
+  @Test
+  void lockTimeoutEndsTheWaitAndLeavesTheQueue() {
+    client.query("BEGIN; " + LOCK_PROJECT + "SHARE");
+    otherClient.query("SET lock_timeout = 500");
+    Promise<SqlResult> waiter =
+        startBlocked(otherClient, "UPDATE projects SET counter = 1 WHERE id = 1");
+
+    assertThat(format(awaitUnblocked(waiter))).isEqualTo("55P03");
+    client.query("COMMIT");
+    assertThat(format(runUnblocked(thirdClient, LOCK_PROJECT + "UPDATE NOWAIT")))
+        .isEqualTo("[[1]]");
+  }
+
+  @Test
+  void statementTimeoutEndsTheWait() {
+    client.query("BEGIN; " + LOCK_PROJECT + "UPDATE");
+    otherClient.query("SET statement_timeout = 400");
+
+    assertThat(format(awaitUnblocked(startBlocked(otherClient, LOCK_PROJECT + "SHARE"))))
+        .isEqualTo("57014");
+  }
+
+  @Test
+  void rollbackToSavepointReleasesOnlyLaterLocks() {
+    client.query(
+        "BEGIN; " + LOCK_PROJECT + "SHARE; SAVEPOINT marker; DELETE FROM projects WHERE id = 1");
+    Promise<SqlResult> reader = startBlocked(otherClient, LOCK_PROJECT + "SHARE");
+
+    client.query("ROLLBACK TO marker");
+
+    assertThat(format(awaitUnblocked(reader))).isEqualTo("[[1]]");
+    startBlocked(otherClient, "UPDATE projects SET counter = 1 WHERE id = 1");
+  }
+
+  @Test
+  void errorReleasesLocksBeforeTheRollback() {
+    client.query("BEGIN; " + LOCK_PROJECT + "UPDATE");
+
+    client.awaitResult("SELECT 1 / 0");
+
+    assertThat(format(otherClient.awaitResult(LOCK_PROJECT + "UPDATE NOWAIT"))).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void disconnectionReleasesLocks() {
+    client.query("BEGIN; " + LOCK_PROJECT + "UPDATE");
+    Promise<SqlResult> waiter = startBlocked(otherClient, LOCK_PROJECT + "UPDATE");
+
+    client.close();
+
+    assertThat(format(awaitUnblocked(waiter))).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void waitThatClosesACycleOverThreeNodesIsItsOnlyVictim() {
+    String update = "UPDATE projects SET counter = counter + 1 WHERE id = ";
+    thirdClient.query("BEGIN; " + update + 3);
+    otherClient.query("BEGIN; " + update + 2);
+    client.query("BEGIN; " + update + 1);
+    Promise<SqlResult> first = startBlocked(client, update + "2; COMMIT");
+    Promise<SqlResult> second = startBlocked(otherClient, update + "3; COMMIT");
+    Promise<SqlResult> third = startBlocked(thirdClient, update + "1; COMMIT");
+
+    simulation.runFor(1_000);
+
+    assertThat(Stream.of(first, second, third).map(result -> format(result.getValue())))
+        .containsExactly("COMMIT", "COMMIT", "40P01");
+  }
+
+  @Test
+  void autocommitStatementInACycleRunsAgainWithoutAnError() {
+    client.query("BEGIN; UPDATE projects SET counter = 1 WHERE id = 2");
+    Promise<SqlResult> statement =
+        startBlocked(otherClient, "UPDATE projects SET counter = counter + 1");
+
+    client.query("UPDATE projects SET counter = 1 WHERE id = 1; COMMIT");
+
+    assertThat(format(awaitUnblocked(statement))).isEqualTo("UPDATE 3");
+    assertThat(countRows("projects WHERE counter = 2")).isEqualTo(2);
+  }
+
+  @Test
+  void blockingPidsNameTheHolder() {
+    Object holderId =
+        client
+            .query("BEGIN; SELECT pg_backend_pid() FROM projects WHERE id = 1 FOR UPDATE")
+            .getFirst()
+            .getFirst();
+    String query =
+        "SELECT pg_blocking_pids(%s)"
+            .formatted(otherClient.query("SELECT pg_backend_pid()").getFirst().getFirst());
+    startBlocked(otherClient, "DELETE FROM projects WHERE id = 1");
+
+    assertThat(thirdClient.query(query)).containsExactly(List.of(List.of(holderId)));
+    client.query("COMMIT");
+    assertThat(thirdClient.query(query)).containsExactly(List.of(List.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE projects SET counter = 5 WHERE id = 1 | UPDATE projects SET counter = 6 WHERE id = 1      | 40001
+          UPDATE projects SET counter = 5 WHERE id = 1 | SELECT id FROM projects WHERE id = 1 FOR SHARE     | 40001
+          UPDATE projects SET counter = 5 WHERE id = 1 | SELECT counter FROM projects WHERE id = 1 FOR KEY SHARE | [[0]]
+          UPDATE projects SET counter = 5 WHERE id = 1 | INSERT INTO tasks VALUES (14, 1)                  | INSERT 0 1
+          DELETE FROM projects WHERE id = 3            | DELETE FROM projects WHERE id = 3                 | 40001
+          DELETE FROM projects WHERE id = 3            | INSERT INTO tasks VALUES (31, 3)                  | 40001
+          DELETE FROM tasks WHERE id = 11              | DELETE FROM projects WHERE id = 1                 | DELETE 1
+          INSERT INTO tasks VALUES (31, 3)             | DELETE FROM projects WHERE id = 3                 | 40001
+          UPDATE tasks SET state = 1 WHERE id = 11     | DELETE FROM projects WHERE id = 1                 | 40001
+          INSERT INTO holds VALUES (1, 11)             | DELETE FROM projects WHERE id = 1                 | 23503
+          INSERT INTO projects VALUES (4)              | INSERT INTO tasks VALUES (41, 4)                  | 23503
+          INSERT INTO projects VALUES (4)              | INSERT INTO projects VALUES (4)                   | 23505
+          INSERT INTO projects VALUES (4)              | INSERT INTO projects VALUES (4) ON CONFLICT DO NOTHING | 40001
+          """)
+  void repeatableReadMeetsChangeAfterItsSnapshot(String change, String statement, String expected) {
+    client.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM tasks");
+    otherClient.query(change);
+
+    assertThat(format(runUnblocked(client, statement))).isEqualTo(expected);
+    client.query("COMMIT");
+  }
+
+  @Test
+  void blocksThatAddTasksUpToALimitNeverExceedIt() {
+    List<Promise<SqlResult>> results =
+        IntStream.range(20, 50)
+            .mapToObj(
+                id ->
+                    cluster
+                        .connect(id % 3)
+                        .execute(
+                            """
+        BEGIN; SELECT FROM projects WHERE id = 2 FOR UPDATE;
+        INSERT INTO tasks SELECT %d, 2 WHERE (SELECT count(*) FROM tasks WHERE project_id = 2) < 5; COMMIT"""
+                                .formatted(id)))
+            .toList();
+
+    simulation.await(Promise.all(results)).forEach(SqlResult::requireSuccess);
+
+    assertThat(countRows("tasks WHERE project_id = 2")).isEqualTo(5);
+  }
+
+  @Test
+  void blocksAndPatchesOfOneRowAllCommit() {
+    String update = "UPDATE projects SET counter = counter + 1 WHERE id = 1";
+    List<Promise<SqlResult>> results =
+        IntStream.range(20, 80)
+            .mapToObj(
+                id ->
+                    cluster
+                        .connect(id % 3)
+                        .execute(
+                            id % 2 == 0
+                                ? update
+                                : "BEGIN; %s; INSERT INTO tasks VALUES (%d, 1); COMMIT"
+                                    .formatted(update, id)))
+            .toList();
+
+    simulation.await(Promise.all(results)).forEach(SqlResult::requireSuccess);
+
+    assertThat(countRows("projects WHERE counter = 60")).isOne();
+  }
+
+  @Test
+  void autocommitLockingReadOmitsARowThatWasDeletedWhileItWaited() {
+    client.query("SELECT pg_advisory_lock(741)");
+    Promise<SqlResult> reader =
+        startBlocked(
+            otherClient,
+            "SELECT id FROM tasks WHERE pg_advisory_xact_lock(741) IS NOT NULL FOR UPDATE");
+
+    client.query("DELETE FROM tasks");
+    client.query("SELECT pg_advisory_unlock(741)");
+
+    assertThat(format(simulation.await(reader))).isEqualTo("SELECT 0");
+  }
+}

@@ -1,0 +1,185 @@
+package io.kindb.sql.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.integrity.RowToLock;
+import io.kindb.integrity.WaitPolicy;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.BoundExpression;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locks the stored rows behind the rows of a FROM clause. If one has changed since the statement's
+ * snapshot, the conditions are evaluated again with its newest version, and the rows of the other
+ * tables stay as they were. That is what PostgreSQL does under READ COMMITTED.
+ *
+ * @param tables the locked tables. The last column of each range is the row's handle.
+ * @param outerJoins the LEFT joins whose preserved side has a locked table, from the inside out
+ * @param condition the WHERE clause, with the conditions of the inner joins above the locked tables
+ * @param byUniqueKey whether the only table is searched for values of a UNIQUE key
+ */
+public record RowLocker(
+    List<LockedTable> tables,
+    List<OuterJoin> outerJoins,
+    BoundExpression condition,
+    boolean byUniqueKey) {
+  /** Larger inputs are locked in several ordered runs, so that memory stays bounded. */
+  private static final int MAX_ORDERED_ROW_COUNT = 16_384;
+
+  public record LockedTable(TableSchema table, ColumnRange range) {
+    Row getHandle(@Nullable Object[] row) {
+      return (Row) requireNonNull(row[range.end() - 1]);
+    }
+  }
+
+  /** A join that pads {@code nullableRange} with NULL unless {@code condition} holds. */
+  public record OuterJoin(BoundExpression condition, ColumnRange nullableRange) {}
+
+  /**
+   * Opens {@code input}, all of whose rows are about to be locked in {@code mode}, in the order of
+   * their primary keys. So two statements on the same rows cannot deadlock, however their scans
+   * return them.
+   */
+  RowSource openInKeyOrder(Frame frame, Operator input, RowLockMode mode) {
+    RowSource source = openInput(frame, input, mode, Operator.NO_LIMIT);
+    Comparator<@Nullable Object[]> order =
+        Comparator.comparing(row -> tables.getFirst().getHandle(row).key(), Keys.LOGICAL_ORDER);
+    return () -> {
+      var rows = new ArrayList<@Nullable Object[]>();
+      return Promise.repeatWhile(
+              () ->
+                  source
+                      .readBatch()
+                      .map(batch -> rows.addAll(batch) && rows.size() < MAX_ORDERED_ROW_COUNT))
+          .map(
+              _ -> {
+                rows.sort(order);
+                return rows;
+              });
+    };
+  }
+
+  /**
+   * Opens {@code input}. A lookup of one key asks for its lock on the same request, unless a
+   * subquery needs the snapshot that a read would choose.
+   */
+  RowSource openInput(Frame frame, Operator input, RowLockMode mode, long expectedRowCount) {
+    Operator source = input instanceof Filter filter ? filter.input() : input;
+    if (!(source instanceof KeyLookup lookup)
+        || lookup.key().hasMultipleValues()
+        || !frame.getExecution().getSlots().isEmpty()) {
+      return expectedRowCount == Operator.NO_LIMIT
+          ? input.open(frame, Operator.NO_LIMIT)
+          : input.openExpecting(frame, expectedRowCount);
+    }
+    List<@Nullable Object[]> keys = lookup.key().evaluatePrefixes(frame, Frame.EMPTY_ROW);
+    if (keys.isEmpty()) {
+      return RowSource.EMPTY;
+    }
+    Promise<List<@Nullable Object[]>> rows =
+        frame
+            .getRowAccess()
+            .getRowToLock(lookup.source().table(), keys.getFirst(), mode)
+            .map(lookup.source()::convertRows);
+    return RowSource.ofBatch(
+        input instanceof Filter filter
+            ? rows.then(batch -> Filter.filterBatch(frame, batch, filter.predicate()))
+            : rows);
+  }
+
+  /**
+   * Locks {@code rows} in {@code mode}, and yields those that still qualify, in their newest form.
+   */
+  Promise<List<@Nullable Object[]>> lockRows(
+      Frame frame, List<@Nullable Object[]> rows, RowLockMode mode, WaitPolicy policy) {
+    var targets = new ArrayList<RowToLock>(rows.size() * tables.size());
+    for (@Nullable Object[] row : rows) {
+      tables.forEach(table -> targets.add(new RowToLock(table.table, table.getHandle(row), mode)));
+    }
+    return lockTargets(frame, rows, targets, policy);
+  }
+
+  /**
+   * As {@link #lockRows}, with a target for each table of each row. A row whose stored rows are
+   * unchanged is yielded as the same array.
+   */
+  @SuppressWarnings("ReferenceEquality") // An unchanged row is returned as the same object.
+  Promise<List<@Nullable Object[]>> lockTargets(
+      Frame frame, List<@Nullable Object[]> rows, List<RowToLock> targets, WaitPolicy policy) {
+    return frame
+        .getRowAccess()
+        .lockRows(targets, policy)
+        .then(
+            versions -> {
+              var lockedRows = new ArrayList<@Nullable Object[]>(rows.size());
+              Set<@Nullable Object[]> changedRows =
+                  Collections.newSetFromMap(new IdentityHashMap<>());
+              for (int index = 0; index < rows.size(); index++) {
+                @Nullable Object[] row =
+                    replaceVersions(
+                        rows.get(index),
+                        versions.subList(index * tables.size(), (index + 1) * tables.size()));
+                if (byUniqueKey
+                    && policy != WaitPolicy.SKIP_LOCKED
+                    && hasLostKey(targets.get(index), versions.get(index))) {
+                  frame.getRowAccess().restartIfPossible();
+                }
+                if (row != null) {
+                  lockedRows.add(row);
+                }
+                if (row != null && row != rows.get(index)) {
+                  changedRows.add(row);
+                }
+              }
+              return changedRows.isEmpty()
+                  ? Promise.of(lockedRows)
+                  : frame.evaluateRows(
+                      lockedRows, row -> changedRows.contains(row) ? recheckRow(frame, row) : row);
+            });
+  }
+
+  /** Returns {@code row} itself if no version is newer, and null if one is missing. */
+  @SuppressWarnings("ReferenceEquality") // An unchanged row is returned as the same object.
+  private @Nullable Object @Nullable [] replaceVersions(
+      @Nullable Object[] row, List<@Nullable Row> versions) {
+    @Nullable Object[] newest = row;
+    for (int index = 0; index < tables.size(); index++) {
+      LockedTable table = tables.get(index);
+      Row version = versions.get(index);
+      if (version == null) {
+        return null;
+      }
+      if (version != table.getHandle(row)) {
+        List<@Nullable Object[]> converted =
+            new TableSource(table.table, true).convertRows(List.of(version));
+        newest = table.range.mergeRow(newest, converted.getFirst(), 0);
+      }
+    }
+    return newest;
+  }
+
+  private static boolean hasLostKey(RowToLock target, @Nullable Row version) {
+    return version == null
+        || RowToLock.changesUniqueKey(target.table(), target.row().values(), version.values());
+  }
+
+  private @Nullable Object @Nullable [] recheckRow(Frame frame, @Nullable Object[] row) {
+    @Nullable Object[] joined = row;
+    for (OuterJoin join : outerJoins) {
+      if (!join.condition.isSatisfied(joined, frame)) {
+        joined = join.nullableRange.mergeRow(joined, new Object[row.length], 0);
+      }
+    }
+    return condition.isSatisfied(joined, frame) ? joined : null;
+  }
+}

@@ -1,0 +1,149 @@
+package io.kindb.sql.plan;
+
+import io.kindb.catalog.Table;
+import io.kindb.integrity.WaitPolicy;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.sql.ast.FromItem;
+import io.kindb.sql.ast.Query;
+import io.kindb.sql.execution.Filter;
+import io.kindb.sql.execution.IndexScan;
+import io.kindb.sql.execution.LockRows;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Project;
+import io.kindb.sql.execution.RowLocker;
+import io.kindb.sql.execution.RowOrder;
+import io.kindb.sql.execution.Sort;
+import io.kindb.sql.expression.BoundAnd;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.type.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Plans the locking of rows: for a locking clause, and for the target of an UPDATE or DELETE. */
+final class LockPlanner {
+  private final List<JoinTree.Stored> tables;
+  private final RowLocker locker;
+
+  /**
+   * {@code source} produces the rows of {@code tree} that satisfy the {@code conjuncts} of WHERE.
+   */
+  LockPlanner(
+      Operator source,
+      JoinTree tree,
+      List<JoinTree.Stored> tables,
+      List<BoundExpression> conjuncts) {
+    this.tables = tables;
+    var conditions = new ArrayList<BoundExpression>();
+    var outerJoins = new ArrayList<RowLocker.OuterJoin>();
+    collectJoins(tree, conditions, outerJoins);
+    conditions.addAll(conjuncts);
+    locker =
+        new RowLocker(
+            tables.stream()
+                .map(table -> new RowLocker.LockedTable(table.source().table(), table.range()))
+                .toList(),
+            outerJoins,
+            BoundAnd.combine(conditions),
+            isUniqueKeyLookup(source));
+  }
+
+  RowLocker getLocker() {
+    return locker;
+  }
+
+  /**
+   * Sorts and locks the rows of {@code input}, which has {@code columnCount} columns, and computes
+   * {@code values} from the locked versions. As in PostgreSQL, a row that has changed keeps its
+   * position.
+   *
+   * @param order the order of {@code values}
+   * @param sorted whether {@code input} already has that order
+   */
+  Operator planLockedOutputs(
+      Operator input,
+      int columnCount,
+      List<BoundExpression> values,
+      RowOrder order,
+      boolean sorted,
+      Query.RowLock clause) {
+    var outputs = new ArrayList<>(values);
+    Operator rows = input;
+    if (!sorted && !order.keys().isEmpty()) {
+      var columns = new ArrayList<BoundExpression>();
+      IntStream.range(0, columnCount)
+          .forEach(index -> columns.add(new BoundColumn(index, SqlType.ANY, -1)));
+      var keys = new ArrayList<RowOrder.Key>();
+      for (RowOrder.Key key : order.keys()) {
+        BoundExpression value = values.get(key.columnIndex());
+        if (value.isVolatile() || value.containsMatch(BoundSlot.class::isInstance)) {
+          outputs.set(
+              key.columnIndex(),
+              new BoundColumn(columns.size(), value.type(), value.typeModifier()));
+        }
+        keys.add(new RowOrder.Key(columns.size(), key.type(), key.descending(), key.nullsFirst()));
+        columns.add(value);
+      }
+      addTieBreakers(keys);
+      rows = Sort.of(Project.of(input, columns), new RowOrder(keys));
+    }
+    return Project.of(
+        new LockRows(
+            rows, locker, selectMode(clause), selectPolicy(clause), !order.keys().isEmpty()),
+        outputs);
+  }
+
+  /** Equal rows are locked in the order of their primary keys, by every statement. */
+  private void addTieBreakers(List<RowOrder.Key> keys) {
+    for (JoinTree.Stored stored : tables) {
+      Table table = stored.source().table().getTable();
+      for (int columnId : table.primaryKeyColumnIds()) {
+        BoundColumn column =
+            OutputColumn.bindColumn(table.columns().get(columnId), stored.range().start());
+        keys.add(new RowOrder.Key(column.index(), column.type(), false, false));
+      }
+    }
+  }
+
+  private static boolean isUniqueKeyLookup(Operator source) {
+    return (source instanceof Filter filter ? filter.input() : source) instanceof IndexScan scan
+        && scan.index() != null
+        && scan.index().isUnique()
+        && scan.prefix().columns().size() >= scan.index().getIndex().columnIds().size();
+  }
+
+  /** Only the joins above a locked table can change their result. */
+  private void collectJoins(
+      JoinTree tree, List<BoundExpression> conditions, List<RowLocker.OuterJoin> outerJoins) {
+    if (tree instanceof JoinTree.Joined join
+        && tables.stream().anyMatch(table -> join.range().contains(table.range().start()))) {
+      collectJoins(join.left(), conditions, outerJoins);
+      collectJoins(join.right(), conditions, outerJoins);
+      if (join.type() == FromItem.Join.Type.INNER) {
+        conditions.addAll(join.conditions());
+      } else {
+        outerJoins.add(
+            new RowLocker.OuterJoin(BoundAnd.combine(join.conditions()), join.right().range()));
+      }
+    }
+  }
+
+  private static RowLockMode selectMode(Query.RowLock clause) {
+    return switch (clause.strength()) {
+      case UPDATE -> RowLockMode.FOR_UPDATE;
+      case NO_KEY_UPDATE -> RowLockMode.FOR_NO_KEY_UPDATE;
+      case SHARE -> RowLockMode.SHARE;
+      case KEY_SHARE -> RowLockMode.KEY_SHARE;
+    };
+  }
+
+  private static WaitPolicy selectPolicy(Query.RowLock clause) {
+    return switch (clause.waitOption()) {
+      case WAIT -> WaitPolicy.WAIT;
+      case NOWAIT -> WaitPolicy.NOWAIT;
+      case SKIP_LOCKED -> WaitPolicy.SKIP_LOCKED;
+    };
+  }
+}

@@ -1,0 +1,13 @@
+package io.kindb.txn.lock;
+
+import io.kindb.partition.protocol.FenceTag;
+
+/**
+ * How one attempt at a statement acquires locks.
+ *
+ * @param restartable whether the attempt can be repeated without the client noticing, which makes
+ *     it the preferred victim of a deadlock
+ * @param cancellationCheck runs before each request, and throws to prevent it
+ */
+public record LockContext(
+    FenceTag tag, LockSettings settings, boolean restartable, Runnable cancellationCheck) {}
