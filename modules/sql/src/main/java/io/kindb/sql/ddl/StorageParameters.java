@@ -16,10 +16,15 @@ final class StorageParameters {
           "fillfactor|parallel_workers|toast_tuple_target|(toast\\.)?((log_)?auto)?vacuum_\\w+");
   private static final Pattern INDEX_HINTS = Pattern.compile("fillfactor|deduplicate_items");
 
+private static final List<String> DISABLED_TABLE_FEATURES = List.of("oids", "user_catalog_table");
+
   private StorageParameters() {}
 
   static void checkTableParameters(List<Option> parameters) {
-    parameters.forEach(parameter -> checkHint(parameter, TABLE_HINTS));
+    for (Option parameter : parameters) {
+if (!DISABLED_TABLE_FEATURES.contains(parameter.name())) { checkHint(parameter, TABLE_HINTS); }
+else if (isEnabled(parameter)) { throw SqlException.createUnsupported("the table parameter " + parameter.name()); }
+}
   }
 
   /** Checks an index's parameters, and returns whether they include {@code local = true}. */
@@ -27,7 +32,7 @@ final class StorageParameters {
     boolean local = false;
     for (Option parameter : parameters) {
       if (parameter.name().equals("local")) {
-        local = parameter.values().isEmpty() || parseBoolean(parameter.values().getFirst());
+        local = isEnabled(parameter);
       } else {
         checkHint(parameter, INDEX_HINTS);
       }
@@ -35,8 +40,8 @@ final class StorageParameters {
     return local;
   }
 
-  private static boolean parseBoolean(String text) {
-    return (Boolean) TypeCodec.of(SqlType.BOOLEAN).parseText(text, ZoneOffset.UTC);
+  private static boolean isEnabled(Option parameter) {
+return parameter.values().isEmpty() || (Boolean) TypeCodec.of(SqlType.BOOLEAN).parseText(parameter.values().getFirst(), ZoneOffset.UTC);
   }
 
   private static void checkHint(Option parameter, Pattern hints) {

@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import java.util.List;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A visible column with its table. */
 public record TableColumn(Table table, Column column) {
+/** The columns that every table has in PostgreSQL. KinDB lacks them, and reserves their names. */
+public static final List<String> SYSTEM_COLUMN_NAMES = List.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
+
   public static Stream<TableColumn> streamColumns(Catalog catalog) {
     return CatalogRelation.streamTables(catalog)
         .flatMap(
@@ -40,4 +44,8 @@ public record TableColumn(Table table, Column column) {
   static String describeColumn(Table table, String columnName) {
     return "column \"%s\" of relation \"%s\"".formatted(columnName, table.name());
   }
+
+static void refuseSystemName(String columnName) {
+if (SYSTEM_COLUMN_NAMES.contains(columnName)) { throw new SqlException(SqlState.DUPLICATE_COLUMN, "column name \"%s\" conflicts with a system column name".formatted(columnName)); }
+}
 }

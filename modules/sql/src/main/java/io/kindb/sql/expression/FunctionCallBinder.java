@@ -1,5 +1,7 @@
 package io.kindb.sql.expression;
 
+import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.type.ModifiedType;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
@@ -29,9 +31,9 @@ record FunctionCallBinder(
     if (name.equals("nullif") && arguments.size() == 2) {
       return comparisons.bindNullIf(arguments.get(0), arguments.get(1));
     }
-    SqlType target = SqlType.findByInternalName(name);
-    if (target != null && arguments.size() == 1) {
-      return coercer.coerce(arguments.getFirst(), target, CastContext.EXPLICIT);
+    if (arguments.size() == 1 && ModifiedType.isTypeName(name)) {
+SqlType target = ModifiedType.resolve(TypeName.of(name)).type();
+return coercer.coerce(arguments.getFirst(), target, CastContext.EXPLICIT);
     }
     return calls.resolveCall(name, arguments);
   }

@@ -1,5 +1,7 @@
 package io.kindb.sql.parser;
 
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.SqlException;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -30,8 +32,8 @@ final class GrammarParser extends SQLParser {
   }
 
   static ParserRuleContext parseStatement(List<SqlToken> tokens) {
-    List<StatementContext> statements = parseTokens(tokens, SQLParser::sql).statement();
-    return statements.getFirst();
+    try { return parseTokens(tokens, SQLParser::sql).statement().getFirst(); } catch (SqlException error) {
+throw error.getSqlState() == SqlState.SYNTAX_ERROR ? UnsupportedSyntax.explainError(tokens, error) : error; }
   }
 
   static ParserRuleContext parseExpression(List<SqlToken> tokens) {

@@ -119,6 +119,7 @@ final class QueryConverter {
     while (node.hasNext()) {
       values.add(node.acceptTokens(DEFAULT) ? new Default() : readExpression(node));
     }
+if (values.stream().anyMatch(value -> value instanceof Star star && star.table() != null)) { throw node.createUnsupportedError("expanding \"table.*\" in a row of values"); }
     return List.copyOf(values);
   }
 
@@ -211,10 +212,9 @@ final class QueryConverter {
     boolean distinct = readQuantifier(node, DISTINCT);
     List<Expression> distinctOn =
         distinct && node.acceptTokens(ON) ? ExpressionConverter.readExpressions(node) : List.of();
-    return new Select(
-        distinct && distinctOn.isEmpty(),
-        distinctOn,
-        readSelectList(node),
+List<SelectItem> items = readSelectList(node);
+if (distinct && items.isEmpty()) { throw node.createSyntaxError("SELECT DISTINCT requires a select list"); }
+return new Select(distinct && distinctOn.isEmpty(), distinctOn, items,
         FromConverter.readFromList(node, FROM),
         readClause(node, WHERE),
         node.readOptionalList(RULE_groupby_clause, QueryConverter::convertGroupBy),

@@ -1,5 +1,15 @@
 package io.kindb.sql.parser;
 
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BIGINT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INTEGER;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SMALLINT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENCE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEFT_PAREN;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEC;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DECIMAL;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NUMERIC;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINUS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALTER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BEGIN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COMMA;
@@ -34,17 +44,37 @@ final class TokenRewriter {
 
   /** Edits the tokens of one statement, which end with EOF. */
   static void rewriteStatement(List<SqlToken> tokens) {
+rewriteExpression(tokens);
     switch (tokens.getFirst().getType()) {
       case BEGIN, START -> separateTransactionModes(tokens);
       case SET -> {
         expandParameterShorthand(tokens);
         separateTransactionModes(tokens);
       }
-      case CREATE, ALTER -> ConstraintAttributeOrder.sortClauses(tokens);
+      case CREATE, ALTER -> { respellSequenceType(tokens); ConstraintAttributeOrder.sortClauses(tokens); }
       case COPY -> unquoteCopyFormat(tokens);
       default -> {}
     }
   }
+
+/** Joins the sign and the digits of a negative scale, as in {@code numeric(3, -2)}. */
+static void rewriteExpression(List<SqlToken> tokens) {
+for (int index = 4; index < tokens.size() - 1; index++) {
+int typeKeyword = tokens.get(index - 4).getType();
+SqlToken digits = tokens.get(index + 1);
+if (tokens.get(index).getType() == MINUS && (typeKeyword == NUMERIC || typeKeyword == DECIMAL || typeKeyword == DEC)
+&& tokens.get(index - 3).getType() == LEFT_PAREN && tokens.get(index - 1).getType() == COMMA && digits.getType() == SQLParser.Integer) {
+tokens.remove(index);
+digits.setText("-" + digits.getText());
+}}}
+
+/** Rewrites the other names of the integer types after {@code SEQUENCE ... AS}. */
+private static void respellSequenceType(List<SqlToken> tokens) {
+for (int index = 2; index < tokens.size() && tokens.get(1).getType() == SEQUENCE; index++) {
+SqlToken token = tokens.get(index);
+if (tokens.get(index - 1).getType() == AS) {
+token.setType(switch (token.getText()) { case "int2" -> SMALLINT; case "int", "int4" -> INTEGER; case "int8" -> BIGINT; default -> token.getType(); });
+}}}
 
   /** Inserts the commas that are optional between transaction modes. */
   private static void separateTransactionModes(List<SqlToken> tokens) {

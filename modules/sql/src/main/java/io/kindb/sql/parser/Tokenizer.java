@@ -1,5 +1,6 @@
 package io.kindb.sql.parser;
 
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COLON_EQUAL;
 import static io.kindb.sql.parser.Identifiers.isDigit;
 import static io.kindb.sql.parser.Identifiers.isWordStart;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CAST_EXPRESSION;
@@ -77,7 +78,7 @@ final class Tokenizer {
       case ';' -> scanSymbol(SEMI_COLON, ";");
       case '.' -> scanSymbol(DOT, ".");
       case ':' ->
-          cursor.startsWith("::") ? scanSymbol(CAST_EXPRESSION, "::") : scanSymbol(COLON, ":");
+          cursor.startsWith("::") ? scanSymbol(CAST_EXPRESSION, "::") : cursor.startsWith(":=") ? scanSymbol(COLON_EQUAL, ":=") : scanSymbol(COLON, ":");
       default -> scanOperator();
     };
   }

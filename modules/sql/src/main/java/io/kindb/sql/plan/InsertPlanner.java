@@ -1,5 +1,6 @@
 package io.kindb.sql.plan;
 
+import io.kindb.sql.ddl.TableColumn;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
@@ -46,8 +47,7 @@ final class InsertPlanner {
     scope =
         Scope.createForRelation(
             environment,
-            Objects.requireNonNullElse(insert.alias(), table.name()),
-            OutputColumn.listColumns(table, 0));
+new Scope.Relation(Objects.requireNonNullElse(insert.alias(), table.name()), OutputColumn.listColumns(table, 0), TableColumn.SYSTEM_COLUMN_NAMES));
   }
 
   WritePlan planInsert() {
@@ -155,7 +155,7 @@ final class InsertPlanner {
       return null;
     }
     Scope combined =
-        scope.combine(
+        scope.append(
             Scope.createForRelation(
                 environment, "excluded", OutputColumn.listColumns(table, table.columns().size())));
     return new Upsert.Action(

@@ -145,14 +145,11 @@ final class JoinPlanner {
                 choice.rowCount(),
                 choice.cost());
           }
-          case JoinTree.Derived derived ->
-              new Partial(
-                  openDerived(derived),
-                  tree.getColumns(),
-                  conjuncts,
-                  false,
-                  DERIVED_ROWS,
-                  DERIVED_ROWS);
+case JoinTree.Derived derived -> {
+var planner = new DerivedTablePlanner(context, derived);
+List<BoundExpression> filters = planner.selectConjuncts(conjuncts);
+yield new Partial(openDerived(derived, planner.planRows(filters, readColumns)), tree.getColumns(), removeAll(conjuncts, filters), false, filters.isEmpty() ? DERIVED_ROWS : DERIVED_ROWS * FILTER_SELECTIVITY, DERIVED_ROWS);
+}
           case JoinTree.Joined join ->
               new Partial(
                   planFullJoin(join),
@@ -182,15 +179,15 @@ final class JoinPlanner {
   }
 
   /** Arguments that come only from an enclosing query need a frame, but no left row. */
-  private Operator openDerived(JoinTree.Derived derived) {
+  private Operator openDerived(JoinTree.Derived derived, Operator rows) {
     if (derived.arguments().isEmpty()) {
-      return Widen.of(derived.operator(), derived.range(), columnCount);
+      return Widen.of(rows, derived.range(), columnCount);
     }
     Operator nullRow = Widen.of(Values.ONE_EMPTY_ROW, new ColumnRange(0, 0), columnCount);
     return new Join(
         Join.Type.INNER,
         nullRow,
-        new LateralInput(derived.operator(), derived.arguments(), derived.range()),
+        new LateralInput(rows, derived.arguments(), derived.range()),
         BoundConstant.TRUE);
   }
 
@@ -251,9 +248,10 @@ final class JoinPlanner {
 
   private Step planStep(BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
     context.countJoinStep();
-    if (right instanceof JoinTree.Derived(var operator, var arguments, var range)
-        && !arguments.isEmpty()) {
-      return new Step(new LateralInput(operator, arguments, range), conditions, DERIVED_ROWS, 0);
+if (right instanceof JoinTree.Derived derived && !derived.arguments().isEmpty()) {
+var planner = new DerivedTablePlanner(context, derived);
+List<BoundExpression> filters = planner.selectConjuncts(conditions);
+return new Step(new LateralInput(planner.planRows(filters, readColumns), derived.arguments(), derived.range()), removeAll(conditions, filters), DERIVED_ROWS, 0);
     }
     if (right instanceof JoinTree.Stored table) {
       AccessPathChooser.Choice choice =

@@ -206,12 +206,6 @@ final class PlanContext {
     return readColumns.isEmpty();
   }
 
-  boolean readsOnlyOuterColumns(List<BoundExpression> expressions) {
-    Predicate<BoundExpression> isOuterColumn =
-        node -> node instanceof BoundSlot slot && getSlot(slot) instanceof Slot.Argument;
-    return collectColumns(expressions).isEmpty()
-        && expressions.stream().anyMatch(expression -> expression.containsMatch(isOuterColumn));
-  }
 
   boolean isVolatile(BoundExpression expression) {
     return expression.isVolatile()

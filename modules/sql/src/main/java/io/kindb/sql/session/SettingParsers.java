@@ -1,5 +1,9 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.SqlException;
+import java.time.ZoneOffset;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -89,11 +93,8 @@ final class SettingParsers {
   }
 
   static String normalizeBoolean(String text) {
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "on", "true", "t", "yes", "y", "1" -> "on";
-      case "off", "false", "f", "no", "n", "0" -> "off";
-      default -> throw new IllegalArgumentException("Give a Boolean value.");
-    };
+try { return (Boolean) TypeCodec.of(SqlType.BOOLEAN).parseText(text, ZoneOffset.UTC) ? "on" : "off"; }
+catch (SqlException exception) { throw new IllegalArgumentException("Give a Boolean value.", exception); }
   }
 
   /** Validates an amount of memory, and prints it in the largest unit that divides it. */

@@ -60,7 +60,7 @@ final class InformationSchema {
             AttributeEntry::relation)
         .addColumn("column_name", NAME, AttributeEntry::name)
         .addColumn("ordinal_position", INTEGER, AttributeEntry::number)
-        .addColumn("column_default", VARCHAR, AttributeEntry::findDefault)
+        .addColumn("column_default", VARCHAR, DefaultFormatter::formatDefault)
         .addColumn("is_nullable", VARCHAR, column -> formatFlag(!column.isNotNull()))
         .addColumn(
             "data_type",

@@ -1,5 +1,7 @@
 package io.kindb.sql.system;
 
+import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.PostgresList;
 import static io.kindb.sql.type.SqlType.OID;
 import static io.kindb.sql.type.SqlType.REGCLASS;
 import static io.kindb.sql.type.SqlType.REGNAMESPACE;
@@ -132,6 +134,7 @@ final class ReferenceFunctions {
           }
           ObjectReference object = byName.findObject(text, arguments.getContext());
           if (object == null) {
+refuseUnsupportedObject(type, text);
             throw new SqlException(
                 undefinedState, "%s \"%s\" does not exist".formatted(noun, text));
           }
@@ -139,10 +142,21 @@ final class ReferenceFunctions {
         });
   }
 
-  private static @Nullable SqlType findType(String text) {
+private static void refuseUnsupportedObject(SqlType type, String text) {
+if (type == REGCLASS) { SystemRelations.refuseUnsupportedRelation(Identifiers.parseQualifiedName(text)); }
+else if (type == REGTYPE) { ModifiedType.resolve(parseTypeName(text)); }
+else if (type == REGPROC && PostgresList.FUNCTIONS.containsName(Identifiers.parseQualifiedName(text).name())) { throw SqlException.createUnsupported("a reference to the function " + text); }
+}
+
+private static TypeName parseTypeName(String text) {
     if (!(SqlParser.parseExpression("NULL::" + text) instanceof Cast(Literal _, TypeName name))) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "invalid type name \"%s\"".formatted(text));
     }
+return name;
+}
+
+private static @Nullable SqlType findType(String text) {
+TypeName name = parseTypeName(text);
     SqlType type = SqlType.findByInternalName(name.name());
     return type != null && name.array() ? type.findArrayType() : type;
   }

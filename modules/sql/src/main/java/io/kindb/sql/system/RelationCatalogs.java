@@ -116,7 +116,7 @@ final class RelationCatalogs {
                     .filter(attribute -> attribute.findDefault() != null))
         .addColumn("adrelid", OID, attribute -> attribute.relation().oid())
         .addColumn("adnum", SMALLINT, AttributeEntry::number)
-        .addColumn("adbin", TEXT, AttributeEntry::findDefault);
+        .addColumn("adbin", TEXT, DefaultFormatter::formatDefault);
   }
 
   private static RelationDefinition<?> defineSequences() {

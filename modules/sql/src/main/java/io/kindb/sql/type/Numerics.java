@@ -46,7 +46,7 @@ public final class Numerics {
   /** Returns {@code value} with a non-negative scale, or throws 22003 if it is out of range. */
   public static BigDecimal checkRange(BigDecimal value) {
     if (value.scale() > MAX_SCALE
-        || (long) value.precision() - value.scale() > MAX_INTEGER_DIGITS) {
+|| (value.signum() != 0 && (long) value.precision() - value.scale() > MAX_INTEGER_DIGITS)) {
       throw createOverflowError();
     }
     return value.scale() < 0 ? value.setScale(0, RoundingMode.UNNECESSARY) : value;
@@ -54,7 +54,7 @@ public final class Numerics {
 
   /** Rounds to {@code scale} fractional digits, which may be negative. */
   public static BigDecimal round(BigDecimal value, long scale, RoundingMode mode) {
-    return checkRange(value.setScale(Math.clamp(scale, -MAX_INTEGER_DIGITS, MAX_SCALE), mode));
+    return checkRange(value.setScale(Math.clamp(scale, -MAX_INTEGER_DIGITS - 1, MAX_SCALE), mode));
   }
 
   /** Divides with at least 16 significant digits and at least the scale of either operand. */

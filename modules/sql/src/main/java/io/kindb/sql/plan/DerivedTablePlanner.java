@@ -1,0 +1,115 @@
+package io.kindb.sql.plan;
+
+import io.kindb.sql.execution.Append;
+import io.kindb.sql.execution.Distinct;
+import io.kindb.sql.execution.Filter;
+import io.kindb.sql.execution.Operator;
+import io.kindb.sql.execution.Project;
+import io.kindb.sql.execution.Slot;
+import io.kindb.sql.execution.Sort;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a derived table from computing what the enclosing query discards. As in PostgreSQL, a
+ * select-list expression then raises no error for a row that the enclosing WHERE excludes, or in a
+ * column that nothing reads.
+ */
+record DerivedTablePlanner(PlanContext context, JoinTree.Derived table) {
+  /** Returns those of {@code conjuncts} that {@link #planRows} can apply. */
+  List<BoundExpression> selectConjuncts(List<BoundExpression> conjuncts) {
+    // A lateral table runs in a frame of its own, which lacks the enclosing frame's slots.
+    return conjuncts.stream()
+        .filter(
+            conjunct ->
+                context.readsOnly(conjunct, table.getColumns())
+                    && !context.collectColumns(List.of(conjunct)).isEmpty()
+                    && isRepeatable(conjunct)
+                    && (table.arguments().isEmpty() || !conjunct.containsMatch(BoundSlot.class::isInstance)))
+        .toList();
+  }
+
+  /** Returns the table's rows that satisfy {@code conjuncts}. Only {@code readColumns} need values. */
+  Operator planRows(List<BoundExpression> conjuncts, BitSet readColumns) {
+    int offset = table.range().start();
+    List<BoundExpression> predicates =
+        conjuncts.stream()
+            .map(conjunct -> replaceColumns(conjunct, column -> new BoundColumn(column.index() - offset, column.type(), column.typeModifier())))
+            .toList();
+    return pushFilter(pruneColumns(table.operator(), readColumns.get(offset, table.range().end())), predicates);
+  }
+
+  private Operator pushFilter(Operator operator, List<BoundExpression> predicates) {
+    if (predicates.isEmpty()) {
+      return operator;
+    }
+    return switch (operator) {
+      case Sort sort -> new Sort(pushFilter(sort.input(), predicates), sort.order());
+      case Append append -> new Append(append.inputs().stream().map(input -> pushFilter(input, predicates)).toList());
+      case Distinct distinct -> {
+        BitSet keyColumns = context.collectColumns(List.copyOf(distinct.columns()));
+        List<BoundExpression> pushed = predicates.stream().filter(predicate -> context.readsOnly(predicate, keyColumns)).toList();
+        yield Filter.of(new Distinct(pushFilter(distinct.input(), pushed), distinct.columns()), predicates.stream().filter(predicate -> !pushed.contains(predicate)).toList());
+      }
+      case Project project -> pushThroughProjection(project, predicates);
+      default -> Filter.of(operator, predicates);
+    };
+  }
+
+  /**
+   * Only a predicate on copied columns and constants moves down. Substituting computed values would
+   * evaluate them twice, and could double a predicate's size at each level.
+   */
+  private Operator pushThroughProjection(Project project, List<BoundExpression> predicates) {
+    var pushed = new ArrayList<BoundExpression>();
+    var kept = new ArrayList<BoundExpression>();
+    for (BoundExpression predicate : predicates) {
+      if (context.collectColumns(List.of(predicate)).stream()
+          .mapToObj(project.expressions()::get)
+          .allMatch(value -> value instanceof BoundColumn || value instanceof BoundConstant)) {
+        pushed.add(replaceColumns(predicate, column -> project.expressions().get(column.index())));
+      } else {
+        kept.add(predicate);
+      }
+    }
+    return Filter.of(new Project(pushFilter(project.input(), pushed), project.expressions()), kept);
+  }
+
+  private Operator pruneColumns(Operator operator, BitSet readColumns) {
+    return switch (operator) {
+      case Sort sort -> {
+        var sortColumns = (BitSet) readColumns.clone();
+        sort.order().keys().forEach(key -> sortColumns.set(key.columnIndex()));
+        yield new Sort(pruneColumns(sort.input(), sortColumns), sort.order());
+      }
+      case Append append -> new Append(append.inputs().stream().map(input -> pruneColumns(input, readColumns)).toList());
+      case Project project -> {
+        var values = new ArrayList<>(project.expressions());
+        for (int index = 0; index < values.size(); index++) {
+          BoundExpression value = values.get(index);
+          if (!readColumns.get(index) && !(value instanceof BoundColumn) && isRepeatable(value)) {
+            values.set(index, new BoundConstant(null, value.type()));
+          }
+        }
+        yield new Project(pruneColumns(project.input(), context.collectColumns(values)), values);
+      }
+      default -> operator;
+    };
+  }
+
+  private boolean isRepeatable(BoundExpression expression) {
+    return !expression.isVolatile()
+        && !expression.containsMatch(node -> node instanceof BoundSlot slot && context.getSlot(slot) instanceof Slot.Deferred);
+  }
+
+  private static BoundExpression replaceColumns(BoundExpression expression, Function<BoundColumn, BoundExpression> replacement) {
+    return expression.rewrite(node -> node instanceof BoundColumn column ? replacement.apply(column) : null);
+  }
+}

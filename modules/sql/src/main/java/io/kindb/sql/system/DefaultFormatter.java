@@ -1,0 +1,66 @@
+package io.kindb.sql.system;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Expression.Cast;
+import io.kindb.sql.ast.Expression.Literal;
+import io.kindb.sql.parser.SqlFormatter;
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCategory;
+import io.kindb.sql.type.TypeCodec;
+import java.math.BigInteger;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Formats a column's default as {@code pg_get_expr} does. ORMs recognize a constant default only in
+ * that form, such as {@code 'open'::character varying}, and would otherwise insert NULL.
+ */
+final class DefaultFormatter {
+  private DefaultFormatter() {}
+
+  static @Nullable String formatDefault(AttributeEntry attribute) {
+    String text = attribute.findDefault();
+    if (text == null) {
+      return null;
+    }
+    return switch (SqlParser.parseExpression(text)) {
+      case Literal literal when literal.kind() == Literal.Kind.STRING ->
+          formatConstant(literal.text(), new ModifiedType(attribute.type(), -1));
+      case Literal literal when literal.kind() == Literal.Kind.INTEGER || literal.kind() == Literal.Kind.DECIMAL ->
+          formatConstant(literal.text(), new ModifiedType(getNumberType(literal), -1));
+      case Cast(Literal literal, var typeName) when literal.kind() == Literal.Kind.STRING -> {
+        ModifiedType type = ModifiedType.resolve(typeName);
+        // The text of a reg type names an object, and has no other form.
+        yield type.type().getInternalName().startsWith("reg") ? text : formatConstant(literal.text(), type);
+      }
+      default -> text;
+    };
+  }
+
+  private static SqlType getNumberType(Literal literal) {
+    int bitCount = literal.kind() == Literal.Kind.INTEGER ? new BigInteger(literal.text()).bitLength() : Long.SIZE;
+    return bitCount < Integer.SIZE ? SqlType.INTEGER : bitCount < Long.SIZE ? SqlType.BIGINT : SqlType.NUMERIC;
+  }
+
+  /** A constant has no cast only if the parser would give its bare text the same type. */
+  private static String formatConstant(String input, ModifiedType type) {
+    TypeCodec codec = TypeCodec.of(type.type());
+    Object value = codec.parseText(input, ZoneOffset.UTC);
+    String text = codec.formatText(value, ZoneOffset.UTC);
+    boolean needsCast =
+        switch (type.type()) {
+          case BOOLEAN -> false;
+          case INTEGER -> text.startsWith("-");
+          case NUMERIC -> text.startsWith("-") || !text.contains(".") || type.modifier() >= 0;
+          default -> true;
+        };
+    if (!needsCast) {
+      return value instanceof Boolean ? value.toString() : text;
+    }
+    String typeName = type.type() == SqlType.CHAR && type.modifier() < 0 ? "bpchar" : type.formatName();
+    return SqlFormatter.quoteString(text) + "::" + typeName;
+  }
+}
