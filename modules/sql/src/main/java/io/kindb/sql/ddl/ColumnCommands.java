@@ -57,7 +57,7 @@ final class ColumnCommands {
 
   /** Appends a column to a table that is being created. */
   void defineColumn(ColumnDefinition definition) {
-TableColumn.refuseSystemName(definition.name());
+    TableColumn.refuseSystemName(definition.name());
     if (getTable().findColumn(definition.name()) != null) {
       throw new SqlException(
           SqlState.DUPLICATE_COLUMN,

@@ -49,7 +49,7 @@ final class RenameCommands {
   void renameColumn(int tableId, RenameColumn action) {
     Table table = draft.getTable(tableId);
     Column column = ColumnCommands.resolveColumn(table, action.columnName());
-TableColumn.refuseSystemName(action.newName());
+    TableColumn.refuseSystemName(action.newName());
     if (table.findColumn(action.newName()) != null) {
       throw TableColumn.createDuplicateError(table, action.newName());
     }

@@ -16,15 +16,18 @@ final class StorageParameters {
           "fillfactor|parallel_workers|toast_tuple_target|(toast\\.)?((log_)?auto)?vacuum_\\w+");
   private static final Pattern INDEX_HINTS = Pattern.compile("fillfactor|deduplicate_items");
 
-private static final List<String> DISABLED_TABLE_FEATURES = List.of("oids", "user_catalog_table");
+  private static final List<String> DISABLED_TABLE_FEATURES = List.of("oids", "user_catalog_table");
 
   private StorageParameters() {}
 
   static void checkTableParameters(List<Option> parameters) {
     for (Option parameter : parameters) {
-if (!DISABLED_TABLE_FEATURES.contains(parameter.name())) { checkHint(parameter, TABLE_HINTS); }
-else if (isEnabled(parameter)) { throw SqlException.createUnsupported("the table parameter " + parameter.name()); }
-}
+      if (!DISABLED_TABLE_FEATURES.contains(parameter.name())) {
+        checkHint(parameter, TABLE_HINTS);
+      } else if (isEnabled(parameter)) {
+        throw SqlException.createUnsupported("the table parameter " + parameter.name());
+      }
+    }
   }
 
   /** Checks an index's parameters, and returns whether they include {@code local = true}. */
@@ -41,7 +44,9 @@ else if (isEnabled(parameter)) { throw SqlException.createUnsupported("the table
   }
 
   private static boolean isEnabled(Option parameter) {
-return parameter.values().isEmpty() || (Boolean) TypeCodec.of(SqlType.BOOLEAN).parseText(parameter.values().getFirst(), ZoneOffset.UTC);
+    return parameter.values().isEmpty()
+        || (Boolean)
+            TypeCodec.of(SqlType.BOOLEAN).parseText(parameter.values().getFirst(), ZoneOffset.UTC);
   }
 
   private static void checkHint(Option parameter, Pattern hints) {

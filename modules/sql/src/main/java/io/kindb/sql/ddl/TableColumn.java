@@ -1,18 +1,19 @@
 package io.kindb.sql.ddl;
 
-import java.util.List;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A visible column with its table. */
 public record TableColumn(Table table, Column column) {
-/** The columns that every table has in PostgreSQL. KinDB lacks them, and reserves their names. */
-public static final List<String> SYSTEM_COLUMN_NAMES = List.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
+  /** The columns that every table has in PostgreSQL. KinDB lacks them, and reserves their names. */
+  public static final List<String> SYSTEM_COLUMN_NAMES =
+      List.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
 
   public static Stream<TableColumn> streamColumns(Catalog catalog) {
     return CatalogRelation.streamTables(catalog)
@@ -45,7 +46,11 @@ public static final List<String> SYSTEM_COLUMN_NAMES = List.of("tableoid", "xmin
     return "column \"%s\" of relation \"%s\"".formatted(columnName, table.name());
   }
 
-static void refuseSystemName(String columnName) {
-if (SYSTEM_COLUMN_NAMES.contains(columnName)) { throw new SqlException(SqlState.DUPLICATE_COLUMN, "column name \"%s\" conflicts with a system column name".formatted(columnName)); }
-}
+  static void refuseSystemName(String columnName) {
+    if (SYSTEM_COLUMN_NAMES.contains(columnName)) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN,
+          "column name \"%s\" conflicts with a system column name".formatted(columnName));
+    }
+  }
 }

@@ -47,9 +47,12 @@ record ArrayBinder(TypeCoercer coercer, ComparisonBinder comparisons, CallResolv
 
   BoundExpression bindSubscript(BoundExpression array, BoundExpression index) {
     if (array.type() == SqlType.JSONB) {
-if (!Casts.isImplicit(index.type(), SqlType.INTEGER) && !Casts.isImplicit(index.type(), SqlType.TEXT)) {
-throw new SqlException(SqlState.DATATYPE_MISMATCH, "subscript type " + index.type().getSqlName() + " is not supported");
-}
+      if (!Casts.isImplicit(index.type(), SqlType.INTEGER)
+          && !Casts.isImplicit(index.type(), SqlType.TEXT)) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "subscript type " + index.type().getSqlName() + " is not supported");
+      }
       BoundExpression path = bindTypedConstructor(List.of(index), SqlType.TEXT_ARRAY);
       return calls.resolveCall("#>", List.of(array, path));
     }

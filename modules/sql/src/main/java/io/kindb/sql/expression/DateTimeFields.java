@@ -60,7 +60,9 @@ final class DateTimeFields {
 
   private static TimeField getField(Arguments arguments) {
     TimeField field = TimeField.findByName(arguments.getText(0));
-if (field == null && arguments.getText(0).matches("(?i)julian|timezone_[hm].*")) { throw SqlException.createUnsupported("the unit " + arguments.getText(0)); }
+    if (field == null && arguments.getText(0).matches("(?i)julian|timezone_[hm].*")) {
+      throw SqlException.createUnsupported("the unit " + arguments.getText(0));
+    }
     if (field == null) {
       throw TypeErrors.createInvalidParameter(
           "unit \""

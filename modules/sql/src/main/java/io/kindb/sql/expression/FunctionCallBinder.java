@@ -1,10 +1,10 @@
 package io.kindb.sql.expression;
 
-import io.kindb.sql.ast.TypeName;
-import io.kindb.sql.type.ModifiedType;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.Locale;
@@ -32,8 +32,8 @@ record FunctionCallBinder(
       return comparisons.bindNullIf(arguments.get(0), arguments.get(1));
     }
     if (arguments.size() == 1 && ModifiedType.isTypeName(name)) {
-SqlType target = ModifiedType.resolve(TypeName.of(name)).type();
-return coercer.coerce(arguments.getFirst(), target, CastContext.EXPLICIT);
+      SqlType target = ModifiedType.resolve(TypeName.of(name)).type();
+      return coercer.coerce(arguments.getFirst(), target, CastContext.EXPLICIT);
     }
     return calls.resolveCall(name, arguments);
   }

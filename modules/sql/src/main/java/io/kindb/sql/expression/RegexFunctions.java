@@ -51,7 +51,9 @@ final class RegexFunctions {
 
   private static final int MAX_PATTERN_LENGTH = 1000;
   private static final int MAX_REPETITION_PRODUCT = 10_000;
-  private static final Pattern UNSUPPORTED_SYNTAX = Pattern.compile("\\\\[1-9mMZbBuUec]|\\\\x[[:xdigit:]](?:$|[^[:xdigit:]]|[[:xdigit:]]{2})|\\(\\?[^:]|^\\*\\*\\*|\\[\\[(?:[.=]|:[<>])");
+  private static final Pattern UNSUPPORTED_SYNTAX =
+      Pattern.compile(
+          "\\\\[1-9mMZbBuUec]|\\\\x[[:xdigit:]](?:$|[^[:xdigit:]]|[[:xdigit:]]{2})|\\(\\?[^:]|^\\*\\*\\*|\\[\\[(?:[.=]|:[<>])");
   private static final Pattern LAZY_QUANTIFIER = Pattern.compile("[*+?}]\\?");
   private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(?:\\d*,)?(\\d+),?\\}");
   private static final LoadingCache<Source, Pattern> COMPILED_PATTERNS =
@@ -109,7 +111,9 @@ final class RegexFunctions {
     // An escaped backslash is respelled first, so that it cannot appear to escape what follows.
     String pattern = source.pattern.replace("\\\\", "\\x5c");
     checkComplexity(pattern);
-    if (UNSUPPORTED_SYNTAX.matcher(source.pattern.replaceAll("^\\(\\?[is]+\\)|\\\\[\\\\(\\[]", "_")).find()) {
+    if (UNSUPPORTED_SYNTAX
+        .matcher(source.pattern.replaceAll("^\\(\\?[is]+\\)|\\\\[\\\\(\\[]", "_"))
+        .find()) {
       throw SqlException.createUnsupported(
           "a back reference, lookaround, embedded option, collating element or this escape in a regular expression");
     }

@@ -81,7 +81,9 @@ final class FunctionConverter {
     List<Expression> arguments =
         node.readRules(RULE_vex_or_named_notation, FunctionConverter::convertArgument);
     boolean star = arguments.equals(List.of(new Star(null)));
-if (star && distinct) { throw node.createSyntaxError("DISTINCT cannot be applied to *"); }
+    if (star && distinct) {
+      throw node.createSyntaxError("DISTINCT cannot be applied to *");
+    }
     List<SortKey> orderBy = QueryConverter.readOrderBy(node);
     Expression filter = node.readOptionalRule(RULE_filter_clause, FunctionConverter::convertFilter);
     FunctionCall.Window window =

@@ -1,9 +1,9 @@
 package io.kindb.sql.parser;
 
-import io.kindb.catalog.SqlState;
-import io.kindb.catalog.SqlException;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import java.util.List;
 import java.util.function.Function;
 import org.antlr.v4.runtime.BailErrorStrategy;
@@ -32,8 +32,13 @@ final class GrammarParser extends SQLParser {
   }
 
   static ParserRuleContext parseStatement(List<SqlToken> tokens) {
-    try { return parseTokens(tokens, SQLParser::sql).statement().getFirst(); } catch (SqlException error) {
-throw error.getSqlState() == SqlState.SYNTAX_ERROR ? UnsupportedSyntax.explainError(tokens, error) : error; }
+    try {
+      return parseTokens(tokens, SQLParser::sql).statement().getFirst();
+    } catch (SqlException error) {
+      throw error.getSqlState() == SqlState.SYNTAX_ERROR
+          ? UnsupportedSyntax.explainError(tokens, error)
+          : error;
+    }
   }
 
   static ParserRuleContext parseExpression(List<SqlToken> tokens) {

@@ -119,7 +119,9 @@ final class QueryConverter {
     while (node.hasNext()) {
       values.add(node.acceptTokens(DEFAULT) ? new Default() : readExpression(node));
     }
-if (values.stream().anyMatch(value -> value instanceof Star star && star.table() != null)) { throw node.createUnsupportedError("expanding \"table.*\" in a row of values"); }
+    if (values.stream().anyMatch(value -> value instanceof Star star && star.table() != null)) {
+      throw node.createUnsupportedError("expanding \"table.*\" in a row of values");
+    }
     return List.copyOf(values);
   }
 
@@ -212,9 +214,14 @@ if (values.stream().anyMatch(value -> value instanceof Star star && star.table()
     boolean distinct = readQuantifier(node, DISTINCT);
     List<Expression> distinctOn =
         distinct && node.acceptTokens(ON) ? ExpressionConverter.readExpressions(node) : List.of();
-List<SelectItem> items = readSelectList(node);
-if (distinct && items.isEmpty()) { throw node.createSyntaxError("SELECT DISTINCT requires a select list"); }
-return new Select(distinct && distinctOn.isEmpty(), distinctOn, items,
+    List<SelectItem> items = readSelectList(node);
+    if (distinct && items.isEmpty()) {
+      throw node.createSyntaxError("SELECT DISTINCT requires a select list");
+    }
+    return new Select(
+        distinct && distinctOn.isEmpty(),
+        distinctOn,
+        items,
         FromConverter.readFromList(node, FROM),
         readClause(node, WHERE),
         node.readOptionalList(RULE_groupby_clause, QueryConverter::convertGroupBy),

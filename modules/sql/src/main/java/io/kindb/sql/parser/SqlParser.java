@@ -51,7 +51,7 @@ public final class SqlParser {
   public static Expression parseExpression(String sql) {
     var scanner = new StatementScanner(sql, MAX_QUERY_TOKEN_COUNT);
     List<SqlToken> tokens = scanner.scanStatement();
-TokenRewriter.rewriteExpression(tokens);
+    TokenRewriter.rewriteExpression(tokens);
     if (scanner.skipToStatement()) {
       throw tokens.getLast().createSyntaxError();
     }

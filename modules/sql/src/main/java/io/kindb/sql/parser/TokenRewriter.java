@@ -1,35 +1,35 @@
 package io.kindb.sql.parser;
 
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BIGINT;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INTEGER;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SMALLINT;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENCE;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEFT_PAREN;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEC;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DECIMAL;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NUMERIC;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINUS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALTER;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BEGIN;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BIGINT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COMMA;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COMMITTED;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COPY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CREATE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEC;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DECIMAL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFERRABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FORMAT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INTEGER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ISOLATION;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEFT_PAREN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LOCAL;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MINUS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NAMES;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NUMERIC;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ONLY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.READ;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.REPEATABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SCHEMA;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENCE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SERIALIZABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SESSION;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SET;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SMALLINT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.START;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TO;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNCOMMITTED;
@@ -44,37 +44,53 @@ final class TokenRewriter {
 
   /** Edits the tokens of one statement, which end with EOF. */
   static void rewriteStatement(List<SqlToken> tokens) {
-rewriteExpression(tokens);
+    rewriteExpression(tokens);
     switch (tokens.getFirst().getType()) {
       case BEGIN, START -> separateTransactionModes(tokens);
       case SET -> {
         expandParameterShorthand(tokens);
         separateTransactionModes(tokens);
       }
-      case CREATE, ALTER -> { respellSequenceType(tokens); ConstraintAttributeOrder.sortClauses(tokens); }
+      case CREATE, ALTER -> {
+        respellSequenceType(tokens);
+        ConstraintAttributeOrder.sortClauses(tokens);
+      }
       case COPY -> unquoteCopyFormat(tokens);
       default -> {}
     }
   }
 
-/** Joins the sign and the digits of a negative scale, as in {@code numeric(3, -2)}. */
-static void rewriteExpression(List<SqlToken> tokens) {
-for (int index = 4; index < tokens.size() - 1; index++) {
-int typeKeyword = tokens.get(index - 4).getType();
-SqlToken digits = tokens.get(index + 1);
-if (tokens.get(index).getType() == MINUS && (typeKeyword == NUMERIC || typeKeyword == DECIMAL || typeKeyword == DEC)
-&& tokens.get(index - 3).getType() == LEFT_PAREN && tokens.get(index - 1).getType() == COMMA && digits.getType() == SQLParser.Integer) {
-tokens.remove(index);
-digits.setText("-" + digits.getText());
-}}}
+  /** Joins the sign and the digits of a negative scale, as in {@code numeric(3, -2)}. */
+  static void rewriteExpression(List<SqlToken> tokens) {
+    for (int index = 4; index < tokens.size() - 1; index++) {
+      int typeKeyword = tokens.get(index - 4).getType();
+      SqlToken digits = tokens.get(index + 1);
+      if (tokens.get(index).getType() == MINUS
+          && (typeKeyword == NUMERIC || typeKeyword == DECIMAL || typeKeyword == DEC)
+          && tokens.get(index - 3).getType() == LEFT_PAREN
+          && tokens.get(index - 1).getType() == COMMA
+          && digits.getType() == SQLParser.Integer) {
+        tokens.remove(index);
+        digits.setText("-" + digits.getText());
+      }
+    }
+  }
 
-/** Rewrites the other names of the integer types after {@code SEQUENCE ... AS}. */
-private static void respellSequenceType(List<SqlToken> tokens) {
-for (int index = 2; index < tokens.size() && tokens.get(1).getType() == SEQUENCE; index++) {
-SqlToken token = tokens.get(index);
-if (tokens.get(index - 1).getType() == AS) {
-token.setType(switch (token.getText()) { case "int2" -> SMALLINT; case "int", "int4" -> INTEGER; case "int8" -> BIGINT; default -> token.getType(); });
-}}}
+  /** Rewrites the other names of the integer types after {@code SEQUENCE ... AS}. */
+  private static void respellSequenceType(List<SqlToken> tokens) {
+    for (int index = 2; index < tokens.size() && tokens.get(1).getType() == SEQUENCE; index++) {
+      SqlToken token = tokens.get(index);
+      if (tokens.get(index - 1).getType() == AS) {
+        token.setType(
+            switch (token.getText()) {
+              case "int2" -> SMALLINT;
+              case "int", "int4" -> INTEGER;
+              case "int8" -> BIGINT;
+              default -> token.getType();
+            });
+      }
+    }
+  }
 
   /** Inserts the commas that are optional between transaction modes. */
   private static void separateTransactionModes(List<SqlToken> tokens) {

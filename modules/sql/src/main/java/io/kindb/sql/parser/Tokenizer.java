@@ -1,10 +1,10 @@
 package io.kindb.sql.parser;
 
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COLON_EQUAL;
 import static io.kindb.sql.parser.Identifiers.isDigit;
 import static io.kindb.sql.parser.Identifiers.isWordStart;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CAST_EXPRESSION;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COLON;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COLON_EQUAL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COMMA;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DIVIDE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DOLLAR_NUMBER;
@@ -78,7 +78,9 @@ final class Tokenizer {
       case ';' -> scanSymbol(SEMI_COLON, ";");
       case '.' -> scanSymbol(DOT, ".");
       case ':' ->
-          cursor.startsWith("::") ? scanSymbol(CAST_EXPRESSION, "::") : cursor.startsWith(":=") ? scanSymbol(COLON_EQUAL, ":=") : scanSymbol(COLON, ":");
+          cursor.startsWith("::")
+              ? scanSymbol(CAST_EXPRESSION, "::")
+              : cursor.startsWith(":=") ? scanSymbol(COLON_EQUAL, ":=") : scanSymbol(COLON, ":");
       default -> scanOperator();
     };
   }

@@ -21,27 +21,39 @@ final class UnsupportedSyntax {
 
   private static final Pattern STATEMENT =
       Pattern.compile(
-          "((?:create(?: or replace)?(?: temp| temporary)?|alter|drop) (?:" + OBJECT_KINDS + ")"
+          "((?:create(?: or replace)?(?: temp| temporary)?|alter|drop) (?:"
+              + OBJECT_KINDS
+              + ")"
               + "|call|cluster|do|grant|import foreign schema|merge into|reassign owned|refresh|reindex|revoke|security label) ");
 
-  private static final Pattern CLAUSE = Pattern.compile(" (using \\( [^()]*+\\) as|group by (?:all|distinct)|is (?:not )?(?:\\S+ )?normalized|for read only|only \\(|all in tablespace|restart) ");
+  private static final Pattern CLAUSE =
+      Pattern.compile(
+          " (using \\( [^()]*+\\) as|group by (?:all|distinct)|is (?:not )?(?:\\S+ )?normalized|for read only|only \\(|all in tablespace|restart) ");
 
   private UnsupportedSyntax() {}
 
   /** Returns the 0A000 error for {@code tokens}, or else {@code syntaxError}. */
   static SqlException explainError(List<SqlToken> tokens, SqlException syntaxError) {
-    String outline = tokens.stream().map(UnsupportedSyntax::describeToken).collect(Collectors.joining(" "));
+    String outline =
+        tokens.stream().map(UnsupportedSyntax::describeToken).collect(Collectors.joining(" "));
     Matcher statement = STATEMENT.matcher(outline);
     if (statement.lookingAt()) {
-      return tokens.getFirst().addPosition(SqlException.createUnsupported(statement.group(1).toUpperCase(Locale.ROOT)));
+      return tokens
+          .getFirst()
+          .addPosition(SqlException.createUnsupported(statement.group(1).toUpperCase(Locale.ROOT)));
     }
     Matcher clause = CLAUSE.matcher(outline);
-return clause.find() ? SqlException.createUnsupported(clause.group(1).replaceFirst("\\(.*\\)", "(...)").toUpperCase(Locale.ROOT)) : syntaxError;
+    return clause.find()
+        ? SqlException.createUnsupported(
+            clause.group(1).replaceFirst("\\(.*\\)", "(...)").toUpperCase(Locale.ROOT))
+        : syntaxError;
   }
 
   /** Hides the text of names and strings, which could otherwise be read as keywords. */
   private static String describeToken(SqlToken token) {
     int type = token.getType();
-    return Keywords.isKeyword(type) || StatementScanner.getDepthChange(type) != 0 ? token.getText() : "?";
+    return Keywords.isKeyword(type) || StatementScanner.getDepthChange(type) != 0
+        ? token.getText()
+        : "?";
   }
 }

@@ -1,8 +1,5 @@
 package io.kindb.sql.plan;
 
-import io.kindb.sql.execution.Slot;
-import io.kindb.sql.expression.BoundSlot;
-import java.util.stream.IntStream;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
@@ -10,10 +7,12 @@ import io.kindb.sql.ast.SortKey;
 import io.kindb.sql.execution.AggregateCall;
 import io.kindb.sql.execution.RowOrder;
 import io.kindb.sql.execution.SleepCall;
+import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.WindowFunction;
 import io.kindb.sql.expression.BoundAggregate;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.CastContext;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.type.SqlType;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,9 +109,14 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
 
   private static AggregateCall bindAggregate(Expression.FunctionCall call, ClauseBinder binder) {
     PlanContext context = binder.getContext();
-List<BoundExpression> arguments = bindArguments(call, binder);
-BoundAggregate aggregate = context.getCalls().resolveAggregate(call.name().toString(), arguments);
-if (arguments.isEmpty() && !call.star()) { throw new SqlException(SqlState.WRONG_OBJECT_TYPE, call.name() + "(*) must be used to call a parameterless aggregate function"); }
+    List<BoundExpression> arguments = bindArguments(call, binder);
+    BoundAggregate aggregate =
+        context.getCalls().resolveAggregate(call.name().toString(), arguments);
+    if (arguments.isEmpty() && !call.star()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          call.name() + "(*) must be used to call a parameterless aggregate function");
+    }
     var inputs = new ArrayList<>(aggregate.arguments());
     if (call.distinct()) {
       inputs.forEach(context::requireComparable);
@@ -121,24 +126,41 @@ if (arguments.isEmpty() && !call.star()) { throw new SqlException(SqlState.WRONG
         call.filter() == null
             ? BoundConstant.TRUE
             : binder.bindArgument(call.filter(), SqlType.BOOLEAN, "FILTER");
-List<BoundExpression> sortKeys = inputs.subList(arguments.size(), inputs.size());
-if (call.distinct() && IntStream.range(0, sortKeys.size()).anyMatch(index -> !arguments.contains(sortKeys.get(index)) && !call.arguments().contains(call.orderBy().get(index).expression()))) {
-throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
-}
-if (call.window() == null && readsOnlyOuterColumns(context, Stream.concat(inputs.stream(), Stream.of(filter)).toList())) {
-throw SqlException.createUnsupported("an aggregate of only an enclosing query's columns");
-}
+    List<BoundExpression> sortKeys = inputs.subList(arguments.size(), inputs.size());
+    if (call.distinct()
+        && IntStream.range(0, sortKeys.size())
+            .anyMatch(
+                index ->
+                    !arguments.contains(sortKeys.get(index))
+                        && !call.arguments().contains(call.orderBy().get(index).expression()))) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+    if (call.window() == null
+        && readsOnlyOuterColumns(
+            context, Stream.concat(inputs.stream(), Stream.of(filter)).toList())) {
+      throw SqlException.createUnsupported("an aggregate of only an enclosing query's columns");
+    }
     return new AggregateCall(aggregate, inputs, call.distinct(), order, filter);
   }
 
-/** Such an aggregate belongs to the enclosing query, and would group that query's rows. */
-private static boolean readsOnlyOuterColumns(PlanContext context, List<BoundExpression> expressions) {
-return context.collectColumns(expressions).isEmpty() && readsOuterColumn(context, expressions);
-}
+  /** Such an aggregate belongs to the enclosing query, and would group that query's rows. */
+  private static boolean readsOnlyOuterColumns(
+      PlanContext context, List<BoundExpression> expressions) {
+    return context.collectColumns(expressions).isEmpty() && readsOuterColumn(context, expressions);
+  }
 
-private static boolean readsOuterColumn(PlanContext context, List<BoundExpression> expressions) {
-return expressions.stream().anyMatch(expression -> expression.containsMatch(node -> node instanceof BoundSlot slot && (context.getSlot(slot) instanceof Slot.Argument || readsOuterColumn(context, context.getSlot(slot).operands()))));
-}
+  private static boolean readsOuterColumn(PlanContext context, List<BoundExpression> expressions) {
+    return expressions.stream()
+        .anyMatch(
+            expression ->
+                expression.containsMatch(
+                    node ->
+                        node instanceof BoundSlot slot
+                            && (context.getSlot(slot) instanceof Slot.Argument
+                                || readsOuterColumn(context, context.getSlot(slot).operands()))));
+  }
 
   private BoundExpression bindWindow(
       Expression.FunctionCall call, Expression.FunctionCall.Window window, ClauseBinder binder) {

@@ -21,15 +21,18 @@ final class Correlation {
   /** Resolves {@code reference} in the enclosing queries, or returns null. */
   @Nullable OutputColumn findColumn(Expression.ColumnReference reference) {
     OutputColumn column = outerScope.findColumn(reference);
-return column == null ? null : importColumn(column);
-}
+    return column == null ? null : importColumn(column);
+  }
 
-/** Expands {@code table.*} in the enclosing queries. */
-List<OutputColumn> expandStar(Expression.Star star) { return outerScope.expandStar(star).stream().map(this::importColumn).toList(); }
+  /** Expands {@code table.*} in the enclosing queries. */
+  List<OutputColumn> expandStar(Expression.Star star) {
+    return outerScope.expandStar(star).stream().map(this::importColumn).toList();
+  }
 
-private OutputColumn importColumn(OutputColumn column) {
-return OutputColumn.of(column.name(), slotsByArgument.computeIfAbsent(column.value(), this::addArgument));
-}
+  private OutputColumn importColumn(OutputColumn column) {
+    return OutputColumn.of(
+        column.name(), slotsByArgument.computeIfAbsent(column.value(), this::addArgument));
+  }
 
   private BoundSlot addArgument(BoundExpression value) {
     return outerScope

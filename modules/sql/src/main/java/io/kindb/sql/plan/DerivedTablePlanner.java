@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Keeps a derived table from computing what the enclosing query discards. As in PostgreSQL, a
@@ -32,18 +31,28 @@ record DerivedTablePlanner(PlanContext context, JoinTree.Derived table) {
                 context.readsOnly(conjunct, table.getColumns())
                     && !context.collectColumns(List.of(conjunct)).isEmpty()
                     && isRepeatable(conjunct)
-                    && (table.arguments().isEmpty() || !conjunct.containsMatch(BoundSlot.class::isInstance)))
+                    && (table.arguments().isEmpty()
+                        || !conjunct.containsMatch(BoundSlot.class::isInstance)))
         .toList();
   }
 
-  /** Returns the table's rows that satisfy {@code conjuncts}. Only {@code readColumns} need values. */
+  /**
+   * Returns the table's rows that satisfy {@code conjuncts}. Only {@code readColumns} need values.
+   */
   Operator planRows(List<BoundExpression> conjuncts, BitSet readColumns) {
     int offset = table.range().start();
     List<BoundExpression> predicates =
         conjuncts.stream()
-            .map(conjunct -> replaceColumns(conjunct, column -> new BoundColumn(column.index() - offset, column.type(), column.typeModifier())))
+            .map(
+                conjunct ->
+                    replaceColumns(
+                        conjunct,
+                        column ->
+                            new BoundColumn(
+                                column.index() - offset, column.type(), column.typeModifier())))
             .toList();
-    return pushFilter(pruneColumns(table.operator(), readColumns.get(offset, table.range().end())), predicates);
+    return pushFilter(
+        pruneColumns(table.operator(), readColumns.get(offset, table.range().end())), predicates);
   }
 
   private Operator pushFilter(Operator operator, List<BoundExpression> predicates) {
@@ -52,11 +61,17 @@ record DerivedTablePlanner(PlanContext context, JoinTree.Derived table) {
     }
     return switch (operator) {
       case Sort sort -> new Sort(pushFilter(sort.input(), predicates), sort.order());
-      case Append append -> new Append(append.inputs().stream().map(input -> pushFilter(input, predicates)).toList());
+      case Append append ->
+          new Append(append.inputs().stream().map(input -> pushFilter(input, predicates)).toList());
       case Distinct distinct -> {
         BitSet keyColumns = context.collectColumns(List.copyOf(distinct.columns()));
-        List<BoundExpression> pushed = predicates.stream().filter(predicate -> context.readsOnly(predicate, keyColumns)).toList();
-        yield Filter.of(new Distinct(pushFilter(distinct.input(), pushed), distinct.columns()), predicates.stream().filter(predicate -> !pushed.contains(predicate)).toList());
+        List<BoundExpression> pushed =
+            predicates.stream()
+                .filter(predicate -> context.readsOnly(predicate, keyColumns))
+                .toList();
+        yield Filter.of(
+            new Distinct(pushFilter(distinct.input(), pushed), distinct.columns()),
+            predicates.stream().filter(predicate -> !pushed.contains(predicate)).toList());
       }
       case Project project -> pushThroughProjection(project, predicates);
       default -> Filter.of(operator, predicates);
@@ -89,7 +104,9 @@ record DerivedTablePlanner(PlanContext context, JoinTree.Derived table) {
         sort.order().keys().forEach(key -> sortColumns.set(key.columnIndex()));
         yield new Sort(pruneColumns(sort.input(), sortColumns), sort.order());
       }
-      case Append append -> new Append(append.inputs().stream().map(input -> pruneColumns(input, readColumns)).toList());
+      case Append append ->
+          new Append(
+              append.inputs().stream().map(input -> pruneColumns(input, readColumns)).toList());
       case Project project -> {
         var values = new ArrayList<>(project.expressions());
         for (int index = 0; index < values.size(); index++) {
@@ -106,10 +123,14 @@ record DerivedTablePlanner(PlanContext context, JoinTree.Derived table) {
 
   private boolean isRepeatable(BoundExpression expression) {
     return !expression.isVolatile()
-        && !expression.containsMatch(node -> node instanceof BoundSlot slot && context.getSlot(slot) instanceof Slot.Deferred);
+        && !expression.containsMatch(
+            node ->
+                node instanceof BoundSlot slot && context.getSlot(slot) instanceof Slot.Deferred);
   }
 
-  private static BoundExpression replaceColumns(BoundExpression expression, Function<BoundColumn, BoundExpression> replacement) {
-    return expression.rewrite(node -> node instanceof BoundColumn column ? replacement.apply(column) : null);
+  private static BoundExpression replaceColumns(
+      BoundExpression expression, Function<BoundColumn, BoundExpression> replacement) {
+    return expression.rewrite(
+        node -> node instanceof BoundColumn column ? replacement.apply(column) : null);
   }
 }

@@ -1,20 +1,20 @@
 package io.kindb.sql.plan;
 
-import io.kindb.sql.ddl.TableColumn;
-import io.kindb.sql.system.SystemRelations;
-import io.kindb.sql.type.PostgresList;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.Query;
+import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.ColumnRange;
 import io.kindb.sql.execution.TableSource;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.execution.VirtualScan;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.system.VirtualTable;
+import io.kindb.sql.type.PostgresList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -29,7 +29,8 @@ final class FromBinder {
   /** Some items of the clause, with the names that they provide. */
   record Items(JoinTree tree, Scope scope) {}
 
-private static final List<String> FUNCTIONS_WITH_VALUE_COLUMN = List.of("jsonb_array_elements", "jsonb_array_elements_text");
+  private static final List<String> FUNCTIONS_WITH_VALUE_COLUMN =
+      List.of("jsonb_array_elements", "jsonb_array_elements_text");
 
   private final Environment environment;
   private final PlanContext context;
@@ -62,7 +63,11 @@ private static final List<String> FUNCTIONS_WITH_VALUE_COLUMN = List.of("jsonb_a
         new Items(
             tree,
             Scope.createForRelation(
-                environment, new Scope.Relation(name, OutputColumn.listColumns(table.getTable(), 0), TableColumn.SYSTEM_COLUMN_NAMES))),
+                environment,
+                new Scope.Relation(
+                    name,
+                    OutputColumn.listColumns(table.getTable(), 0),
+                    TableColumn.SYSTEM_COLUMN_NAMES))),
         items);
   }
 
@@ -120,21 +125,31 @@ private static final List<String> FUNCTIONS_WITH_VALUE_COLUMN = List.of("jsonb_a
     }
     VirtualTable virtualTable = context.findSystemTable(relation.name());
     if (virtualTable != null) {
-return addDerived(planVirtualTable(virtualTable), List.of(), alias, PostgresList.RELATIONS.getValues(virtualTable.getName().toString()));
-}
-if (relation.name().schema() != null || context.getSchema().findTable(relation.name().name()) == null) {
-SystemRelations.refuseUnsupportedRelation(relation.name());
-if (context.getSchema().getCatalog().sequences().stream().anyMatch(sequence -> sequence.name().equals(relation.name().name()))) {
-throw SqlException.createUnsupported("a sequence in FROM").withField(SqlException.Field.HINT, "Read kindb.sequences.");
-}
-}
+      return addDerived(
+          planVirtualTable(virtualTable),
+          List.of(),
+          alias,
+          PostgresList.RELATIONS.getValues(virtualTable.getName().toString()));
+    }
+    if (relation.name().schema() != null
+        || context.getSchema().findTable(relation.name().name()) == null) {
+      SystemRelations.refuseUnsupportedRelation(relation.name());
+      if (context.getSchema().getCatalog().sequences().stream()
+          .anyMatch(sequence -> sequence.name().equals(relation.name().name()))) {
+        throw SqlException.createUnsupported("a sequence in FROM")
+            .withField(SqlException.Field.HINT, "Read kindb.sequences.");
+      }
+    }
     var source = new TableSource(context.resolveTable(relation.name()), isLocked(alias));
     var tree = new JoinTree.Stored(source, allocateRange(source.getColumnCount()));
     if (source.includesHandle()) {
       lockedTables.put(alias.name(), tree);
     }
     return createItems(
-        tree, alias, OutputColumn.listColumns(source.table().getTable(), tree.range().start()), TableColumn.SYSTEM_COLUMN_NAMES);
+        tree,
+        alias,
+        OutputColumn.listColumns(source.table().getTable(), tree.range().start()),
+        TableColumn.SYSTEM_COLUMN_NAMES);
   }
 
   private static QueryPlan planVirtualTable(VirtualTable table) {
@@ -162,21 +177,27 @@ throw SqlException.createUnsupported("a sequence in FROM").withField(SqlExceptio
                 calls,
                 EnumSet.of(CallBinder.Kind.SET_RETURNING))
             .bindExpression(function.call());
-boolean hasNamedResult = FUNCTIONS_WITH_VALUE_COLUMN.contains(function.call().name().name());
-var outputs = new ArrayList<>(List.of(OutputColumn.of(hasNamedResult ? "value" : name, value)));
+    boolean hasNamedResult = FUNCTIONS_WITH_VALUE_COLUMN.contains(function.call().name().name());
+    var outputs = new ArrayList<>(List.of(OutputColumn.of(hasNamedResult ? "value" : name, value)));
     if (function.withOrdinality()) {
       outputs.add(OutputColumn.of("ordinality", calls.addOrdinality()));
     }
     QueryPlan plan =
         QueryPlan.project(calls.planSetCalls(Values.ONE_EMPTY_ROW, 0), outputs)
             .resolveUnknownTypes(context);
-Items items = addDerived(plan, nested.getArguments(), alias);
-return function.withOrdinality() ? items : new Items(items.tree, items.scope.withScalarRow());
+    Items items = addDerived(plan, nested.getArguments(), alias);
+    return function.withOrdinality() ? items : new Items(items.tree, items.scope.withScalarRow());
   }
 
-  private Items addDerived(QueryPlan plan, List<BoundExpression> arguments, FromItem.Alias alias) { return addDerived(plan, arguments, alias, List.of()); }
+  private Items addDerived(QueryPlan plan, List<BoundExpression> arguments, FromItem.Alias alias) {
+    return addDerived(plan, arguments, alias, List.of());
+  }
 
-private Items addDerived(QueryPlan plan, List<BoundExpression> arguments, FromItem.Alias alias, List<String> unsupportedNames) {
+  private Items addDerived(
+      QueryPlan plan,
+      List<BoundExpression> arguments,
+      FromItem.Alias alias,
+      List<String> unsupportedNames) {
     if (isLocked(alias)) {
       throw SqlException.createUnsupported("FOR UPDATE or FOR SHARE of anything but a table");
     }
@@ -186,15 +207,24 @@ private Items addDerived(QueryPlan plan, List<BoundExpression> arguments, FromIt
         new JoinTree.Derived(plan.operator(), arguments, range),
         alias,
         IntStream.range(0, columns.size())
-            .mapToObj(index -> columns.get(index).moveTo(range.start() + index)).toList(), unsupportedNames);
-}
+            .mapToObj(index -> columns.get(index).moveTo(range.start() + index))
+            .toList(),
+        unsupportedNames);
+  }
 
-private Items createItems(JoinTree tree, FromItem.Alias alias, List<OutputColumn> columns, List<String> unsupportedNames) {
+  private Items createItems(
+      JoinTree tree,
+      FromItem.Alias alias,
+      List<OutputColumn> columns,
+      List<String> unsupportedNames) {
     return new Items(
         tree,
         Scope.createForRelation(
             environment,
-new Scope.Relation(alias.name(), Scope.renameColumns(alias.name(), columns, alias.columnNames()), unsupportedNames)));
+            new Scope.Relation(
+                alias.name(),
+                Scope.renameColumns(alias.name(), columns, alias.columnNames()),
+                unsupportedNames)));
   }
 
   private boolean isLocked(FromItem.Alias alias) {

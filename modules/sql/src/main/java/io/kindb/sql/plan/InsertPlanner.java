@@ -1,6 +1,5 @@
 package io.kindb.sql.plan;
 
-import io.kindb.sql.ddl.TableColumn;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
@@ -11,6 +10,7 @@ import io.kindb.catalog.Table;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
+import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.Insert;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
@@ -47,7 +47,10 @@ final class InsertPlanner {
     scope =
         Scope.createForRelation(
             environment,
-new Scope.Relation(Objects.requireNonNullElse(insert.alias(), table.name()), OutputColumn.listColumns(table, 0), TableColumn.SYSTEM_COLUMN_NAMES));
+            new Scope.Relation(
+                Objects.requireNonNullElse(insert.alias(), table.name()),
+                OutputColumn.listColumns(table, 0),
+                TableColumn.SYSTEM_COLUMN_NAMES));
   }
 
   WritePlan planInsert() {

@@ -145,11 +145,17 @@ final class JoinPlanner {
                 choice.rowCount(),
                 choice.cost());
           }
-case JoinTree.Derived derived -> {
-var planner = new DerivedTablePlanner(context, derived);
-List<BoundExpression> filters = planner.selectConjuncts(conjuncts);
-yield new Partial(openDerived(derived, planner.planRows(filters, readColumns)), tree.getColumns(), removeAll(conjuncts, filters), false, filters.isEmpty() ? DERIVED_ROWS : DERIVED_ROWS * FILTER_SELECTIVITY, DERIVED_ROWS);
-}
+          case JoinTree.Derived derived -> {
+            var planner = new DerivedTablePlanner(context, derived);
+            List<BoundExpression> filters = planner.selectConjuncts(conjuncts);
+            yield new Partial(
+                openDerived(derived, planner.planRows(filters, readColumns)),
+                tree.getColumns(),
+                removeAll(conjuncts, filters),
+                false,
+                filters.isEmpty() ? DERIVED_ROWS : DERIVED_ROWS * FILTER_SELECTIVITY,
+                DERIVED_ROWS);
+          }
           case JoinTree.Joined join ->
               new Partial(
                   planFullJoin(join),
@@ -248,10 +254,15 @@ yield new Partial(openDerived(derived, planner.planRows(filters, readColumns)), 
 
   private Step planStep(BitSet leftColumns, JoinTree right, List<BoundExpression> conditions) {
     context.countJoinStep();
-if (right instanceof JoinTree.Derived derived && !derived.arguments().isEmpty()) {
-var planner = new DerivedTablePlanner(context, derived);
-List<BoundExpression> filters = planner.selectConjuncts(conditions);
-return new Step(new LateralInput(planner.planRows(filters, readColumns), derived.arguments(), derived.range()), removeAll(conditions, filters), DERIVED_ROWS, 0);
+    if (right instanceof JoinTree.Derived derived && !derived.arguments().isEmpty()) {
+      var planner = new DerivedTablePlanner(context, derived);
+      List<BoundExpression> filters = planner.selectConjuncts(conditions);
+      return new Step(
+          new LateralInput(
+              planner.planRows(filters, readColumns), derived.arguments(), derived.range()),
+          removeAll(conditions, filters),
+          DERIVED_ROWS,
+          0);
     }
     if (right instanceof JoinTree.Stored table) {
       AccessPathChooser.Choice choice =

@@ -26,7 +26,6 @@ import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -205,7 +204,6 @@ final class PlanContext {
     readColumns.andNot(columns);
     return readColumns.isEmpty();
   }
-
 
   boolean isVolatile(BoundExpression expression) {
     return expression.isVolatile()

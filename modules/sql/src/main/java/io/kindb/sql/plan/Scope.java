@@ -17,28 +17,34 @@ import org.jspecify.annotations.Nullable;
  */
 record Scope(Environment environment, List<Relation> relations, List<OutputColumn> columns) {
   /**
- * A FROM item under its name or alias.
- *
- * @param unsupportedNames columns that it has in PostgreSQL, even if {@code columns} lacks them
- * @param isScalar whether it is a function whose one column is also its whole row
- */
-record Relation(String name, List<OutputColumn> columns, List<String> unsupportedNames, boolean isScalar) {
-Relation(String name, List<OutputColumn> columns, List<String> unsupportedNames) { this(name, columns, unsupportedNames, false); }
+   * A FROM item under its name or alias.
+   *
+   * @param unsupportedNames columns that it has in PostgreSQL, even if {@code columns} lacks them
+   * @param isScalar whether it is a function whose one column is also its whole row
+   */
+  record Relation(
+      String name, List<OutputColumn> columns, List<String> unsupportedNames, boolean isScalar) {
+    Relation(String name, List<OutputColumn> columns, List<String> unsupportedNames) {
+      this(name, columns, unsupportedNames, false);
+    }
 
-void refuseUnsupportedColumn(String columnName) {
-if (unsupportedNames.contains(columnName)) { throw SqlException.createUnsupported("the column " + name + "." + columnName); }
-}}
+    void refuseUnsupportedColumn(String columnName) {
+      if (unsupportedNames.contains(columnName)) {
+        throw SqlException.createUnsupported("the column " + name + "." + columnName);
+      }
+    }
+  }
 
   static Scope createEmpty(Environment environment) {
     return new Scope(environment, List.of(), List.of());
   }
 
   static Scope createForRelation(Environment environment, String name, List<OutputColumn> columns) {
-return createForRelation(environment, new Relation(name, columns, List.of()));
-}
+    return createForRelation(environment, new Relation(name, columns, List.of()));
+  }
 
-static Scope createForRelation(Environment environment, Relation relation) {
-return new Scope(environment, List.of(relation), relation.columns);
+  static Scope createForRelation(Environment environment, Relation relation) {
+    return new Scope(environment, List.of(relation), relation.columns);
   }
 
   /** Applies an alias's column names to the first of {@code columns}. */
@@ -68,20 +74,24 @@ return new Scope(environment, List.of(relation), relation.columns);
             "table name \"" + relation.name + "\" specified more than once");
       }
     }
-return append(other);
-}
+    return append(other);
+  }
 
-/** Like {@link #combine}, but a name that both scopes have is an error only where it is used. */
-Scope append(Scope other) {
-return new Scope(environment, Stream.concat(relations.stream(), other.relations.stream()).toList(),
+  /** Like {@link #combine}, but a name that both scopes have is an error only where it is used. */
+  Scope append(Scope other) {
+    return new Scope(
+        environment,
+        Stream.concat(relations.stream(), other.relations.stream()).toList(),
         Stream.concat(columns.stream(), other.columns.stream()).toList());
   }
 
-/** Marks the only item of this scope as a scalar function. */
-Scope withScalarRow() {
-Relation relation = relations.getFirst();
-return createForRelation(environment, new Relation(relation.name, relation.columns, relation.unsupportedNames, true));
-}
+  /** Marks the only item of this scope as a scalar function. */
+  Scope withScalarRow() {
+    Relation relation = relations.getFirst();
+    return createForRelation(
+        environment,
+        new Relation(relation.name, relation.columns, relation.unsupportedNames, true));
+  }
 
   OutputColumn resolveColumn(Expression.ColumnReference reference) {
     OutputColumn column = findColumn(reference);
@@ -106,20 +116,22 @@ return createForRelation(environment, new Relation(relation.name, relation.colum
       if (column != null) {
         return column;
       }
-relations.forEach(candidate -> candidate.refuseUnsupportedColumn(reference.name()));
+      relations.forEach(candidate -> candidate.refuseUnsupportedColumn(reference.name()));
     } else if (relation != null) {
       OutputColumn column = findUniqueColumn(relation.columns, reference.name());
       if (column == null) {
-relation.refuseUnsupportedColumn(reference.name());
+        relation.refuseUnsupportedColumn(reference.name());
         throw new SqlException(
             SqlState.UNDEFINED_COLUMN,
             "column " + relation.name + "." + reference.name() + " does not exist");
       }
       return column;
     }
-OutputColumn outerColumn = environment.correlation() == null ? null : environment.correlation().findColumn(reference);
-Relation row = outerColumn == null && reference.table() == null ? findRelation(reference.name()) : null;
-return row != null && row.isScalar ? row.columns.getFirst().withName(row.name) : outerColumn;
+    OutputColumn outerColumn =
+        environment.correlation() == null ? null : environment.correlation().findColumn(reference);
+    Relation row =
+        outerColumn == null && reference.table() == null ? findRelation(reference.name()) : null;
+    return row != null && row.isScalar ? row.columns.getFirst().withName(row.name) : outerColumn;
   }
 
   List<OutputColumn> expandStar(Expression.Star star) {
@@ -131,9 +143,13 @@ return row != null && row.isScalar ? row.columns.getFirst().withName(row.name) :
       return columns;
     }
     Relation relation = findRelation(star.table().name());
-if (relation != null) { return relation.columns; }
-if (environment.correlation() == null) { throw createMissingRelationError(star.table()); }
-return environment.correlation().expandStar(star);
+    if (relation != null) {
+      return relation.columns;
+    }
+    if (environment.correlation() == null) {
+      throw createMissingRelationError(star.table());
+    }
+    return environment.correlation().expandStar(star);
   }
 
   static @Nullable OutputColumn findUniqueColumn(List<OutputColumn> candidates, String name) {
@@ -147,9 +163,13 @@ return environment.correlation().expandStar(star);
   }
 
   private @Nullable Relation findRelation(String name) {
-List<Relation> matches = relations.stream().filter(relation -> relation.name.equals(name)).toList();
-if (matches.size() > 1) { throw new SqlException(SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous"); }
-return matches.isEmpty() ? null : matches.getFirst();
+    List<Relation> matches =
+        relations.stream().filter(relation -> relation.name.equals(name)).toList();
+    if (matches.size() > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous");
+    }
+    return matches.isEmpty() ? null : matches.getFirst();
   }
 
   private static SqlException createMissingRelationError(QualifiedName name) {

@@ -1,9 +1,9 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
-import java.time.ZoneOffset;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -93,8 +93,11 @@ final class SettingParsers {
   }
 
   static String normalizeBoolean(String text) {
-try { return (Boolean) TypeCodec.of(SqlType.BOOLEAN).parseText(text, ZoneOffset.UTC) ? "on" : "off"; }
-catch (SqlException exception) { throw new IllegalArgumentException("Give a Boolean value.", exception); }
+    try {
+      return (Boolean) TypeCodec.of(SqlType.BOOLEAN).parseText(text, ZoneOffset.UTC) ? "on" : "off";
+    } catch (SqlException exception) {
+      throw new IllegalArgumentException("Give a Boolean value.", exception);
+    }
   }
 
   /** Validates an amount of memory, and prints it in the largest unit that divides it. */

@@ -1,14 +1,11 @@
 package io.kindb.sql.system;
 
-import io.kindb.catalog.SqlException;
-import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.Literal;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
-import io.kindb.sql.type.TypeCategory;
 import io.kindb.sql.type.TypeCodec;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
@@ -29,20 +26,28 @@ final class DefaultFormatter {
     return switch (SqlParser.parseExpression(text)) {
       case Literal literal when literal.kind() == Literal.Kind.STRING ->
           formatConstant(literal.text(), new ModifiedType(attribute.type(), -1));
-      case Literal literal when literal.kind() == Literal.Kind.INTEGER || literal.kind() == Literal.Kind.DECIMAL ->
+      case Literal literal
+          when literal.kind() == Literal.Kind.INTEGER || literal.kind() == Literal.Kind.DECIMAL ->
           formatConstant(literal.text(), new ModifiedType(getNumberType(literal), -1));
       case Cast(Literal literal, var typeName) when literal.kind() == Literal.Kind.STRING -> {
         ModifiedType type = ModifiedType.resolve(typeName);
         // The text of a reg type names an object, and has no other form.
-        yield type.type().getInternalName().startsWith("reg") ? text : formatConstant(literal.text(), type);
+        yield type.type().getInternalName().startsWith("reg")
+            ? text
+            : formatConstant(literal.text(), type);
       }
       default -> text;
     };
   }
 
   private static SqlType getNumberType(Literal literal) {
-    int bitCount = literal.kind() == Literal.Kind.INTEGER ? new BigInteger(literal.text()).bitLength() : Long.SIZE;
-    return bitCount < Integer.SIZE ? SqlType.INTEGER : bitCount < Long.SIZE ? SqlType.BIGINT : SqlType.NUMERIC;
+    int bitCount =
+        literal.kind() == Literal.Kind.INTEGER
+            ? new BigInteger(literal.text()).bitLength()
+            : Long.SIZE;
+    return bitCount < Integer.SIZE
+        ? SqlType.INTEGER
+        : bitCount < Long.SIZE ? SqlType.BIGINT : SqlType.NUMERIC;
   }
 
   /** A constant has no cast only if the parser would give its bare text the same type. */
@@ -60,7 +65,8 @@ final class DefaultFormatter {
     if (!needsCast) {
       return value instanceof Boolean ? value.toString() : text;
     }
-    String typeName = type.type() == SqlType.CHAR && type.modifier() < 0 ? "bpchar" : type.formatName();
+    String typeName =
+        type.type() == SqlType.CHAR && type.modifier() < 0 ? "bpchar" : type.formatName();
     return SqlFormatter.quoteString(text) + "::" + typeName;
   }
 }

@@ -1,7 +1,5 @@
 package io.kindb.sql.system;
 
-import io.kindb.sql.type.ModifiedType;
-import io.kindb.sql.type.PostgresList;
 import static io.kindb.sql.type.SqlType.OID;
 import static io.kindb.sql.type.SqlType.REGCLASS;
 import static io.kindb.sql.type.SqlType.REGNAMESPACE;
@@ -20,7 +18,9 @@ import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.Signature;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.ObjectReference;
+import io.kindb.sql.type.PostgresList;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneOffset;
@@ -134,7 +134,7 @@ final class ReferenceFunctions {
           }
           ObjectReference object = byName.findObject(text, arguments.getContext());
           if (object == null) {
-refuseUnsupportedObject(type, text);
+            refuseUnsupportedObject(type, text);
             throw new SqlException(
                 undefinedState, "%s \"%s\" does not exist".formatted(noun, text));
           }
@@ -142,21 +142,26 @@ refuseUnsupportedObject(type, text);
         });
   }
 
-private static void refuseUnsupportedObject(SqlType type, String text) {
-if (type == REGCLASS) { SystemRelations.refuseUnsupportedRelation(Identifiers.parseQualifiedName(text)); }
-else if (type == REGTYPE) { ModifiedType.resolve(parseTypeName(text)); }
-else if (type == REGPROC && PostgresList.FUNCTIONS.containsName(Identifiers.parseQualifiedName(text).name())) { throw SqlException.createUnsupported("a reference to the function " + text); }
-}
+  private static void refuseUnsupportedObject(SqlType type, String text) {
+    if (type == REGCLASS) {
+      SystemRelations.refuseUnsupportedRelation(Identifiers.parseQualifiedName(text));
+    } else if (type == REGTYPE) {
+      ModifiedType.resolve(parseTypeName(text));
+    } else if (type == REGPROC
+        && PostgresList.FUNCTIONS.containsName(Identifiers.parseQualifiedName(text).name())) {
+      throw SqlException.createUnsupported("a reference to the function " + text);
+    }
+  }
 
-private static TypeName parseTypeName(String text) {
+  private static TypeName parseTypeName(String text) {
     if (!(SqlParser.parseExpression("NULL::" + text) instanceof Cast(Literal _, TypeName name))) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "invalid type name \"%s\"".formatted(text));
     }
-return name;
-}
+    return name;
+  }
 
-private static @Nullable SqlType findType(String text) {
-TypeName name = parseTypeName(text);
+  private static @Nullable SqlType findType(String text) {
+    TypeName name = parseTypeName(text);
     SqlType type = SqlType.findByInternalName(name.name());
     return type != null && name.array() ? type.findArrayType() : type;
   }

@@ -1,10 +1,10 @@
 package io.kindb.sql.system;
 
 import io.kindb.catalog.SqlException;
-import io.kindb.sql.type.PostgresList;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.PostgresList;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.Map;
@@ -55,11 +55,14 @@ public final class SystemRelations {
         : null;
   }
 
-/** Throws 0A000 if {@code name}, which KinDB has not found, is one of PostgreSQL's relations. */
-public static void refuseUnsupportedRelation(QualifiedName name) {
-QualifiedName qualified = name.schema() == null ? Namespace.PG_CATALOG.qualifyName(name.name()) : name;
-if (PostgresList.RELATIONS.containsName(qualified.toString())) { throw SqlException.createUnsupported("the system relation " + qualified); }
-}
+  /** Throws 0A000 if {@code name}, which KinDB has not found, is one of PostgreSQL's relations. */
+  public static void refuseUnsupportedRelation(QualifiedName name) {
+    QualifiedName qualified =
+        name.schema() == null ? Namespace.PG_CATALOG.qualifyName(name.name()) : name;
+    if (PostgresList.RELATIONS.containsName(qualified.toString())) {
+      throw SqlException.createUnsupported("the system relation " + qualified);
+    }
+  }
 
   static List<RelationDefinition<?>> getDefinitions() {
     return DEFINITIONS;

@@ -26,8 +26,10 @@ public record ModifiedType(SqlType type, int modifier) {
     return new ModifiedType(SqlType.of(columnType.dataType()), columnType.modifier());
   }
 
-/** Returns whether KinDB or PostgreSQL has a type of this internal name. */
-public static boolean isTypeName(String name) { return SqlType.findByInternalName(name) != null || PostgresList.TYPES.containsName(name); }
+  /** Returns whether KinDB or PostgreSQL has a type of this internal name. */
+  public static boolean isTypeName(String name) {
+    return SqlType.findByInternalName(name) != null || PostgresList.TYPES.containsName(name);
+  }
 
   /** Resolves a type as a statement names it, and validates its modifiers. */
   public static ModifiedType resolve(TypeName name) {

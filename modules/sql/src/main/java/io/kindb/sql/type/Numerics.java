@@ -46,7 +46,7 @@ public final class Numerics {
   /** Returns {@code value} with a non-negative scale, or throws 22003 if it is out of range. */
   public static BigDecimal checkRange(BigDecimal value) {
     if (value.scale() > MAX_SCALE
-|| (value.signum() != 0 && (long) value.precision() - value.scale() > MAX_INTEGER_DIGITS)) {
+        || (value.signum() != 0 && (long) value.precision() - value.scale() > MAX_INTEGER_DIGITS)) {
       throw createOverflowError();
     }
     return value.scale() < 0 ? value.setScale(0, RoundingMode.UNNECESSARY) : value;
