@@ -8,8 +8,8 @@ its own disk alone.
 
 The first release compared the inode and change time of one file that was written once. That was wrong in both directions:
 
-- `rsync -a --delete` skips an unchanged file. With one node down, I copied a second, wrote 100 rows, killed the two live nodes and
-  restored the copy. A count returned 0, and 74 after the last node came back.
+- `rsync -a --delete` skips an unchanged file. With one node down, a fault test copied a second, wrote 100 rows, killed the two live
+  nodes and restored the copy. A count returned 0, and 74 after the last node came back.
 - `chown -R` sets the change time, and container platforms run it at every mount. With one node down, such a restart stopped all reads.
 
 The simulator missed the first because its only restore gave every file a new identity.

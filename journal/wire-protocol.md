@@ -41,7 +41,7 @@ map in this layer to each loop's SQL engine, where the simulator runs it.
 
 PostgreSQL takes a query's snapshot at Bind. Starting every query there would put all of them in a transaction block, and lose the
 autocommit path. A client can see the difference only after a response or another statement, so a bound query is started just before
-either of those, and one that is executed at once runs as before. A script of 38 raw exchanges, run against PostgreSQL 15 too, also
+either of those, and one that is executed at once runs as before. A script of 37 raw exchanges, run against PostgreSQL 15 too, also
 showed that the tag of a resumed `INSERT ... RETURNING` counts only the rows of that Execute.
 
 Keeping outer portals after an error was not enough at first: an Execute that was refused with 25P02 cancelled its own portal on the way out.
