@@ -44,7 +44,8 @@ final class TransactionBlock {
       long number,
       int writeMarker,
       int schemaMarker,
-      SessionSettings.State settings) {}
+      SessionSettings.State settings,
+      String readOnly) {}
 
   private final Database database;
   private final SessionSettings settings;
@@ -255,12 +256,16 @@ final class TransactionBlock {
             ++lastSavepointNumber,
             getTransaction().createSavepoint(),
             schemaMarker,
-            settings.getState()));
+            settings.getState(),
+            getReadOnly()));
   }
 
   void releaseSavepoint(String name) {
     checkExplicit("RELEASE SAVEPOINT");
-    savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+    int index = findSavepoint(name);
+    // As in PostgreSQL, READ ONLY ends with the savepoint in which it was set.
+    readOnly = savepoints.get(index).readOnly;
+    savepoints.subList(index, savepoints.size()).clear();
   }
 
   /** The savepoints of a session are numbered in the order of their creation. */
@@ -282,6 +287,7 @@ final class TransactionBlock {
     addReversal(getTransaction().rollbackToSavepoint(savepoint.writeMarker));
     savepoints.subList(index + 1, savepoints.size()).clear();
     settings.restoreState(savepoint.settings);
+    readOnly = savepoint.readOnly;
     mode = Mode.EXPLICIT;
     return stagedChanges == null
         ? Promise.done()
