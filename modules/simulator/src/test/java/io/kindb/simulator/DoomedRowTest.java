@@ -2,7 +2,6 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kindb.catalog.SqlState;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,14 +53,14 @@ class DoomedRowTest extends TwoClientTestBase {
   }
 
   @Test
-  void repeatableReadUpsertOfADoomedRowIsRefused() {
+  void repeatableReadUpsertOfADoomedRowWaitsForItsCascade() {
     client.query("DELETE FROM workspaces WHERE id = 1");
     client.query("BEGIN ISOLATION LEVEL REPEATABLE READ");
 
-    assertThat(
-            client
-                .awaitResult("INSERT INTO tasks VALUES (400, 21) ON CONFLICT DO NOTHING")
-                .getSqlState())
-        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    client.query("INSERT INTO tasks VALUES (400, 21) ON CONFLICT DO NOTHING; COMMIT");
+
+    simulation.runFor(10_000);
+    assertThat(client.query("SELECT id, project_id FROM tasks"))
+        .containsExactly(List.of(400L, 21L));
   }
 }

@@ -71,6 +71,7 @@ class RowLockTest extends RowLockTestBase {
           INSERT INTO projects VALUES (4, 40)           | UPDATE projects SET code = 40 WHERE id = 3 | 23505 | UPDATE 1
           INSERT INTO projects VALUES (4, 40)           | INSERT INTO projects VALUES (5, 40) ON CONFLICT DO NOTHING | INSERT 0 0 | INSERT 0 1
           INSERT INTO projects VALUES (4, 40)           | INSERT INTO projects VALUES (5, 40) ON CONFLICT (code) DO UPDATE SET counter = 1 RETURNING id | [[4]] | [[5]]
+          INSERT INTO projects VALUES (4, 40)           | INSERT INTO projects VALUES (4, 40) ON CONFLICT (code) DO NOTHING | INSERT 0 0 | INSERT 0 1
           INSERT INTO tasks VALUES (31, 3)              | SELECT id FROM projects WHERE id = 3 FOR UPDATE | [[3]] | [[3]]
           INSERT INTO tasks VALUES (31, 3)              | UPDATE projects SET id = 4 WHERE id = 3 | 23503 | UPDATE 1
           INSERT INTO holds VALUES (1, 11)              | DELETE FROM tasks WHERE id = 11 | 23503 | DELETE 1
@@ -323,6 +324,9 @@ class RowLockTest extends RowLockTestBase {
           INSERT INTO projects VALUES (4)              | INSERT INTO tasks VALUES (41, 4)                  | 23503
           INSERT INTO projects VALUES (4)              | INSERT INTO projects VALUES (4)                   | 23505
           INSERT INTO projects VALUES (4)              | INSERT INTO projects VALUES (4) ON CONFLICT DO NOTHING | 40001
+          DELETE FROM projects WHERE id = 3            | INSERT INTO projects VALUES (3, 30) ON CONFLICT DO NOTHING | INSERT 0 1
+          UPDATE projects SET counter = 5 WHERE id = 1 | INSERT INTO projects VALUES (1) ON CONFLICT DO NOTHING | 40001
+          BEGIN; UPDATE projects SET counter = 5; COMMIT; BEGIN; DELETE FROM projects | DELETE FROM projects WHERE id = 3 | 40001
           """)
   void repeatableReadMeetsChangeAfterItsSnapshot(String change, String statement, String expected) {
     client.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM tasks");

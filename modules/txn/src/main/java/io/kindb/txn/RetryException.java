@@ -19,6 +19,11 @@ public final class RetryException extends RuntimeException implements ExpectedFa
     READ_RESTART(30_000, "could not obtain a consistent snapshot"),
     /** A row that the attempt read has changed. */
     WRITE_CONFLICT(30_000, "could not serialize access due to concurrent update"),
+    /**
+     * A key by which the statement found a row, or found none, now belongs to another row or to
+     * none.
+     */
+    KEY_CONFLICT(30_000, "could not serialize access due to concurrent update"),
     /** A condition of a constraint check failed, or its lock was refused. */
     CHECK_CONFLICT(30_000, "could not serialize access due to concurrent changes to related rows"),
     /** The participants aborted the commit because a vote was overdue. */

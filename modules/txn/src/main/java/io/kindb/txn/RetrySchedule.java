@@ -43,6 +43,7 @@ public final class RetrySchedule {
     return switch (retry.getReason()) {
       case READ_RESTART, ROW_LOCKED -> Promise.done();
       case WRITE_CONFLICT,
+          KEY_CONFLICT,
           CHECK_CONFLICT,
           VOTE_OVERDUE,
           LOCKS_LOST,

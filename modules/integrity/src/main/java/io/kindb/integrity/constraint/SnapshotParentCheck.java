@@ -55,14 +55,14 @@ final class SnapshotParentCheck {
   }
 
   /**
-   * A commit checks only what its statements have deferred. A row with a new primary key keeps its
-   * references, and a constraint that is newer than the snapshot may have no index in it.
+   * A commit checks only what its statements have deferred. A row with a new primary key may keep a
+   * dangling reference, and a constraint that is newer than the snapshot may have no index in it.
    */
   static boolean appliesTo(WriteScope scope, CheckRequest request, RowChange child, Edge edge) {
     RepeatableView view = scope.repeatableView();
     return view != null
         && (!request.isCommit() || request.timing().isDeferred(edge.getForeignKey()))
-        && !child.rekeyed()
+        && !(child.rekeyed() && edge.allowsDanglingReferences())
         && view.schema().getCatalog().foreignKeys().contains(edge.getForeignKey());
   }
 }

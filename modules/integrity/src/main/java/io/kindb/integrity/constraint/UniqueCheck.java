@@ -15,8 +15,10 @@ import io.kindb.txn.RetryException.Reason;
 import io.kindb.txn.read.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the primary keys and UNIQUE keys that a transaction newly takes. */
@@ -45,6 +47,8 @@ final class UniqueCheck {
     if (claims.isEmpty()) {
       return Promise.done();
     }
+    // The first failure counts, and a conflict that ON CONFLICT handles precedes any violation.
+    claims.sort(Comparator.comparing(claim -> !request.assumedAbsent().test(claim.key)));
     List<byte[]> rowKeys =
         claims.stream().filter(claim -> claim.index == null).map(Claim::key).toList();
     return scope
@@ -126,8 +130,16 @@ final class UniqueCheck {
     if (holder.version() == 0) {
       return Promise.failed(violation);
     }
-    return request.assumedAbsent().test(claim.key)
-        ? Promise.failed(new RetryException(Reason.WRITE_CONFLICT))
+    return hasKeyAssumedAbsent(table, holder)
+        ? Promise.failed(new RetryException(Reason.KEY_CONFLICT))
         : new DoomCheck(scope).failUnlessDoomed(table, holder, violation);
+  }
+
+  /** The new row hides a holder with its own primary key from the checks of its UNIQUE keys. */
+  private boolean hasKeyAssumedAbsent(TableSchema table, Row holder) {
+    return Stream.concat(
+            Stream.of(holder.key()),
+            table.getIndexes().stream().map(index -> RowConditions.computeUniqueKey(index, holder)))
+        .anyMatch(key -> key != null && request.assumedAbsent().test(key));
   }
 }

@@ -31,7 +31,7 @@ record AttemptMode(Access access, boolean verifies) {
     CHECKS,
     /** The body, at the timestamp to which its snapshot has moved. It keeps its locks. */
     READS,
-    /** The body, at a new snapshot and without its locks. */
+    /** The body, without its locks, and under READ COMMITTED at a new snapshot. */
     BODY
   }
 
@@ -74,7 +74,7 @@ record AttemptMode(Access access, boolean verifies) {
 
   private AttemptMode selectNextMode(Reason reason) {
     return switch (reason) {
-      case WRITE_CONFLICT -> new AttemptMode(Access.LOCKING, verifies);
+      case WRITE_CONFLICT, KEY_CONFLICT -> new AttemptMode(Access.LOCKING, verifies);
       case ROW_LOCKED -> new AttemptMode(isLocking() ? access : Access.SHARED_PATCH, true);
       case CHECK_CONFLICT -> new AttemptMode(access, true);
       default -> this;
@@ -83,13 +83,13 @@ record AttemptMode(Access access, boolean verifies) {
 
   private Repetition selectRepetition(Failure failure) {
     boolean autocommit = failure.kind == StatementKind.AUTOCOMMIT;
+    boolean hasBody = autocommit || failure.kind == StatementKind.IN_BLOCK;
     boolean mayReadAgain = failure.canRunBody && !failure.repeatableRead;
     return switch (failure.reason) {
       case READ_RESTART -> mayReadAgain ? Repetition.READS : Repetition.NONE;
-      case WRITE_CONFLICT ->
-          mayReadAgain && (autocommit || failure.kind == StatementKind.IN_BLOCK)
-              ? Repetition.BODY
-              : Repetition.NONE;
+      case WRITE_CONFLICT -> (mayReadAgain && hasBody) ? Repetition.BODY : Repetition.NONE;
+      // ON CONFLICT looks at the newest keys under REPEATABLE READ too.
+      case KEY_CONFLICT -> (failure.canRunBody && hasBody) ? Repetition.BODY : Repetition.NONE;
       // The client of a block relies on the locks that its earlier statements took.
       case LOCKS_LOST, DEADLOCK -> autocommit ? preferBody(failure) : Repetition.NONE;
       case ROW_LOCKED -> isLocking() ? preferChecks(failure) : preferBody(failure);

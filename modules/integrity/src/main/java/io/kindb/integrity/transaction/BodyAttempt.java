@@ -23,6 +23,7 @@ import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.constraint.DoomCheck;
 import io.kindb.integrity.constraint.Edges;
 import io.kindb.integrity.constraint.InsertPlan;
+import io.kindb.integrity.constraint.WriteScope;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
@@ -107,9 +108,12 @@ final class BodyAttempt implements RowAccess {
   public Promise<List<@Nullable Row>> findConflicts(
       TableSchema table, @Nullable IndexSchema uniqueIndex, List<@Nullable Object[]> rowValues) {
     if (conflictFinder == null) {
+      WriteScope scope = state.createWriteScope(schema, cancellation);
       conflictFinder =
           new ConflictFinder(
-              reader, writes, new DoomCheck(state.createWriteScope(schema, cancellation)));
+              state.getRepeatableSnapshot() == null ? reader : scope.createRowReader(),
+              writes,
+              new DoomCheck(scope));
       state.recordConflictLookup();
     }
     ConflictFinder finder = conflictFinder;
@@ -194,7 +198,8 @@ final class BodyAttempt implements RowAccess {
                     .map(row -> new RowToLock(row.table(), row.row(), RowLockMode.PATCH))
                     .toList()
                 : rows,
-            policy);
+            policy,
+            state.getRepeatableSnapshot() != null);
   }
 
   @Override
@@ -223,14 +228,17 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<Unit> lockConflicts(List<RowToLock> rows) {
-    return lockRows(rows, WaitPolicy.WAIT)
-        .map(versions -> requireNonNull(conflictFinder).replaceHolders(rows, versions));
+    Snapshot repeatable = state.getRepeatableSnapshot();
+    long maxVersion = repeatable == null ? Long.MAX_VALUE : repeatable.getTimestamp();
+    return getLocks()
+        .lockRows(rows, WaitPolicy.WAIT, false)
+        .map(versions -> requireNonNull(conflictFinder).replaceHolders(rows, versions, maxVersion));
   }
 
   @Override
   public void restartIfPossible() {
     if (!retryDisabled) {
-      throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+      throw new RetryException(RetryException.Reason.KEY_CONFLICT);
     }
   }
 

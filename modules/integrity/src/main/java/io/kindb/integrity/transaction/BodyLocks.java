@@ -64,12 +64,19 @@ final class BodyLocks {
     return released == null ? Promise.done() : state.releaseStatementLocks(released.mark);
   }
 
-  /** See {@link RowAccess#lockRows}. */
-  Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
+  /** See {@link RowAccess#lockRows}. With {@code repeatable}, a changed row fails the attempt. */
+  Promise<List<@Nullable Row>> lockRows(
+      List<RowToLock> rows, WaitPolicy policy, boolean repeatable) {
     var targets = new ArrayList<LockTarget>(rows.size());
     for (RowToLock row : rows) {
       if (isStored(row.row())) {
-        targets.add(new LockTarget(row.row().key(), row.mode()));
+        boolean needsVersion =
+            repeatable && row.mode() != RowLockMode.KEY_SHARE && row.row().version() != 0;
+        targets.add(
+            new LockTarget(
+                row.row().key(),
+                row.mode(),
+                needsVersion ? row.row().version() : LockTarget.ANY_VERSION));
       }
     }
     lockedRowCount += rows.size();
@@ -87,11 +94,11 @@ final class BodyLocks {
         };
     return releaseTentativeLock()
         .then(_ -> locks.acquireLocks(targets, onConflict))
-        .map(results -> selectVersions(rows, results.iterator(), policy));
+        .map(results -> selectVersions(rows, results.iterator(), policy, repeatable));
   }
 
   private List<@Nullable Row> selectVersions(
-      List<RowToLock> rows, Iterator<LockResult> results, WaitPolicy policy) {
+      List<RowToLock> rows, Iterator<LockResult> results, WaitPolicy policy, boolean repeatable) {
     var versions = new ArrayList<@Nullable Row>(rows.size());
     for (RowToLock row : rows) {
       LockResult result = isStored(row.row()) ? results.next() : null;
@@ -103,12 +110,12 @@ final class BodyLocks {
             "could not obtain lock on row in relation \"%s\""
                 .formatted(row.table().getTable().name()));
       }
-      versions.add(result == null ? row.row() : selectVersion(row, result));
+      versions.add(result == null ? row.row() : selectVersion(row, result, repeatable));
     }
     return versions;
   }
 
-  private @Nullable Row selectVersion(RowToLock target, LockResult result) {
+  private @Nullable Row selectVersion(RowToLock target, LockResult result, boolean repeatable) {
     Row row = target.row();
     byte[] value = result.value();
     if (result.status() == LockResult.Status.BUSY) {
@@ -121,7 +128,10 @@ final class BodyLocks {
     }
     Row newest = value == null ? null : target.table().getRowCodec().decodeRow(row.key(), value);
 
-    if (state.getRepeatableSnapshot() == null && result.status() != LockResult.Status.MOVED) {
+    if (!repeatable && result.status() == LockResult.Status.MOVED) {
+      throw new RetryException(RetryException.Reason.KEY_CONFLICT);
+    }
+    if (!repeatable) {
       return newest;
     }
     if (newest != null

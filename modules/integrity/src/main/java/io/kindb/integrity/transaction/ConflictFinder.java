@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The key lookups of ON CONFLICT in one run of a statement's body. A doomed row is no conflict: the
  * statement waits for its cascade and runs again (I10).
+ *
+ * <p>Under REPEATABLE READ the lookups see the newest keys, and a conflict with a row that is newer
+ * than the snapshot is a serialization failure.
  */
 final class ConflictFinder {
   private final RowReader reader;
@@ -49,14 +52,19 @@ final class ConflictFinder {
   /**
    * Replaces the holders that have changed since they were read with {@code versions} of {@code
    * rows}.
+   *
+   * @param maxVersion the newest version that the transaction may act on
    */
   @SuppressWarnings("ReferenceEquality") // An unchanged row is the same object.
-  Unit replaceHolders(List<RowToLock> rows, List<@Nullable Row> versions) {
+  Unit replaceHolders(List<RowToLock> rows, List<@Nullable Row> versions, long maxVersion) {
     Map<byte[], Row> versionsByKey = KeyMap.createLookupMap();
     for (int index = 0; index < rows.size(); index++) {
       Row row = rows.get(index).row();
       Row version = versions.get(index);
       if (version == null || version.keyStamp() != row.keyStamp()) {
+        throw new RetryException(RetryException.Reason.KEY_CONFLICT);
+      }
+      if (version.version() > maxVersion) {
         throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
       }
       if (version != row) {

@@ -264,6 +264,7 @@ final class StatementRun<T> {
         kind != StatementKind.AUTOCOMMIT
             && (awaitsCascade
                 || reason == Reason.WRITE_CONFLICT
+                || reason == Reason.KEY_CONFLICT
                 || reason == Reason.CHECK_CONFLICT);
     return isBlockConflict && ++conflictCount > 1 && Integer.bitCount(conflictCount) == 1
         ? state.verifyLocks(awaitsCascade)

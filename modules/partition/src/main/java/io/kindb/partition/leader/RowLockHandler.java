@@ -176,7 +176,8 @@ final class RowLockHandler {
 
   private Promise<PartitionResponse> reportClaims(RowLockHolder holder, List<RowLockClaim> claims) {
     if (claims.getFirst().isWaiting()) {
-      var busy = new LockResult(Status.BUSY, null);
+      var busy =
+          new LockResult(Status.BUSY, leadership.storage.get(claims.getFirst().getRequest().key()));
       return confirmResponse(new PartitionResponse.Locks(holder.getToken(), List.of(busy)));
     }
     return awaitCommits(claims)

@@ -1,6 +1,27 @@
 package io.kindb.txn.lock;
 
+import io.kindb.catalog.RowCodec;
+import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.txn.RetryException;
 
-/** A row, or a UNIQUE value's entry prefix, with the mode in which to lock it. */
-public record LockTarget(byte[] key, RowLockMode mode) {}
+/**
+ * A row, or a UNIQUE value's entry prefix, with the mode in which to lock it.
+ *
+ * @param maxVersion a row that is newer is of no use, so its lock is not waited for
+ */
+public record LockTarget(byte[] key, RowLockMode mode, long maxVersion) {
+  public static final long ANY_VERSION = Long.MAX_VALUE;
+
+  public LockTarget(byte[] key, RowLockMode mode) {
+    this(key, mode, ANY_VERSION);
+  }
+
+  /** Throws {@link RetryException} if {@code result} shows a row that is too new. */
+  void checkVersion(LockResult result) {
+    byte[] value = result.value();
+    if (value != null && RowCodec.getVersion(value) > maxVersion) {
+      throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+    }
+  }
+}

@@ -31,6 +31,7 @@ final class LockWaiter {
 
   private final Gateway gateway;
   private final LockContext context;
+  private final LockTarget target;
   private final LockRequest lock;
   private final LockWait wait;
   private final long startMillis;
@@ -38,7 +39,13 @@ final class LockWaiter {
   private long deadlockCheckMillis;
   private PartitionResponse.@Nullable Locks response;
 
-  LockWaiter(Gateway gateway, LockContext context, TransactionId owner, LockRequest lock) {
+  LockWaiter(
+      Gateway gateway,
+      LockContext context,
+      TransactionId owner,
+      LockTarget target,
+      LockRequest lock) {
+    this.target = target;
     this.gateway = gateway;
     this.context = context;
     this.lock = lock;
@@ -92,6 +99,7 @@ final class LockWaiter {
     if (response.results().getFirst().status() != LockResult.Status.BUSY) {
       return Promise.of(false);
     }
+    target.checkVersion(response.results().getFirst());
     long nowMillis = gateway.loop().getMonotonicMillis();
     if (nowMillis >= deadlineMillis) {
       throw new SqlException(

@@ -218,9 +218,17 @@ public final class TransactionLocks {
 
       setStatus(null);
       var answers = new Answer[window.size()];
-      boolean waits = onConflict == OnConflict.WAIT && requests.size() == 1;
+      // A single lock needs no try before its wait, unless its row may be too new to wait for.
+      LockTarget single =
+          requests.size() == 1
+              ? window.get((int) (requests.getFirst().number() - startNumber))
+              : null;
+      boolean waits =
+          onConflict == OnConflict.WAIT
+              && single != null
+              && (windowSize == 1 || single.maxVersion() == LockTarget.ANY_VERSION);
       return (waits
-              ? awaitLock(requests.getFirst(), startNumber, answers)
+              ? awaitLock(requireNonNull(single), requests.getFirst(), startNumber, answers)
               : tryLocks(requests, startNumber, answers))
           .then(_ -> recordAnswers(window, startNumber, answers, partitionIds))
           .recover(
@@ -232,8 +240,9 @@ public final class TransactionLocks {
               });
     }
 
-    private Promise<Unit> awaitLock(LockRequest request, long startNumber, Answer[] answers) {
-      var waiter = new LockWaiter(gateway, context, owner, request);
+    private Promise<Unit> awaitLock(
+        LockTarget target, LockRequest request, long startNumber, Answer[] answers) {
+      var waiter = new LockWaiter(gateway, context, owner, target, request);
       setStatus(waiter.getWait());
       return waiter
           .awaitLock()
@@ -281,6 +290,7 @@ public final class TransactionLocks {
             answer == null
                 ? requireNonNull(findCoveringLock(window.get(index))).result
                 : answer.result;
+        window.get(index).checkVersion(result);
         if (result.status() == Status.BUSY && onConflict != OnConflict.SKIP) {
           if (onConflict == OnConflict.STOP) {
             results.add(result);
