@@ -48,3 +48,26 @@ In each of three such runs the first attempt failed with 40001, and in six snaps
 did. The likely cause is that a new leader cannot read below the start of its term, so a leader change between
 choosing the timestamp and pinning it loses the snapshot. On the overloaded machine that window was up to two seconds. An attempt is
 cheap, so the dump now makes up to 60. Letting a former leader pin the timestamps of its own term would remove the window, and was not built.
+
+## Schema changes during a dump
+
+A dump compared the catalog version at its start and end, so any DDL failed it. That was also not enough. A version in the middle of a change can
+stand still for long: one showed RESTRICT while a cascade still ran under CASCADE, and the dump kept the doomed rows and did not restore.
+
+| Option | Verdict |
+|---|---|
+| Read the schema first, and fail only if a table changes before it is read | Daily migrations would still fail a dump that takes hours |
+| Ask the metadata leader whether a job is past its point of no return | A dump would need the metadata group, and a quiet moment between two queries |
+| Mark such versions in the catalog, and let the transaction keep the catalog of its snapshot | Chosen. Pinned reads are not fenced and keep dropped data, so no later DDL matters |
+
+A snapshot's timestamp is the highest of the partitions' clocks, so a partition that answered early could still commit a write of the next version below it, such as a NULL
+after DROP NOT NULL. The dump's snapshot therefore takes a second round, which raises every clock and tests every fence.
+
+A transaction block commits its rows shortly before its schema is published. A dump in between would have had the migration tool's history row without the migration.
+Those rows now commit under a marked version.
+
+Restoring deliberately odd schemas found two more faults: COPY refused the rows of a table without columns, and a `bpchar` without a length came back as `character(1)`.
+Reading the code found three: NOT NULL was shown while it was still being validated, a key was hidden while its table was copied, and the search for doomed rows followed the
+newer of two keys on one column, which does not act.
+
+Beside a client that ran about 20 CREATE TABLE and DROP TABLE statements a second, three dumps of 501,000 rows took 1.8, 1.9 and 2.1 s. One took a second snapshot.

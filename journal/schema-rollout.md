@@ -4,7 +4,7 @@
 
 ALTER TABLE can combine any actions, and each needs its own sequence of states. A state machine per
 kind of change would have needed rules for every combination. Instead the SQL layer supplies only the
-target catalog. Nine fixed phases give each changed element a state, and adjacent phases with equal
+target catalog. Fixed phases give each changed element a state, and adjacent phases with equal
 catalogs merge. CREATE TABLE comes out as one version and ADD FOREIGN KEY as five, with no special
 cases, and a rollback is the same list backwards.
 
@@ -58,3 +58,8 @@ A transaction survives a schema change if the tables that it wrote are unchanged
 its table. One simulator seed in a hundred found the consequence once transactions got longer: a block expanded a delete
 under CASCADE, the action became SET NULL and was acknowledged, and the commit then removed the child. A transaction now
 gets 40001 if a foreign key of a table that it wrote has changed, or if it holds a delete and any foreign key has.
+
+## A key and its referenced index in one change
+
+One phase made all new elements write-only. With `ADD UNIQUE (code), ADD FOREIGN KEY ... REFERENCES t (code)`, writers then looked for parents in an
+index that was not backfilled yet, and refused valid rows. Dropping both had the mirror image. Each direction has one more phase now, which merges with its neighbor in every other change.

@@ -2,6 +2,7 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -28,7 +29,7 @@ class SchemaChangeDuringCascadeTest {
   private final SimulatedConnection client = cluster.connect(0);
 
   @BeforeEach
-  void startCascade() {
+  void createTables() {
     List.of(
             "CREATE TABLE workspaces (id int PRIMARY KEY)",
             """
@@ -45,14 +46,13 @@ class SchemaChangeDuringCascadeTest {
             CREATE TABLE members (id int PRIMARY KEY,
               workspace_id int CONSTRAINT workspace REFERENCES workspaces ON DELETE CASCADE)""",
             "INSERT INTO workspaces VALUES (1), (2)",
-            "INSERT INTO members VALUES (1, 2)",
+            "INSERT INTO members SELECT n, 1 + n % 2 FROM generate_series(1, 20) n",
             "INSERT INTO revisions SELECT n, -n, CASE n WHEN 1 THEN 1 END, nullif(1 - n, 0) FROM generate_series(1, %d) n"
                 .formatted(CHAIN_LENGTH),
             "INSERT INTO boards VALUES (1), (2)",
             "INSERT INTO cards SELECT n, 'card ' || n, 1, %d FROM generate_series(1, 8) n"
                 .formatted(CHAIN_LENGTH),
-            "SET cascade_wait = 0",
-            "DELETE FROM workspaces WHERE id = 1")
+            "SET cascade_wait = 0")
         .forEach(client::query);
   }
 
@@ -67,6 +67,7 @@ class SchemaChangeDuringCascadeTest {
         "TRUNCATE members"
       })
   void changeOfATableOutOfReachDoesNotWait(String statement) {
+    startCascade();
     client.query(statement);
     assertThat(client.query("SELECT table_name FROM kindb.cascades"))
         .containsExactly(List.of("workspaces"));
@@ -82,6 +83,7 @@ class SchemaChangeDuringCascadeTest {
         "CREATE TABLE labels (revision_id int REFERENCES revisions)"
       })
   void changeOfATableInReachWaits(String statement) {
+    startCascade();
     client.query(statement);
     assertThat(client.query("SELECT id FROM revisions")).isEmpty();
     assertCompletion();
@@ -95,6 +97,7 @@ class SchemaChangeDuringCascadeTest {
         "BEGIN; TRUNCATE cards; INSERT INTO cards SELECT generate_series(1, 8); COMMIT"
       })
   void waitingChangeDelaysNoOtherStatement(String statement) {
+    startCascade();
     Promise<SqlResult> change = cluster.connect(1).execute(statement);
     simulation.runFor(400);
     assertThat(
@@ -113,6 +116,7 @@ class SchemaChangeDuringCascadeTest {
 
   @Test
   void waitingChangeCanBeCancelled() {
+    startCascade();
     client.query("SET statement_timeout = 500");
     assertThat(client.awaitResult("TRUNCATE cards").getSqlState())
         .isEqualTo(SqlState.QUERY_CANCELED);
@@ -120,11 +124,49 @@ class SchemaChangeDuringCascadeTest {
     assertCompletion();
   }
 
+  /** The change waits for the cascade, and the cascade for the block's row lock. */
+  @Test
+  void blockThatHasLockedADoomedRowDoesNotDeadlock() {
+    startCascade();
+    client.query("BEGIN; UPDATE cards SET title = 'locked' WHERE id = 1");
+    assertThat(client.awaitResult("ALTER TABLE cards ADD position int; COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertCompletion();
+  }
+
+  @Test
+  void keyIsNotGuardedUntilACascadeThatBeganDuringItsBackfillIsComplete() {
+    client.query(
+        "CREATE TABLE notes (board_id int, revision_id int REFERENCES revisions ON DELETE CASCADE)");
+    client.query("INSERT INTO notes SELECT 2 FROM generate_series(1, 10000)");
+    SchemaRegistry schemas = cluster.findClusterView(0).getSchemas();
+    long backfillVersion = schemas.getLatestVersion() + 2;
+    Promise<SqlResult> change =
+        cluster
+            .connect(1)
+            .execute("ALTER TABLE notes ADD FOREIGN KEY (board_id) REFERENCES boards");
+    simulation.runUntil(() -> schemas.getLatestVersion() == backfillVersion);
+    startCascade();
+    simulation.runFor(1_000);
+    assertThat(client.query("SELECT waiting_for FROM kindb.schema_changes WHERE state = 'running'"))
+        .containsExactly(List.of("a cascade from table \"workspaces\""));
+
+    client.query("DELETE FROM boards WHERE id = 2");
+    assertThat(client.query("SELECT table_name FROM kindb.cascades")).hasSize(1);
+    assertThat(simulation.await(change).getSqlState()).isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+    assertCompletion();
+  }
+
   @Test
   void newLeadersResumeACascadeWhoseVersionIsRetired() {
+    startCascade();
     for (int nodeIndex = 2; nodeIndex >= 0; nodeIndex--) {
       cluster.connect(nodeIndex).query("CREATE TABLE labels_%d (id int)".formatted(nodeIndex));
     }
+    // A leader that scanned the finished range of members again would remove this row's entry.
+    client.query("CREATE INDEX ON members (workspace_id)");
+    client.query("ALTER TABLE members DROP CONSTRAINT workspace");
+    client.query("INSERT INTO members VALUES (0, 1)");
     assertThat(client.query("SELECT table_name FROM kindb.cascades")).hasSize(1);
     for (int nodeIndex = 0; nodeIndex < cluster.getNodeCount(); nodeIndex++) {
       cluster.crashNode(nodeIndex);
@@ -134,6 +176,10 @@ class SchemaChangeDuringCascadeTest {
     }
     cluster.waitUntilReady();
     assertCompletion();
+  }
+
+  private void startCascade() {
+    client.query("DELETE FROM workspaces WHERE id = 1");
   }
 
   private void assertCompletion() {

@@ -61,7 +61,11 @@ final class CascadeClearance {
     return jobs.sendRequest(request).map(MetadataResponse.Pending.class::isInstance);
   }
 
-  private static List<Integer> listAffectedKeyIds(Catalog base, List<Step> steps) {
+  /**
+   * Returns the foreign keys of {@code base} through which a cascade reaches what {@code steps}
+   * change.
+   */
+  static List<Integer> listAffectedKeyIds(Catalog base, List<Step> steps) {
     Catalog target = base;
     for (Step step : steps) {
       target = step.delta().applyTo(target);

@@ -127,8 +127,25 @@ public final class JobRunner {
         .then(
             _ ->
                 leadership.runIfActive(
-                    () -> getJob().isAtLastStep() ? finishJob(version) : Promise.done()))
+                    () -> getJob().isAtLastStep() ? finishJob(version) : awaitRecentCascades()))
         .then(_ -> leadership.propose(new MetadataCommand.CompleteStep(version)));
+  }
+
+  /**
+   * After a backfill, waits for the cascades that began during it. Otherwise the next version
+   * would, and that one may hold deletes back.
+   */
+  private Promise<Unit> awaitRecentCascades() {
+    Job job = getJob();
+    if (job.isWorkCancelled()
+        || job.getStep().works().stream().noneMatch(Work.Backfill.class::isInstance)) {
+      return Promise.done();
+    }
+    List<Integer> foreignKeyIds =
+        CascadeClearance.listAffectedKeyIds(
+            leadership.getState().image().catalog(),
+            job.steps().subList(job.stepIndex() + 1, job.steps().size()));
+    return foreignKeyIds.isEmpty() ? Promise.done() : broadcast.awaitCascades(foreignKeyIds);
   }
 
   private Promise<Unit> runWorks(List<Work> works, WorkProgress progress) {

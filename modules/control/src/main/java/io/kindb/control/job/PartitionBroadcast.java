@@ -1,22 +1,30 @@
 package io.kindb.control.job;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Keys;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.Leadership;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.PartitionRouter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to partitions until each has answered as required, or the leadership ends. */
@@ -25,6 +33,7 @@ final class PartitionBroadcast {
   private static final long DRAIN_WAIT_MILLIS = 1_000;
 
   private static final long RETRY_DELAY_MILLIS = 2;
+  private static final long CASCADE_POLL_MILLIS = 20;
 
   /** Clients' requests queue behind these, so thousands at once would delay them by 100 ms. */
   private static final int FENCE_CONCURRENCY = 192;
@@ -35,9 +44,8 @@ final class PartitionBroadcast {
   private final Leadership leadership;
   private final PartitionRouter router;
 
-  /** The last unsatisfactory answer of each partition that is still asked; null if it gave none. */
-  private final NavigableMap<Integer, @Nullable PartitionResponse> obstaclesByPartitionId =
-      new TreeMap<>();
+  /** What each partition that is still being asked has last been waiting for. */
+  private final NavigableMap<Integer, String> obstaclesByPartitionId = new TreeMap<>();
 
   PartitionBroadcast(Leadership leadership, PartitionRouter router) {
     this.leadership = leadership;
@@ -46,46 +54,35 @@ final class PartitionBroadcast {
 
   /** Returns one thing that the requests in progress wait for, or null if there is none. */
   @Nullable String describeWait() {
-    var obstacle = obstaclesByPartitionId.firstEntry();
-    if (obstacle == null) {
-      return null;
-    }
-    return switch (obstacle.getValue()) {
-      case PartitionResponse.FenceStatus status when status.cascadeTableId() != 0 ->
-          describeCascade(status.cascadeTableId());
-      case PartitionResponse.FenceStatus _ ->
-          "a transaction that is committing in partition " + obstacle.getKey();
-      case PartitionResponse.Tombstones(var roots) ->
-          describeCascade(Keys.getRelationId(roots.getFirst().tombstone().rowKey()));
-      case null, default -> "a leader of partition " + obstacle.getKey();
-    };
+    return obstaclesByPartitionId.isEmpty() ? null : obstaclesByPartitionId.firstEntry().getValue();
   }
 
-  /** Waits for the cascades that are running now and follow one of {@code foreignKeyIds}. */
+  /**
+   * Waits until the cascades that are running now no longer follow any of {@code foreignKeyIds}.
+   */
   Promise<Unit> awaitCascades(List<Integer> foreignKeyIds) {
     var keyIds = new HashSet<>(foreignKeyIds);
-    var rootsByPartitionId = new TreeMap<Integer, List<PartitionResponse.TombstoneStatus>>();
+    var cascadeIdsByPartitionId = new HashMap<Integer, List<TransactionId>>();
+    var request = new PartitionRequest.ListTombstones();
+    // Every partition is asked once before any is polled, so later cascades do not count.
     return sendToAll(
             listPartitionIds(),
             FENCE_CONCURRENCY,
-            new PartitionRequest.ListTombstones(),
+            request,
             (partitionId, response) -> {
-              if (!(response instanceof PartitionResponse.Tombstones(var roots))) {
+              if (!(response instanceof PartitionResponse.Tombstones roots)) {
                 return false;
               }
-              rootsByPartitionId.put(
-                  partitionId,
-                  roots.stream()
-                      .filter(root -> root.tombstone().followsAny(keyIds::contains))
-                      .toList());
+              cascadeIdsByPartitionId.put(
+                  partitionId, streamRoots(roots, keyIds).map(Tombstone::cascadeId).toList());
               return true;
             })
         .then(
             _ ->
                 Tasks.runForEach(
-                    rootsByPartitionId.entrySet(),
+                    listPartitionIds(),
                     FENCE_CONCURRENCY,
-                    entry -> awaitRoots(entry.getKey(), entry.getValue())));
+                    id -> pollRoots(id, requireNonNull(cascadeIdsByPartitionId.get(id)), keyIds)));
   }
 
   List<Integer> listPartitionIds() {
@@ -152,17 +149,41 @@ final class PartitionBroadcast {
                 && requirement.test(partitionId, status));
   }
 
-  private Promise<Unit> awaitRoots(int partitionId, List<PartitionResponse.TombstoneStatus> roots) {
-    return Tasks.runForEach(
-        roots,
-        1,
-        root -> {
-          var request =
-              new PartitionRequest.AwaitRows(
-                  List.of(root.tombstone().rowKey()), true, DRAIN_WAIT_MILLIS);
-          obstaclesByPartitionId.put(partitionId, new PartitionResponse.Tombstones(List.of(root)));
-          return sendUntil(partitionId, request, PartitionResponse.Done.class::isInstance);
-        });
+  private Promise<Unit> pollRoots(
+      int partitionId, List<TransactionId> cascadeIds, Set<Integer> keyIds) {
+    return cascadeIds.isEmpty()
+        ? Promise.done()
+        : sendUntil(
+            partitionId,
+            new PartitionRequest.ListTombstones(),
+            CASCADE_POLL_MILLIS,
+            response ->
+                response instanceof PartitionResponse.Tombstones roots
+                    ? streamRoots(roots, keyIds)
+                        .filter(root -> cascadeIds.contains(root.cascadeId()))
+                        .findFirst()
+                        .map(root -> describeCascade(Keys.getRelationId(root.rowKey())))
+                    : Optional.of(describeLeader(partitionId)));
+  }
+
+  private static Stream<Tombstone> streamRoots(
+      PartitionResponse.Tombstones roots, Set<Integer> keyIds) {
+    return roots.tombstones().stream()
+        .map(PartitionResponse.TombstoneStatus::tombstone)
+        .filter(root -> root.followsAny(keyIds::contains));
+  }
+
+  private String describeObstacle(int partitionId, PartitionResponse response) {
+    if (!(response instanceof PartitionResponse.FenceStatus status)) {
+      return describeLeader(partitionId);
+    }
+    return status.cascadeTableId() != 0
+        ? describeCascade(status.cascadeTableId())
+        : "a transaction that is committing in partition " + partitionId;
+  }
+
+  private static String describeLeader(int partitionId) {
+    return "a leader of partition " + partitionId;
   }
 
   private String describeCascade(int tableId) {
@@ -182,30 +203,37 @@ final class PartitionBroadcast {
         partitionIds,
         concurrency,
         partitionId ->
-            sendUntil(partitionId, request, response -> requirement.test(partitionId, response)));
+            sendUntil(
+                partitionId,
+                request,
+                RETRY_DELAY_MILLIS,
+                response ->
+                    requirement.test(partitionId, response)
+                        ? Optional.empty()
+                        : Optional.of(describeObstacle(partitionId, response))));
   }
 
+  /**
+   * Repeats {@code request} until {@code obstacleFinder} finds nothing to wait for in its response.
+   */
   private Promise<Unit> sendUntil(
-      int partitionId, PartitionRequest request, Predicate<PartitionResponse> requirement) {
+      int partitionId,
+      PartitionRequest request,
+      long delayMillis,
+      Function<PartitionResponse, Optional<String>> obstacleFinder) {
     return Promise.repeatWhile(
         () ->
             router
                 .send(partitionId, request)
                 .handle(
-                    response -> {
-                      if (!requirement.test(response)) {
-                        return delayRetry(partitionId, response);
-                      }
-                      obstaclesByPartitionId.remove(partitionId);
-                      return Promise.of(false);
-                    },
-                    _ -> delayRetry(partitionId, null)));
-  }
-
-  private Promise<Boolean> delayRetry(int partitionId, @Nullable PartitionResponse response) {
-    if (!(response instanceof PartitionResponse.TimedOut)) {
-      obstaclesByPartitionId.put(partitionId, response);
-    }
-    return leadership.sleep(RETRY_DELAY_MILLIS).map(_ -> true);
+                    response -> Promise.of(obstacleFinder.apply(response)),
+                    _ -> Promise.of(Optional.of(describeLeader(partitionId))))
+                .then(
+                    obstacle -> {
+                      obstaclesByPartitionId.compute(partitionId, (_, _) -> obstacle.orElse(null));
+                      return obstacle.isEmpty()
+                          ? Promise.of(false)
+                          : leadership.sleep(delayMillis).map(_ -> true);
+                    }));
   }
 }

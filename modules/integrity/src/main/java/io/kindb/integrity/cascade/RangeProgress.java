@@ -142,7 +142,7 @@ final class RangeProgress {
         removeFinishedEntries();
       }
       if (finished) {
-        task.finishRange();
+        task.finishRange(childRange);
       }
     }
   }

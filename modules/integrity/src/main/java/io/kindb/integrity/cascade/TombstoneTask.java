@@ -73,9 +73,11 @@ final class TombstoneTask {
     return Promise.of(addPage(range, handle.scanEntries(range.getResumeKey(), endKey, limit)));
   }
 
-  void finishRange() {
+  void finishRange(Tombstone.ChildRange range) {
     if (--unfinishedRangeCount == 0) {
       level.finishTombstone(handle);
+    } else {
+      handle.finishRange(range);
     }
   }
 

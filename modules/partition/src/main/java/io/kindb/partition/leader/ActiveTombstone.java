@@ -12,6 +12,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * complete, which for a root with overlaps is later; and it is removed.
  */
 final class ActiveTombstone implements TombstoneHandle {
+  private static final long LONG_CASCADE_MILLIS = 200;
+
   final Promise<Unit> stepsDone = new Promise<>();
   final Promise<Unit> completed = new Promise<>();
   final Promise<Unit> removed = new Promise<>();
@@ -30,6 +33,7 @@ final class ActiveTombstone implements TombstoneHandle {
   private Tombstone tombstone;
   private Promise<Unit> overlapsApplied = Promise.done();
   private List<EntryPage> firstPages = List.of();
+  private @Nullable List<Tombstone.ChildRange> unfinishedRanges;
   private long rowCount;
   private @Nullable String failure;
 
@@ -64,15 +68,33 @@ final class ActiveTombstone implements TombstoneHandle {
     if (!tombstone.overlaps().contains(overlap)) {
       var overlaps = new ArrayList<>(tombstone.overlaps());
       overlaps.add(overlap);
-      tombstone = tombstone.withOverlaps(overlaps);
-      var applied = new Promise<Unit>();
-      overlapsApplied = applied;
-      leadership.propose(
-          new Effect.Mutate(
-              leadership.nextTimestamp(), new Mutation(List.of(), List.of(tombstone))),
-          () -> applied.complete(Unit.VALUE));
+      overlapsApplied = replaceTombstone(tombstone.withOverlaps(overlaps));
     }
     return overlapsApplied;
+  }
+
+  /**
+   * Removes the finished child ranges from the replicated root of a long cascade, so that schema
+   * changes of their tables no longer wait for it (I14).
+   */
+  void removeFinishedRanges() {
+    if (unfinishedRanges != null
+        && !stepsDone.isDone()
+        && tombstone.computeAgeMillis(leadership.nextTimestamp()) >= LONG_CASCADE_MILLIS) {
+      cleanup.flushWithNextEntry(); // No later leader would remove the entries of those ranges.
+      replaceTombstone(tombstone.withChildRanges(unfinishedRanges));
+      unfinishedRanges = null;
+    }
+  }
+
+  private Promise<Unit> replaceTombstone(Tombstone replacement) {
+    tombstone = replacement;
+    var applied = new Promise<Unit>();
+    leadership.propose(
+        new Effect.Mutate(
+            leadership.nextTimestamp(), new Mutation(List.of(), List.of(replacement))),
+        () -> applied.complete(Unit.VALUE));
+    return applied;
   }
 
   /** A statement that waits for the key does not wait for other removals to join it. */
@@ -142,6 +164,16 @@ final class ActiveTombstone implements TombstoneHandle {
   public void removeEntryRange(byte[] startKey, byte[] endKey) {
     cleanup.addRange(startKey, endKey);
     cleanup.flushLater();
+  }
+
+  @Override
+  public void finishRange(Tombstone.ChildRange range) {
+    if (tombstone.depth() == 0) {
+      unfinishedRanges =
+          Objects.requireNonNullElse(unfinishedRanges, tombstone.childRanges()).stream()
+              .filter(other -> other.foreignKeyId() != range.foreignKeyId())
+              .toList();
+    }
   }
 
   @Override

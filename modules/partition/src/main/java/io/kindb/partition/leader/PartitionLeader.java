@@ -77,6 +77,7 @@ public final class PartitionLeader {
     leadership.history.handleTick();
     leadership.movedKeys.removeExpiredKeys(leadership.getMonotonicMillis());
     participant.handleTimeouts(Network.NO_NODE);
+    tombstones.handleTick();
     sweeper.sweepIfDue();
     staleEntries.forgetIfDue();
     leadership.flushProposals();

@@ -37,6 +37,9 @@ public interface TombstoneHandle {
    */
   void removeEntryRange(byte[] startKey, byte[] endKey);
 
+  /** Reports that the steps of one child range are done, while those of another are not. */
+  void finishRange(Tombstone.ChildRange range);
+
   /** Shows the exception of one of the tombstone's steps in the list of running cascades. */
   void setFailure(String failure);
 

@@ -113,6 +113,10 @@ final class TombstoneTracker {
         request.timeoutMillis());
   }
 
+  void handleTick() {
+    listedTombstones.forEach(ActiveTombstone::removeFinishedRanges);
+  }
+
   Promise<PartitionResponse> listRunningRoots() {
     return leadership.confirmResponse(
         new PartitionResponse.Tombstones(

@@ -15,6 +15,7 @@ import java.util.function.IntPredicate;
  * @param depth 0 for a root
  * @param creatorEntryKey the entry whose step created this tombstone; empty for a root
  * @param primaryKeyValues for a root, its key columns in {@code ValueCodec}'s form
+ * @param childRanges at least one. The root of a long cascade omits those that are finished.
  * @param keptEntryKeys the row's entries that last as long as the tombstone: UNIQUE ones reserve
  *     their keys, and those under CASCADE parents lead other cascades to the tombstone
  * @param rootPartitionId as in {@link CascadeAddress}
@@ -47,6 +48,14 @@ public record Tombstone(
   }
 
   public Tombstone withOverlaps(List<CascadeAddress> newOverlaps) {
+    return createCopy(childRanges, newOverlaps);
+  }
+
+  public Tombstone withChildRanges(List<ChildRange> newRanges) {
+    return createCopy(newRanges, overlaps);
+  }
+
+  private Tombstone createCopy(List<ChildRange> newRanges, List<CascadeAddress> newOverlaps) {
     return new Tombstone(
         rowKey,
         catalogVersion,
@@ -54,7 +63,7 @@ public record Tombstone(
         depth,
         creatorEntryKey,
         primaryKeyValues,
-        childRanges,
+        newRanges,
         keptEntryKeys,
         rootPartitionId,
         newOverlaps);
