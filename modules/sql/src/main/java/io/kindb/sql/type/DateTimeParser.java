@@ -33,6 +33,7 @@ final class DateTimeParser {
     WEEKDAY
   }
 
+private static final int MICROSECOND_DIGITS = 6;
   private static final int MAX_OFFSET_HOURS = 15;
   private static final long MICROS_PER_HALF_DAY = DateTimes.MICROS_PER_DAY / 2;
 
@@ -217,16 +218,16 @@ final class DateTimeParser {
             * DateTimes.MICROS_PER_SECOND;
     if (pointIndex >= 0) {
       checkSyntax(seconds.lastIndexOf('.') == pointIndex);
-      secondMicros +=
-          (long)
-              Math.rint(
-                  Double.parseDouble("0" + seconds.substring(pointIndex))
-                      * DateTimes.MICROS_PER_SECOND);
+      secondMicros += parseFractionMicros(seconds.substring(pointIndex + 1));
     }
     addField(Field.TIME);
     timeMicros = (hour * 60L + minute) * DateTimes.MICROS_PER_MINUTE + secondMicros;
     return secondMicros;
   }
+
+private long parseFractionMicros(String digits) {
+return digits.length() <= MICROSECOND_DIGITS ? parseInteger(digits) * Math.powExact(10L, MICROSECOND_DIGITS - digits.length()) : (long) Math.rint(Double.parseDouble("." + digits) * DateTimes.MICROS_PER_SECOND);
+}
 
   private void readOffset(String text) {
     List<String> parts = List.of(text.substring(1).split(":", -1));

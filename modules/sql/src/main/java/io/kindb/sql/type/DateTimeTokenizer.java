@@ -69,10 +69,7 @@ final class DateTimeTokenizer {
       skipWhile(Character::isWhitespace);
       int valueStart = position;
       boolean numeric = isDigit(peekCharacter());
-      skipWhile(
-          numeric
-              ? next -> isDigit(next) || ":.-".indexOf(next) >= 0
-              : DateTimeTokenizer::isLetter);
+      if (numeric) { skipDigits(":.-"); } else { skipWhile(DateTimeTokenizer::isLetter); }
       String value = text.substring(valueStart, position);
       return new Token(numeric ? Kind.SIGNED : Kind.WORD, value.isEmpty() ? "" : first + value);
     }
@@ -83,13 +80,13 @@ final class DateTimeTokenizer {
   private Kind scanNumeric() {
     boolean startsWithPoint = peekCharacter() == '.';
     position++;
-    skipWhile(DateTimeTokenizer::isDigit);
+    skipDigits("");
     char separator = peekCharacter();
     if (startsWithPoint || ":-/.".indexOf(separator) < 0) {
       return Kind.NUMBER;
     }
     if (separator == ':') {
-      skipWhile(next -> isDigit(next) || next == ':' || next == '.');
+      skipDigits(":.");
       return Kind.TIME;
     }
     position++;
@@ -97,11 +94,11 @@ final class DateTimeTokenizer {
       skipWhile(next -> isDigit(next) || isLetter(next) || next == separator);
       return Kind.COMPOUND;
     }
-    skipWhile(DateTimeTokenizer::isDigit);
+    skipDigits("");
     if (peekCharacter() != separator) {
       return separator == '.' ? Kind.NUMBER : Kind.COMPOUND;
     }
-    skipWhile(next -> isDigit(next) || next == separator);
+    skipDigits(String.valueOf(separator));
     return Kind.COMPOUND;
   }
 
@@ -123,6 +120,11 @@ final class DateTimeTokenizer {
   private char peekCharacter() {
     return position < text.length() ? text.charAt(position) : '\0';
   }
+
+/** Skips digits and {@code separators}. Most input is only these, so it calls no predicate. */
+private void skipDigits(String separators) {
+while (isDigit(peekCharacter()) || separators.indexOf(peekCharacter()) >= 0) { position++; }
+}
 
   private void skipWhile(IntPredicate condition) {
     while (position < text.length() && condition.test(text.charAt(position))) {
