@@ -30,6 +30,9 @@ reserved values, all below those of its successor.
 - **Batching reorders a row's calls.** `SELECT nextval('s'), nextval('s')` over three rows would give (1, 4), (2, 5) and
   (3, 6). Rows that use one sequence twice are evaluated one at a time. All others share a request, 256 at a time.
 
+The first fault test passed with the confirmation removed: by the time a client reached the old leader, it had stepped down.
+A test that pauses the leader and queries it as it resumes does fail without it.
+
 ## Cost
 
 Three nodes of 1 GB and pgbench shared eight cores of a busy 32-core machine (load 15 to 19), so the figures are noisy. Runs

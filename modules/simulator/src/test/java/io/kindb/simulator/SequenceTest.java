@@ -54,8 +54,27 @@ class SequenceTest {
     assertThat(values).hasSizeGreaterThan(1_000).doesNotHaveDuplicates();
   }
 
+  /** The paused leader still has reserved values, and has not yet noticed its successor. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void deposedLeaderReturnsNoValue(int nodeIndex) {
+    startCluster(1, "");
+    SimulatedConnection connection = cluster.connect(nodeIndex);
+    connection.query(NEXT_VALUE + " FROM generate_series(1, 1100)");
+    cluster.getMachine(nodeIndex).pause();
+    simulation.getNetwork().isolate(cluster.getMachine(nodeIndex));
+    long successorValue = drawValue((nodeIndex + 1) % NODE_COUNT);
+
+    Promise<SqlResult> result = connection.execute(NEXT_VALUE);
+    cluster.getMachine(nodeIndex).resume();
+    simulation.runFor(100);
+    simulation.getNetwork().heal();
+
+    assertThat(getValue(simulation.await(result))).isGreaterThan(successorValue);
+  }
+
   @Test
-  void delayedDuplicateOfSetvalDoesNotRepeatValues() {
+  void setvalHoldsOnEveryNodeWhileFramesAreDuplicated() {
     startCluster(1, "");
     simulation.getNetwork().setConditions(new NetworkConditions(100, 1_000, 0, 0.5, 0, 200_000));
     for (int round = 1; round <= 12; round++) {

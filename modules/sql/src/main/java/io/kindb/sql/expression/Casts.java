@@ -51,12 +51,18 @@ final class Casts {
     if (source == SqlType.UNKNOWN) {
       return new Cast(CastContext.IMPLICIT, createTextInput(target));
     }
-if (source == SqlType.INTERNAL_CHAR && target == SqlType.INTEGER) {
-return new Cast(CastContext.EXPLICIT, (value, _) -> (long) ((String) value).chars().findFirst().orElse(0));
-}
-if (source == SqlType.INTEGER && target == SqlType.INTERNAL_CHAR) {
-return new Cast(CastContext.EXPLICIT, (_, _) -> { throw SqlException.createUnsupported("a cast from integer to \"char\""); });
-}
+    if (source == SqlType.INTERNAL_CHAR && target == SqlType.INTEGER) {
+      return new Cast(
+          CastContext.EXPLICIT,
+          (value, _) -> (long) ((String) value).chars().findFirst().orElse(0));
+    }
+    if (source == SqlType.INTEGER && target == SqlType.INTERNAL_CHAR) {
+      return new Cast(
+          CastContext.EXPLICIT,
+          (_, _) -> {
+            throw SqlException.createUnsupported("a cast from integer to \"char\"");
+          });
+    }
     if (target.getCategory() == TypeCategory.STRING) {
       return createCastToString(source, target);
     }

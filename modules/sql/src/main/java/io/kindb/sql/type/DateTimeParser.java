@@ -33,7 +33,7 @@ final class DateTimeParser {
     WEEKDAY
   }
 
-private static final int MICROSECOND_DIGITS = 6;
+  private static final int MICROSECOND_DIGITS = 6;
   private static final int MAX_OFFSET_HOURS = 15;
   private static final long MICROS_PER_HALF_DAY = DateTimes.MICROS_PER_DAY / 2;
 
@@ -225,9 +225,11 @@ private static final int MICROSECOND_DIGITS = 6;
     return secondMicros;
   }
 
-private long parseFractionMicros(String digits) {
-return digits.length() <= MICROSECOND_DIGITS ? parseInteger(digits) * Math.powExact(10L, MICROSECOND_DIGITS - digits.length()) : (long) Math.rint(Double.parseDouble("." + digits) * DateTimes.MICROS_PER_SECOND);
-}
+  private long parseFractionMicros(String digits) {
+    return digits.length() <= MICROSECOND_DIGITS
+        ? parseInteger(digits) * Math.powExact(10L, MICROSECOND_DIGITS - digits.length())
+        : (long) Math.rint(Double.parseDouble("." + digits) * DateTimes.MICROS_PER_SECOND);
+  }
 
   private void readOffset(String text) {
     List<String> parts = List.of(text.substring(1).split(":", -1));

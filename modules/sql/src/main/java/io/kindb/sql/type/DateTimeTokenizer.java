@@ -69,7 +69,11 @@ final class DateTimeTokenizer {
       skipWhile(Character::isWhitespace);
       int valueStart = position;
       boolean numeric = isDigit(peekCharacter());
-      if (numeric) { skipDigits(":.-"); } else { skipWhile(DateTimeTokenizer::isLetter); }
+      if (numeric) {
+        skipDigits(":.-");
+      } else {
+        skipWhile(DateTimeTokenizer::isLetter);
+      }
       String value = text.substring(valueStart, position);
       return new Token(numeric ? Kind.SIGNED : Kind.WORD, value.isEmpty() ? "" : first + value);
     }
@@ -121,10 +125,12 @@ final class DateTimeTokenizer {
     return position < text.length() ? text.charAt(position) : '\0';
   }
 
-/** Skips digits and {@code separators}. Most input is only these, so it calls no predicate. */
-private void skipDigits(String separators) {
-while (isDigit(peekCharacter()) || separators.indexOf(peekCharacter()) >= 0) { position++; }
-}
+  /** Skips digits and {@code separators}. Most input is only these, so it calls no predicate. */
+  private void skipDigits(String separators) {
+    while (isDigit(peekCharacter()) || separators.indexOf(peekCharacter()) >= 0) {
+      position++;
+    }
+  }
 
   private void skipWhile(IntPredicate condition) {
     while (position < text.length() && condition.test(text.charAt(position))) {

@@ -164,10 +164,10 @@ final class IntervalParser {
 
   private void readIsoParts() {
     checkSyntax(text.length() > 1 && text.length() <= MAX_ISO_LENGTH);
-    String[] parts = text.substring(1).split("T", -1);
+    String[] parts = text.substring(1).split("T", 2);
     readIsoPart(parts[0], ISO_DATE);
-    for (int index = 1; index < parts.length; index++) {
-      readIsoPart(parts[index], ISO_TIME);
+    if (parts.length > 1) {
+      readIsoPart(parts[1], ISO_TIME);
     }
   }
 
