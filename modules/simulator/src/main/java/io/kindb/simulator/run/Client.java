@@ -14,12 +14,17 @@ import java.util.random.RandomGenerator;
 /** A client that sends one request at a time, and moves to another node when its node fails. */
 final class Client {
   private static final List<String> CASCADE_WAITS = List.of("0", "100ms", "5s", "60s");
+
+  /** The default of 1 s alone would let deadlocks take most of a run's time. */
+  private static final List<String> DEADLOCK_TIMEOUTS = List.of("5ms", "20ms", "100ms", "1s");
+
   private static final long RETRY_DELAY_MILLIS = 100;
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final RandomGenerator random;
   private SimulatedConnection connection;
+  private boolean isConfigured;
 
   Client(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -58,7 +63,7 @@ final class Client {
                             : random.nextInt(1 + maxPauseMillis / 20))
                     .then(
                         _ ->
-                            connection.isOpen() && random.nextInt(20) != 0
+                            isConfigured && connection.isOpen() && random.nextInt(20) != 0
                                 ? Promise.done()
                                 : reconnect())
                     .then(_ -> connection.isOpen() ? action.get() : sleep(RETRY_DELAY_MILLIS))
@@ -78,10 +83,13 @@ final class Client {
   /** Ends the session, also inside a transaction block, and opens one on a random node. */
   Promise<Unit> reconnect() {
     connection.close();
+    isConfigured = true;
     connection = cluster.connect(random.nextInt(cluster.getNodeCount()));
     return execute(
-            "SET cascade_wait = '%s'"
-                .formatted(CASCADE_WAITS.get(random.nextInt(CASCADE_WAITS.size()))))
+            "SET cascade_wait = '%s'; SET deadlock_timeout = '%s'"
+                .formatted(
+                    CASCADE_WAITS.get(random.nextInt(CASCADE_WAITS.size())),
+                    DEADLOCK_TIMEOUTS.get(random.nextInt(DEADLOCK_TIMEOUTS.size()))))
         .map(_ -> Unit.VALUE);
   }
 

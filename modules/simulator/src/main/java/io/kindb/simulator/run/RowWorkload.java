@@ -143,7 +143,7 @@ final class RowWorkload implements Workload {
   /** The writes that changed a row must take effect together, between COMMIT and its response. */
   private Promise<Unit> runTransaction(Client client, RowSpace space) {
     var appliedWrites = new ArrayList<Operation.Write>();
-    Promise<SqlResult> lastResult = client.execute("BEGIN; SET LOCAL deadlock_timeout = 20");
+    Promise<SqlResult> lastResult = client.execute("BEGIN");
     for (int count = random.nextInt(2, 6); count > 0; count--) {
       lastResult =
           lastResult.then(

@@ -28,6 +28,9 @@ final class WorkloadMix {
       if (choices.drawChance(35)) {
         workloads.add(new SubqueryWorkload(choices, statistics));
       }
+      if (choices.drawChance(40)) {
+        workloads.add(new LockWorkload(cluster.getSimulation(), statistics));
+      }
       if (choices.drawChance(25)) {
         workloads.add(new SequenceWorkload(choices, statistics));
       }
