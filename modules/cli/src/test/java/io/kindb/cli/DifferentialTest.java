@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Short runs of the comparisons with PostgreSQL, on real nodes. */
+/** Short runs of the checking commands of {@code kindb bench}, on real nodes. */
 @Timeout(600)
 class DifferentialTest {
   @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
@@ -38,6 +38,34 @@ class DifferentialTest {
 
     assertThat(summary.get("statement_count").asInt()).isEqualTo(4800);
     assertThat(countExplainedDifferences(summary)).as(summary.toString()).isLessThan(48);
+  }
+
+  @Test
+  void randomMigrationsGivePostgresSchemasAndRows() throws IOException {
+    JsonNode summary =
+        runComparison("differential --seed 17 --cases 6 --statements 200 --migration-percent 100");
+
+    assertThat(summary.get("statement_count").asInt()).isEqualTo(1200);
+    assertThat(summary.get("schema_change_count").asInt()).isGreaterThan(60);
+    assertThat(countExplainedDifferences(summary)).as(summary.toString()).isLessThan(12);
+  }
+
+  @Test
+  void mutexPatternsNeedNoRetryBesideSchemaChanges() throws IOException {
+    JsonNode trials =
+        cluster.runBenchmark("contention --rows 3 --duration 2 --schema-changes").get("trials");
+
+    assertThat(trials).hasSize(4).allMatch(trial -> trial.get("schema_change_count").asInt() > 0);
+  }
+
+  @Test
+  void recordedHistoryKeepsTheGuarantees(@TempDir Path directory) throws IOException {
+    JsonNode result =
+        cluster.runBenchmark(
+            "history --duration 5 --rate 5 --width 20 --connections 8 --file "
+                + directory.resolve("history.gz"));
+
+    assertThat(result.at("/report/response_counts/Mutex/00000").asInt()).isPositive();
   }
 
   private static JsonNode runComparison(String arguments) throws IOException {

@@ -40,7 +40,10 @@ public enum Explanation {
   REFUSED_SET_NULL("ON DELETE SET NULL on"),
 
   /** The subject refuses a foreign key between two types, such as integer and numeric. */
-  REFUSED_KEY_TYPES("a foreign key from");
+  REFUSED_KEY_TYPES("a foreign key from"),
+
+  /** The subject refuses DDL whose backfill a REPEATABLE READ snapshot could not see. */
+  REFUSED_AFTER_SNAPSHOT("after a query under REPEATABLE READ");
 
   private static final String FEATURE_NOT_SUPPORTED = "0A000";
 

@@ -72,7 +72,11 @@ final class StatementGenerator {
   }
 
   private String generateBegin() {
-    return choices.drawText("BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    String repeatableRead = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+    // Migration tools use READ COMMITTED.
+    return changesSchema && choices.drawPercent(80)
+        ? "BEGIN"
+        : choices.drawText("BEGIN", "BEGIN", repeatableRead);
   }
 
   private @Nullable String generateTransactionControl(boolean hasSavepoint) {

@@ -111,8 +111,7 @@ final class InterleavingWorker implements AutoCloseable {
         var _ = new CaseRows(subject.sessions(), tables, keys)) {
       var run = new LockstepRun(reference, subject, tables, keys);
       source.runSteps(run);
-      run.finishCase();
-      return run.getTrace();
+      return run.finishCase();
     }
   }
 }

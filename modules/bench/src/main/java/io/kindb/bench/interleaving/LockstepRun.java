@@ -3,6 +3,9 @@ package io.kindb.bench.interleaving;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.TransactionState;
 
 /** Runs the steps of one case on both systems, until they differ. Not thread-safe. */
@@ -14,7 +17,7 @@ final class LockstepRun {
   LockstepRun(ReferenceSystem reference, SubjectSystem subject, TablePair tables, KeyRange keys) {
     this.reference = reference;
     this.subject = subject;
-    trace = new Trace(tables, keys, new ArrayList<>());
+    trace = new Trace(tables, keys, new ArrayList<>(), null);
   }
 
   Trace getTrace() {
@@ -29,9 +32,9 @@ final class LockstepRun {
     return reference.sessions().getSession(session).getTransactionState();
   }
 
-  /** Runs {@code step} if PostgreSQL specifies its outcome now, and returns whether it did. */
+  /** Runs {@code step} if it is comparable now, and returns whether it did. */
   boolean tryStep(Step step) throws SQLException {
-    if (trace.hasDifference() || isWaiting(step.session()) || !isSpecified(step)) {
+    if (trace.hasDifference() || isWaiting(step.session()) || !createFilter().isComparable(step)) {
       return false;
     }
     boolean inTransaction = getTransactionState(step.session()) != TransactionState.IDLE;
@@ -45,7 +48,7 @@ final class LockstepRun {
   }
 
   /** Commits every transaction, which ends every wait, and compares the final rows. */
-  void finishCase() throws SQLException {
+  Trace finishCase() throws SQLException {
     for (int round = 0; round < SessionGroup.SIZE; round++) {
       for (int session = 0; session < SessionGroup.SIZE; session++) {
         if (!isWaiting(session)
@@ -56,19 +59,33 @@ final class LockstepRun {
       }
     }
     tryStep(new Step(0, Step.Kind.LOCK_FREE, trace.tables().formatScan(trace.keys())));
+    return new Trace(trace.tables(), trace.keys(), trace.entries(), findDelayedResponse());
   }
 
-  /** Nothing may depend on the locks that a statement with unordered locks holds while it waits. */
-  private boolean isSpecified(Step step) {
-    List<Step.Kind> waitingKinds =
-        reference.sessions().getRunningSessions().stream()
-            .map(session -> trace.findLastStepIndex(session, trace.entries().size() - 1))
-            .map(index -> trace.entries().get(index).step().kind())
-            .toList();
-    return switch (step.kind()) {
-      case UNLOCK -> true;
-      case UNORDERED -> waitingKinds.isEmpty();
-      case LOCK_FREE, LOCK, WRITE, CHECKED_COMMIT -> !waitingKinds.contains(Step.Kind.UNORDERED);
-    };
+  private Trace.@Nullable DelayedResponse findDelayedResponse() throws SQLException {
+    Trace.Entry last = trace.entries().getLast();
+    OptionalInt delayedOnSubject = last.subject().findDelayedSession(last.reference());
+    if (delayedOnSubject.isPresent()) {
+      return subject.sessions().finishAlone(delayedOnSubject.getAsInt());
+    }
+    OptionalInt delayedOnReference = last.reference().findDelayedSession(last.subject());
+    return delayedOnReference.isPresent()
+        ? reference.sessions().finishAlone(delayedOnReference.getAsInt())
+        : null;
+  }
+
+  private StepFilter createFilter() throws SQLException {
+    var transactions = new TreeMap<Integer, List<Step>>();
+    var waitingSteps = new ArrayList<Step>();
+    for (int session = 0; session < SessionGroup.SIZE; session++) {
+      if (isWaiting(session) || getTransactionState(session) != TransactionState.IDLE) {
+        List<Step> steps = trace.listTransaction(session, trace.entries().size() - 1);
+        transactions.put(session, steps);
+        if (isWaiting(session)) {
+          waitingSteps.add(steps.getLast());
+        }
+      }
+    }
+    return new StepFilter(trace, transactions, waitingSteps);
   }
 }

@@ -1,11 +1,13 @@
 package io.kindb.bench.interleaving;
 
 import io.kindb.bench.comparison.Outcome;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -34,6 +36,26 @@ record Observation(
                   ? !Objects.equals(outcome, otherOutcome)
                   : !outcome.matchesOutcome(otherOutcome);
             })
+        .findFirst();
+  }
+
+  /**
+   * Returns the session that waits here but has responded in {@code other}, if nothing else
+   * differs. If it has failed there, the sessions that its failure unblocked may have responded
+   * too.
+   */
+  OptionalInt findDelayedSession(Observation other) {
+    var otherResponses = new TreeMap<>(other.responses);
+    List<Integer> delayed = waitingSessions.stream().filter(otherResponses::containsKey).toList();
+    otherResponses.keySet().removeAll(waitingSessions);
+    if (!matchesObservation(new Observation(otherResponses, waitingSessions, deadlocked))) {
+      return OptionalInt.empty();
+    }
+    return delayed.stream()
+        .filter(
+            session ->
+                delayed.size() == 1 || other.responses.get(session) instanceof Outcome.Failure)
+        .mapToInt(session -> session)
         .findFirst();
   }
 

@@ -85,7 +85,7 @@ final class RowStatementGenerator {
           case INSERT_PARENT -> generateParentInsert("");
           case INSERT_CHILD -> generateChildInsert();
           case UPSERT_PARENT -> generateParentInsert(generateOnConflict());
-          case DELETE_PARENT -> generateDelete(getActionKind(), parents, generateParentCondition());
+          case DELETE_PARENT -> generateParentDelete();
           case DELETE_CHILD ->
               choices.drawPercent(70)
                   ? generateDelete(Kind.WRITE, children, generateChildCondition())
@@ -187,12 +187,14 @@ final class RowStatementGenerator {
     return createWrite(kind, "DELETE FROM %s WHERE %s".formatted(table, condition));
   }
 
-  /** An action that changes children locks them in no defined order. */
-  private Kind getActionKind() {
-    return switch (tables.action()) {
-      case CASCADE, SET_NULL -> Kind.UNORDERED;
-      case RESTRICT, NO_ACTION, DEFERRED -> Kind.WRITE;
-    };
+  /** A cascade locks children in no defined order. KinDB locks them only if they are then read. */
+  private RowStatement generateParentDelete() {
+    if (!tables.changesChildrenOnDelete()) {
+      return generateDelete(Kind.WRITE, parents, generateParentCondition());
+    }
+    String delete = generateDelete(Kind.UNORDERED, parents, generateParentCondition()).sql();
+    String query = "; SELECT id FROM " + children + " WHERE id = " + drawKey();
+    return new RowStatement(Kind.UNORDERED, delete + choices.drawText("", query));
   }
 
   private RowStatement createWrite(Kind kind, String sql) {

@@ -17,7 +17,9 @@ import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.TransactionState;
 
 /**
@@ -124,6 +126,25 @@ final class SessionGroup implements AutoCloseable {
       sessions.get(session).cancelStatement();
       receiveResponses(CANCEL_INTERVAL);
     }
+  }
+
+  /**
+   * Ends the work of all other sessions, and returns the response that {@code session} then gets.
+   */
+  Trace.@Nullable DelayedResponse finishAlone(int session) throws SQLException {
+    List<Integer> others =
+        IntStream.range(0, SIZE).filter(other -> other != session).boxed().toList();
+    for (int other : others) {
+      cancelStatement(other);
+    }
+    for (int other : others) {
+      sessions.get(other).endTransaction();
+    }
+    if (runningSessions.contains(session)) {
+      receiveResponses(SubjectSystem.RESPONSE_TIMEOUT);
+    }
+    Outcome outcome = responses.get(session);
+    return outcome == null ? null : new Trace.DelayedResponse(session, outcome);
   }
 
   /** Ends all statements and transactions. */

@@ -26,7 +26,7 @@ record SubjectSystem(SessionGroup sessions) {
   private static final Duration UNEXPECTED_WAIT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Reports a missing response, or a deadlock without a victim. */
-  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
 
   /** Waits until one of {@code deadlockedSessions} gets 40P01, or until none of them can. */
   Optional<Map.Entry<Integer, Outcome>> waitForVictim(Set<Integer> deadlockedSessions) {

@@ -42,6 +42,10 @@ record TablePair(Layout layout, Action action) {
           .filter(pair -> pair.layout != Layout.COLOCATED || pair.action != Action.SET_NULL)
           .toList();
 
+  boolean changesChildrenOnDelete() {
+    return action == Action.CASCADE || action == Action.SET_NULL;
+  }
+
   String getParents() {
     return formatTableName("parents");
   }

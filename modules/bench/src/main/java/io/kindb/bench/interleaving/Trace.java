@@ -1,14 +1,26 @@
 package io.kindb.bench.interleaving;
 
+import io.kindb.bench.comparison.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps that a case ran, up to its first difference. Unless a step differs, the last one reads
  * the final rows.
+ *
+ * @param delayedResponse null unless, in the last step, a session waits on only one system
  */
-record Trace(TablePair tables, KeyRange keys, List<Entry> entries) {
+record Trace(
+    TablePair tables,
+    KeyRange keys,
+    List<Entry> entries,
+    @Nullable DelayedResponse delayedResponse) {
+  /** The response on the system where {@code session} waited, once all others had rolled back. */
+  record DelayedResponse(int session, Outcome outcome) {}
+
   /**
    * @param inTransaction whether the step's session had begun a transaction block
    */
@@ -21,6 +33,33 @@ record Trace(TablePair tables, KeyRange keys, List<Entry> entries) {
 
   List<Step> listSteps() {
     return entries.stream().map(Entry::step).toList();
+  }
+
+  /** Returns this trace with {@code replacement} for the last occurrence of {@code step}. */
+  Trace replaceStep(Step step, Step replacement) {
+    var replaced = new ArrayList<>(entries);
+    int index = listSteps().lastIndexOf(step);
+    Entry entry = entries.get(index);
+    replaced.set(
+        index, new Entry(replacement, entry.inTransaction(), entry.reference(), entry.subject()));
+    return new Trace(tables, keys, replaced, delayedResponse);
+  }
+
+  /**
+   * Returns the last transaction of {@code session} up to {@code maxIndex}. It may be one
+   * statement.
+   */
+  List<Step> listTransaction(int session, int maxIndex) {
+    var steps = new ArrayList<Step>();
+    for (Entry entry : entries.subList(0, maxIndex + 1)) {
+      if (entry.step().session() == session) {
+        if (!entry.inTransaction()) {
+          steps.clear();
+        }
+        steps.add(entry.step());
+      }
+    }
+    return steps;
   }
 
   /** Returns the index of the last step of {@code session} that is not after {@code maxIndex}. */

@@ -18,8 +18,15 @@ record TraceReplay(ReferenceSystem reference, Trace trace, Map<Integer, List<Int
   private static final String SAVEPOINT = "SAVEPOINT before_wait";
   private static final String QUERY_CANCELED = "57014";
 
-  /** Runs steps until one differs from the subject's, and returns how many did not. */
+  /** Calls {@link #replaySteps} on the case's initial rows. */
   int countMatchingSteps() throws SQLException {
+    try (var _ = new CaseRows(reference.sessions(), trace.tables(), trace.keys())) {
+      return replaySteps();
+    }
+  }
+
+  /** Runs steps until one differs from the subject's, and returns how many did not. */
+  int replaySteps() throws SQLException {
     int index = 0;
     while (index < trace.entries().size() && replayStep(index)) {
       index++;

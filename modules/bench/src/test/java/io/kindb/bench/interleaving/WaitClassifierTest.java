@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,6 +33,13 @@ class WaitClassifierTest {
   private static final Outcome DEADLOCK = new Outcome.Failure("40P01", "", "", "", "");
   private static final Outcome LOCKED =
       new Outcome.Rows(List.of("BIGINT"), List.of(new ResultRow(List.of("0"))));
+
+  private static final Outcome DUPLICATE = new Outcome.Failure("23505", "", "", "", "");
+  private static final Outcome ORPHAN = new Outcome.Failure("23503", "", "", "", "");
+  private static final int AUTOCOMMIT_SESSION = 3;
+
+  /** Puts session 2 under REPEATABLE READ, and takes its snapshot. */
+  private static final Step SNAPSHOT = new Step(2, Kind.LOCK_FREE, "SELECT 1");
 
   private static InterleavingWorker worker;
 
@@ -92,6 +98,82 @@ class WaitClassifierTest {
     assertThat(classifyLastStep(createWaits.apply(2), Map.of(1, WRITTEN, 2, DEADLOCK))).isEmpty();
   }
 
+  @Test
+  void onlyAnAutocommitWriteWithoutEffectMaySkipItsWait() throws Exception {
+    String duplicate = "INSERT INTO %s VALUES (0, 9, 0)";
+
+    assertThat(
+            classifyLastStep(
+                List.of(createUpdate(0, 0), createWrite(3, duplicate)), Map.of(3, DUPLICATE)))
+        .contains(WaitExplanation.AUTOCOMMIT_WITHOUT_EFFECT);
+    assertThat(
+            classifyLastStep(
+                List.of(createUpdate(0, 0), createWrite(1, duplicate)), Map.of(1, DUPLICATE)))
+        .isEmpty();
+    assertThat(
+            classifyLastStep(List.of(createUpdate(0, 0), createUpdate(3, 0)), Map.of(3, WRITTEN)))
+        .isEmpty();
+  }
+
+  @Test
+  void onlyAWriteThatViolatesAKeyMayWaitNeedlessly() throws Exception {
+    Step lock = createLock(0, 0, "UPDATE");
+
+    assertThat(
+            classifyLastStep(
+                List.of(lock, createWrite(1, "INSERT INTO %s VALUES (0, 9, 0)")), Map.of(), 1))
+        .contains(WaitExplanation.ORDER_OF_CHECKS);
+    assertThat(classifyLastStep(List.of(lock, createUpdate(1, 1)), Map.of(), 1)).isEmpty();
+  }
+
+  @Test
+  void onlyAnAutocommitWaiterMayHoldNothing() throws Exception {
+    Function<Integer, List<Step>> createWait =
+        session ->
+            List.of(
+                createUpdate(0, 1),
+                new Step(
+                    session,
+                    Kind.LOCK,
+                    "SELECT id FROM " + TABLES.getParents() + " ORDER BY id FOR UPDATE"),
+                createUpdate(1, 0));
+
+    assertThat(classifyLastStep(createWait.apply(3), Map.of(1, WRITTEN), 3))
+        .contains(WaitExplanation.AUTOCOMMIT_RESTART);
+    assertThat(classifyLastStep(createWait.apply(2), Map.of(1, WRITTEN), 2)).isEmpty();
+  }
+
+  @Test
+  void waiterMaySeeAReinsertedRowButNotADeletedOne() throws Exception {
+    Step delete = createWrite(0, "DELETE FROM %s WHERE id = 2");
+    Step insert = createWrite(0, "INSERT INTO %s VALUES (2, 2, 0)");
+    Map<Integer, Outcome> responses = Map.of(0, DONE, 1, WRITTEN);
+
+    assertThat(
+            classifyLastStep(
+                List.of(delete, insert, createUpdate(1, 2), createCommit(0)), responses))
+        .contains(WaitExplanation.ROW_IDENTITY);
+    assertThat(classifyLastStep(List.of(delete, createUpdate(1, 2), createCommit(0)), responses))
+        .isEmpty();
+  }
+
+  @Test
+  void conflictMayBecomeATrueViolationButNotALostUpdate() throws Exception {
+    var orphan =
+        List.of(
+            SNAPSHOT,
+            createWrite(3, "DELETE FROM %s WHERE id = 2"),
+            createWrite(2, "INSERT INTO %2$s VALUES (9, 2, 0)"));
+
+    assertThat(classifyLastStep(orphan, Map.of(2, ORPHAN)))
+        .contains(WaitExplanation.CHECK_OF_NEWEST_ROWS);
+    assertThat(classifyLastStep(orphan, Map.of(2, DUPLICATE))).isEmpty();
+    assertThat(
+            classifyLastStep(
+                List.of(SNAPSHOT, createUpdate(3, 0), createUpdate(2, 0)), Map.of(2, WRITTEN)))
+        .isEmpty();
+  }
+
   private static Step createLock(int session, int key, String strength) {
     return new Step(
         session,
@@ -110,13 +192,28 @@ class WaitClassifierTest {
     return StepGenerator.createCommit(session, TABLES);
   }
 
-  /** Runs {@code steps} in three transactions, and replaces the subject's last observation. */
+  private static Step createWrite(int session, String format) {
+    return new Step(
+        session, Kind.WRITE, format.formatted(TABLES.getParents(), TABLES.getChildren()));
+  }
+
+  /**
+   * Runs {@code steps}, and replaces the subject's last observation. Sessions 0 to 2 are in
+   * transaction blocks. A session that waits on only one system later gets the other's response.
+   */
   private static Optional<WaitExplanation> classifyLastStep(
       List<Step> steps, Map<Integer, Outcome> responses, Integer... waitingSessions)
       throws Exception {
     var script = new ArrayList<Step>();
-    IntStream.range(0, 3)
-        .forEach(session -> script.add(new Step(session, Kind.LOCK_FREE, "BEGIN")));
+    for (int session = 0; session < AUTOCOMMIT_SESSION; session++) {
+      script.add(
+          new Step(
+              session,
+              Kind.LOCK_FREE,
+              session == 2 && steps.contains(SNAPSHOT)
+                  ? "BEGIN ISOLATION LEVEL REPEATABLE READ"
+                  : "BEGIN"));
+    }
     script.addAll(steps);
     Trace trace = worker.replayScript(TABLES, new KeyRange(0), script);
     var entries = new ArrayList<>(trace.entries().subList(0, script.size()));
@@ -124,6 +221,13 @@ class WaitClassifierTest {
     var observation =
         new Observation(new TreeMap<>(responses), new TreeSet<>(List.of(waitingSessions)), false);
     entries.add(new Trace.Entry(last.step(), last.inTransaction(), last.reference(), observation));
-    return worker.findExplanation(new Trace(TABLES, trace.keys(), entries));
+    int session = last.step().session();
+    Outcome expected = last.reference().responses().get(session);
+    Outcome actual = responses.get(session);
+    var delayed =
+        (expected == null) == (actual == null)
+            ? null
+            : new Trace.DelayedResponse(session, expected == null ? actual : expected);
+    return worker.findExplanation(new Trace(TABLES, trace.keys(), entries, delayed));
   }
 }

@@ -1,0 +1,147 @@
+package io.kindb.bench.interleaving;
+
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Searches for restarts of waiting statements under which the reference gives the subject's whole
+ * trace. It goes breadth-first, since most traces need one.
+ */
+record RestartSearch(ReferenceSystem reference, Trace trace) {
+  private static final int MAX_REPLAY_COUNT = 60;
+  private static final Pattern KEY_CHANGE = Pattern.compile("^DELETE| SET (id|code|parent_id) =");
+
+  /**
+   * @param restarts as in {@link TraceReplay}
+   * @param rule the rule that allows the last of them
+   */
+  private record Candidate(Map<Integer, List<Integer>> restarts, WaitExplanation rule) {}
+
+  Optional<WaitExplanation> findExplanation() throws SQLException {
+    int stepCount = trace.entries().size();
+    var candidates = new ArrayDeque<>(listCandidates(Map.of(), stepCount - 1));
+    for (int count = 0; count < MAX_REPLAY_COUNT && !candidates.isEmpty(); count++) {
+      Candidate candidate = candidates.remove();
+      int matchCount = new TraceReplay(reference, trace, candidate.restarts()).countMatchingSteps();
+      if (matchCount == stepCount) {
+        return Optional.of(candidate.rule());
+      }
+      candidates.addAll(listCandidates(candidate.restarts(), matchCount));
+    }
+    return Optional.empty();
+  }
+
+  /** Returns {@code restarts} with one more restart, at a step that is not after the mismatch. */
+  private List<Candidate> listCandidates(Map<Integer, List<Integer>> restarts, int mismatchIndex) {
+    var candidates = new ArrayList<Candidate>();
+    for (int index = mismatchIndex; index > 0; index--) {
+      if (!restarts.containsKey(index)) {
+        for (var order : listAllowedOrders(index).entrySet()) {
+          var extended = new TreeMap<>(restarts);
+          extended.put(index, order.getKey());
+          candidates.add(new Candidate(extended, order.getValue()));
+        }
+      }
+    }
+    return candidates;
+  }
+
+  /** Returns the lists of sessions that may be restarted at {@code index}, each with its rule. */
+  private Map<List<Integer>, WaitExplanation> listAllowedOrders(int index) {
+    var orders = new LinkedHashMap<List<Integer>, WaitExplanation>();
+    List<Integer> waiters = listWaitersByArrival(index);
+    // A canceled COMMIT cannot be sent again, so it continues before the restarted statements.
+    List<Integer> restartable =
+        waiters.stream()
+            .filter(
+                session ->
+                    getWaitingEntry(session, index).step().kind() != Step.Kind.CHECKED_COMMIT)
+            .toList();
+    orders.put(
+        waiters.stream()
+            .filter(session -> !getWaitingEntry(session, index).inTransaction())
+            .toList(),
+        WaitExplanation.AUTOCOMMIT_RESTART);
+    if (waiters.size() > 1 && hasWokenWaiter(index, waiters)) {
+      for (List<Integer> order :
+          isStrictlyQueued(index) ? List.of(restartable) : listPermutations(restartable)) {
+        orders.putIfAbsent(order, WaitExplanation.WAKEUP_ORDER);
+      }
+    }
+    if (commitsKeyChange(index)) {
+      orders.putIfAbsent(restartable, WaitExplanation.ROW_IDENTITY);
+    }
+    orders.remove(List.of());
+    return orders;
+  }
+
+  private boolean commitsKeyChange(int index) {
+    Step step = trace.entries().get(index).step();
+    return step.sql().equals("COMMIT")
+        && trace.listTransaction(step.session(), index).stream()
+            .anyMatch(earlier -> KEY_CHANGE.matcher(earlier.sql()).find());
+  }
+
+  /** Returns the sessions that wait before the step at {@code index}. */
+  private List<Integer> listWaitersByArrival(int index) {
+    return trace.entries().get(index - 1).subject().waitingSessions().stream()
+        .sorted(Comparator.comparingInt(session -> trace.findLastStepIndex(session, index)))
+        .toList();
+  }
+
+  private Trace.Entry getWaitingEntry(int session, int index) {
+    return trace.entries().get(trace.findLastStepIndex(session, index));
+  }
+
+  private boolean hasWokenWaiter(int index, List<Integer> waiters) {
+    Trace.Entry entry = trace.entries().get(index);
+    return entry.step().kind() == Step.Kind.UNLOCK
+        || entry.step().kind() == Step.Kind.CHECKED_COMMIT
+        || !entry.subject().waitingSessions().containsAll(waiters)
+        || !entry.reference().waitingSessions().containsAll(waiters);
+  }
+
+  private boolean isStrictlyQueued(int index) {
+    var lockingSessions = new TreeSet<Integer>();
+    for (Trace.Entry entry : trace.entries().subList(0, index)) {
+      int session = entry.step().session();
+      if (!entry.inTransaction()) {
+        lockingSessions.remove(session);
+      }
+      boolean isQueued =
+          switch (entry.step().kind()) {
+            case LOCK_FREE, UNLOCK, CHECKED_COMMIT -> true;
+            case LOCK -> entry.inTransaction() && lockingSessions.add(session);
+            case WRITE, UNORDERED -> false;
+          };
+      if (!isQueued) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static List<List<Integer>> listPermutations(List<Integer> sessions) {
+    if (sessions.size() <= 1) {
+      return List.of(sessions);
+    }
+    var permutations = new ArrayList<List<Integer>>();
+    for (int first : sessions) {
+      for (List<Integer> rest :
+          listPermutations(sessions.stream().filter(session -> session != first).toList())) {
+        permutations.add(Stream.concat(Stream.of(first), rest.stream()).toList());
+      }
+    }
+    return permutations;
+  }
+}
