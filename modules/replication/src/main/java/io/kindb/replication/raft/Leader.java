@@ -14,11 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Entries go to the followers while the local disk is still writing them. The leader counts its
  * own copy only when its self-addressed acknowledgement arrives, like any other member's. A leader
- * whose disk stalls, or that is not a voter, hands the group over.
+ * that is not a voter hands the group over.
  */
 public final class Leader {
   private static final int TRANSFER_TIMEOUT_TICKS = 10;
-  private static final int DISK_STALL_TICKS = 60;
   private static final int MAX_TRANSFER_LAG = 256;
 
   private final RaftState state;
@@ -33,7 +32,6 @@ public final class Leader {
   private long flushedIndex;
   private @Nullable MemberProgress transferTarget;
   private int transferTicks;
-  private int unsyncedTicks;
 
   Leader(RaftState state) {
     this.state = state;
@@ -147,7 +145,6 @@ public final class Leader {
       peer.sendEntries();
     } else if (nodeId == state.localNodeId) {
       members.local.matchIndex = matchIndex;
-      unsyncedTicks = 0;
     }
     advanceCommitIndex();
     advanceReplicatedIndex();
@@ -166,10 +163,7 @@ public final class Leader {
         return true;
       }
     }
-    return members.local.matchIndex < flushedIndex
-        || !isServing()
-        || !members.local.isVoter
-        || log.hasUncommittedConfiguration();
+    return !isServing() || !members.local.isVoter || log.hasUncommittedConfiguration();
   }
 
   void tick() {
@@ -181,9 +175,7 @@ public final class Leader {
       servingIndex = log.getLastIndex();
     }
     continueTransfer();
-    boolean isDiskStalled =
-        members.local.matchIndex < flushedIndex && ++unsyncedTicks > DISK_STALL_TICKS;
-    if (isDiskStalled || !members.local.isVoter) {
+    if (!members.local.isVoter) {
       transferLeadershipToAny(log.getLatestConfiguration().voters());
     }
   }
