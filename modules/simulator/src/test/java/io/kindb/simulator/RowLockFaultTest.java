@@ -56,6 +56,36 @@ class RowLockFaultTest extends RowLockTestBase {
     assertThat(format(awaitUnblocked(waiter))).isEqualTo("UPDATE 67");
   }
 
+  @Test
+  void waiterOutlastsSchemaChangesForLongerThanAnyRetryTimeout() {
+    client.query("BEGIN; " + LOCK_ALL);
+    Promise<SqlResult> waiter =
+        startBlocked(otherClient, "UPDATE tasks SET state = 1 WHERE id = 100");
+
+    for (int index = 0; index < 3; index++) {
+      thirdClient.query("ALTER TABLE tasks ADD COLUMN extra_%d int".formatted(index));
+      simulation.runFor(40_000);
+    }
+
+    assertLocksAreHeldUntilCommit();
+    assertThat(format(awaitUnblocked(waiter))).isEqualTo("UPDATE 1");
+  }
+
+  /** The holder ends at each phase of the waiter's request, which the rewrite overtakes in some. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 40, 60, 80})
+  void waiterFindsItsRowAfterTheTableIsRewritten(int delayMillis) {
+    client.query("BEGIN; UPDATE projects SET counter = 1 WHERE id = 1");
+    Promise<SqlResult> waiter =
+        startBlocked(otherClient, "UPDATE projects SET counter = 2 WHERE id = 1");
+    simulation.runFor(delayMillis);
+
+    thirdClient.query("ALTER TABLE projects ALTER counter TYPE bigint USING counter + 0");
+    client.query("ROLLBACK");
+
+    assertThat(format(simulation.await(waiter))).isEqualTo("UPDATE 1");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"SELECT 1", "INSERT INTO projects VALUES (4)"})
   void crashOfALeaderFailsTheHolderThatOthersHaveOvertaken(String holderStatement) {

@@ -9,6 +9,7 @@ import io.kindb.txn.RetryException.Reason;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Delays the retries of one operation, and ends them after each reason's timeout. */
@@ -19,12 +20,19 @@ public final class RetrySchedule {
   private static final long CATALOG_POLL_MILLIS = 2;
 
   private final Gateway gateway;
+  private final LongSupplier excludedMillis;
   private final Map<Reason, Long> deadlinesMillis = new EnumMap<>(Reason.class);
   private int backoffCount;
   private long fencedCatalogVersion;
 
   public RetrySchedule(Gateway gateway) {
+    this(gateway, () -> 0);
+  }
+
+  /** {@code excludedMillis} is a growing total of time that counts towards no timeout. */
+  public RetrySchedule(Gateway gateway, LongSupplier excludedMillis) {
     this.gateway = gateway;
+    this.excludedMillis = excludedMillis;
   }
 
   /**
@@ -34,7 +42,7 @@ public final class RetrySchedule {
    * @param catalogVersion the version that planned the failed attempt
    */
   public Promise<Unit> awaitRetry(RetryException retry, long catalogVersion) {
-    long nowMillis = gateway.loop().getMonotonicMillis();
+    long nowMillis = gateway.loop().getMonotonicMillis() - excludedMillis.getAsLong();
     Reason reason = selectTimeoutReason(retry.getReason(), catalogVersion);
     if (nowMillis
         > deadlinesMillis.computeIfAbsent(reason, _ -> nowMillis + reason.getTimeoutMillis())) {

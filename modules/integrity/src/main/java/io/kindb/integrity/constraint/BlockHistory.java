@@ -10,7 +10,6 @@ import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowDelta;
 import io.kindb.txn.RetryException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,11 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys and references that a transaction block's rows had after each of its statements.
  *
- * <p>Each statement was checked against the committed rows of its own time, and the other commit
- * checks see only the net effect. So a later statement could hide a race from both: by deleting a
- * child that was added after the delete of its parent, or by inserting a parent that was deleted
- * after the insert of its child. A block commits only if every foreign key would hold after each
- * statement, were all of them run at the commit.
+ * <p>The commit's checks see only the net effect. They need the order of the statements to judge a
+ * key that has passed from one row to another. Row locks keep other transactions away from the keys
+ * that a statement wrote or referenced, but not from their ancestors' references. So the commit
+ * also checks the released references against the subtrees as they are then.
  */
 final class BlockHistory {
   /** The history of one statement, which its net effect describes. */
@@ -40,26 +38,6 @@ final class BlockHistory {
     for (RowDelta delta : deltas) {
       deltasByTableId.computeIfAbsent(delta.table().getId(), _ -> new ArrayList<>()).add(delta);
     }
-  }
-
-  Collection<List<RowDelta>> listDeltasByTable() {
-    return deltasByTableId.values();
-  }
-
-  /** Throws if a written row referenced a key while the block's own rows show it to be absent. */
-  void checkOwnParents() {
-    forEachEdge(
-        (edge, children) -> {
-          Map<byte[], List<KeySpan>> holders = getHolders(edge);
-          for (RowDelta child : holders.isEmpty() ? List.<RowDelta>of() : children) {
-            for (KeySpan reference : listReferences(edge, child.change())) {
-              List<KeySpan> spans = holders.get(reference.key());
-              if (spans != null && isOrphaned(edge, reference, spans)) {
-                throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
-              }
-            }
-          }
-        });
   }
 
   /**
@@ -98,11 +76,6 @@ final class BlockHistory {
                     }));
   }
 
-  /** Returns whether a row that the block wrote had {@code parentKey} at any time. */
-  boolean hasHolder(Edge edge, byte[] parentKey) {
-    return getHolders(edge).containsKey(parentKey);
-  }
-
   /**
    * Returns the first statement that left the key of the committed row {@code parent} without any
    * row, or {@link KeySpan#UNRELEASED}.
@@ -124,39 +97,8 @@ final class BlockHistory {
     return listHeldKeys(edge, change).getFirst().getEnd();
   }
 
-  /**
-   * A reference that is never released is judged by {@link RemovedKeyCheck}, since a cascade may
-   * excuse it. A stored reference may dangle until the key is first taken.
-   */
-  private static boolean isOrphaned(Edge edge, KeySpan reference, List<KeySpan> holders) {
-    if (isImmediate(edge, reference) && findGap(holders, reference.start()) == reference.start()) {
-      return true;
-    }
-    int gap = findGap(holders, Math.max(reference.start(), holders.getFirst().start()));
-    if (reference.release() == null || gap >= reference.getEnd()) {
-      return false;
-    }
-    if (reference.start() != KeySpan.STORED && edge.allowsTransientViolations()) {
-      return false;
-    }
-    DeleteBehavior behavior = findRemovalBehavior(edge, holders, gap);
-    return behavior != DeleteBehavior.IGNORE && !Edges.mayDeferRemoval(edge, behavior);
-  }
-
   private static boolean isImmediate(Edge edge, KeySpan reference) {
     return reference.start() != KeySpan.STORED && !edge.allowsTransientViolations();
-  }
-
-  private static DeleteBehavior findRemovalBehavior(Edge edge, List<KeySpan> holders, int gap) {
-    for (KeySpan holder : holders) {
-      if (holder.getEnd() == gap) {
-        RowChange release = requireNonNull(holder.release());
-        if (release.row() != null || release.rekeyed()) {
-          return Edges.getUpdateBehavior(edge);
-        }
-      }
-    }
-    return edge.getDeleteBehavior();
   }
 
   /** Returns the first statement from {@code start} on that none of {@code holders} contains. */

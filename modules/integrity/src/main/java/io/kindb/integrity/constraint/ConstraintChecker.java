@@ -56,15 +56,11 @@ public final class ConstraintChecker {
   /** Fails with a violation or a {@link RetryException}. Either way it may leave row locks held. */
   public Promise<Unit> checkConstraints() {
     deltas.forEach(ConstraintChecker::checkTableState);
-    history.checkOwnParents();
-    Promise<Unit> checked;
-    if (scope.locks().isLocking()) {
-      var locks = new WriteLocks(scope, request, deltas);
-      checked = locks.tryLockAll().then(locked -> locked ? checkInParallel() : checkInTurn(locks));
-    } else {
-      checked = checkInParallel();
+    if (!scope.locks().isLocking()) {
+      return checkInParallel();
     }
-    return checked.then(_ -> new TransientKeyCheck(scope, plan).checkHistory(history));
+    var locks = new WriteLocks(scope, request, deltas);
+    return locks.tryLockAll().then(locked -> locked ? checkInParallel() : checkInTurn(locks));
   }
 
   private Promise<Unit> checkInParallel() {

@@ -209,7 +209,7 @@ final class StatementRun<T> {
     LockTarget blockedLock = mode.isLocking() ? retry.findLockTarget() : null;
     mode = transition.nextMode();
     if (retries == null) {
-      retries = new RetrySchedule(state.getGateway());
+      retries = new RetrySchedule(state.getGateway(), state::getLockWaitMillis);
     }
     RetrySchedule schedule = retries;
     return undoAttempt(transition.repetition(), retry)

@@ -129,6 +129,10 @@ final class TransactionState {
     return locks == null ? 0 : locks.getMark();
   }
 
+  long getLockWaitMillis() {
+    return locks == null ? 0 : locks.getWaitMillis();
+  }
+
   /** Keeps the locks so far until the transaction ends or rolls back to a savepoint. */
   void retainLocks() {
     if (locks != null) {

@@ -6,6 +6,7 @@ import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.RowLockClaim;
 import io.kindb.partition.lock.RowLockHolder;
 import io.kindb.partition.lock.RowLockTable;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.HeldLocks;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.LockRequest;
@@ -82,13 +83,14 @@ final class RowLockHandler {
     List<RowLockClaim> claims = claimLocks(holder, request);
     if (claims.getFirst().isWaiting()) {
       return awaitGrant(claims.getFirst(), request.waitMillis())
-          .then(_ -> reportClaims(holder, claims));
+          .then(_ -> reportClaims(request.tag(), holder, claims));
     }
     if (claims.stream().allMatch(RowLockClaim::isGranted)) {
-      return reportClaims(holder, claims);
+      return reportClaims(request.tag(), holder, claims);
     }
     // The holder's commit may have been acknowledged, with its outcome still on the way here.
-    return awaitCommits(claims).then(_ -> reportClaims(holder, claimLocks(holder, request)));
+    return awaitCommits(claims)
+        .then(_ -> reportClaims(request.tag(), holder, claimLocks(holder, request)));
   }
 
   Promise<PartitionResponse> releaseLocks(ReleaseLocks request) {
@@ -174,20 +176,25 @@ final class RowLockHandler {
     return ended.andFinally(timer::cancel);
   }
 
-  private Promise<PartitionResponse> reportClaims(RowLockHolder holder, List<RowLockClaim> claims) {
-    if (claims.getFirst().isWaiting()) {
-      var busy =
-          new LockResult(Status.BUSY, leadership.storage.get(claims.getFirst().getRequest().key()));
-      return confirmResponse(new PartitionResponse.Locks(holder.getToken(), List.of(busy)));
-    }
-    return awaitCommits(claims)
-        .then(
-            _ ->
-                leadership.isActive()
-                    ? confirmResponse(
-                        new PartitionResponse.Locks(
-                            holder.getToken(), claims.stream().map(this::reportClaim).toList()))
-                    : Promise.of(leadership.createNotLeader()));
+  private Promise<PartitionResponse> reportClaims(
+      FenceTag tag, RowLockHolder holder, List<RowLockClaim> claims) {
+    return claims.getFirst().isWaiting()
+        ? readRows(tag, holder, claims)
+        : awaitCommits(claims).then(_ -> readRows(tag, holder, claims));
+  }
+
+  /**
+   * The fence is tested again, since a table may have been rewritten or dropped during the wait.
+   */
+  private Promise<PartitionResponse> readRows(
+      FenceTag tag, RowLockHolder holder, List<RowLockClaim> claims) {
+    PartitionResponse refusal =
+        leadership.isActive() ? fence.findRefusal(tag) : leadership.createNotLeader();
+    return refusal != null
+        ? Promise.of(refusal)
+        : confirmResponse(
+            new PartitionResponse.Locks(
+                holder.getToken(), claims.stream().map(this::reportClaim).toList()));
   }
 
   /** Waits for every writer, so that the reported value includes each acknowledged commit (I6). */
@@ -208,7 +215,7 @@ final class RowLockHandler {
     byte[] key = claim.getRequest().key();
     RowLockMode mode = claim.getRequest().mode();
     byte[] value = leadership.storage.get(key);
-    if (value == null && mode != RowLockMode.INSERT) {
+    if (value == null && mode != RowLockMode.INSERT && !claim.isWaiting()) {
       table.releaseClaim(claim);
       return new LockResult(
           leadership.movedKeys.contains(key) ? Status.MOVED : Status.ABSENT, null);

@@ -72,6 +72,10 @@ final class LockWaiter {
     return wait;
   }
 
+  long getElapsedMillis() {
+    return gateway.loop().getMonotonicMillis() - startMillis;
+  }
+
   /**
    * Yields a response that is not {@code BUSY}. After a failure, the lock may be held or queued.
    */

@@ -61,6 +61,7 @@ public final class TransactionLocks {
 
   private Promise<?> lastOperation = Promise.done();
   private long nextNumber;
+  private long waitMillis;
   private boolean closed;
 
   public TransactionLocks(Gateway gateway, TransactionId owner) {
@@ -71,6 +72,11 @@ public final class TransactionLocks {
   /** Returns a position after all locks that have been requested so far. */
   public long getMark() {
     return nextNumber;
+  }
+
+  /** Returns how long the transaction has waited for locks. */
+  public long getWaitMillis() {
+    return waitMillis;
   }
 
   /** Returns whether a held lock on the target's key covers its mode. */
@@ -246,7 +252,11 @@ public final class TransactionLocks {
       setStatus(waiter.getWait());
       return waiter
           .awaitLock()
-          .andFinally(() -> setStatus(null))
+          .andFinally(
+              () -> {
+                setStatus(null);
+                waitMillis += waiter.getElapsedMillis();
+              })
           .map(response -> storeAnswers(List.of(request), response, startNumber, answers));
     }
 
