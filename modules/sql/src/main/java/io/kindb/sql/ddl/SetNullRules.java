@@ -19,20 +19,27 @@ import org.jspecify.annotations.Nullable;
  * rules apply to the union of the two catalogs.
  */
 final class SetNullRules {
-  private SetNullRules() {}
+  private final Catalog base;
+  private final Catalog target;
+
+  private SetNullRules(Catalog base, Catalog target) {
+    this.base = base;
+    this.target = target;
+  }
 
   static void checkChange(Catalog base, Catalog target) {
+    var rules = new SetNullRules(base, target);
     List<CatalogConstraint> constraints =
         Stream.of(target, base).flatMap(CatalogConstraint::streamConstraints).toList();
     for (CatalogConstraint constraint : constraints) {
       if (constraint instanceof CatalogConstraint.OfForeignKey nulling
           && nulling.key().onDelete() == ReferentialAction.SET_NULL) {
-        constraints.forEach(other -> checkPair(nulling, other));
+        constraints.forEach(other -> rules.checkPair(nulling, other));
       }
     }
   }
 
-  private static void checkPair(CatalogConstraint.OfForeignKey nulling, CatalogConstraint other) {
+  private void checkPair(CatalogConstraint.OfForeignKey nulling, CatalogConstraint other) {
     String conflict = findConflict(nulling.key(), other);
     if (conflict != null) {
       throw SqlException.createUnsupported("ON DELETE SET NULL on " + conflict)
@@ -50,7 +57,7 @@ final class SetNullRules {
     }
   }
 
-  private static @Nullable String findConflict(ForeignKey nulling, CatalogConstraint other) {
+  private @Nullable String findConflict(ForeignKey nulling, CatalogConstraint other) {
     return switch (other) {
       case CatalogConstraint.OfKey _ -> null;
       case CatalogConstraint.OfCheck(Table table, CheckConstraint check) ->
@@ -61,20 +68,29 @@ final class SetNullRules {
     };
   }
 
-  private static @Nullable String findKeyConflict(ForeignKey nulling, ForeignKey other) {
+  private @Nullable String findKeyConflict(ForeignKey nulling, ForeignKey other) {
     if (clearsAny(nulling, other.parentTableId(), other.parentColumnIds())) {
       return "a column that a foreign key references";
     }
     if (!clearsAny(nulling, other.childTableId(), other.childColumnIds())) {
       return null;
     }
-    if (other.parentIndexId() != nulling.parentIndexId()
-        || !other.childColumnIds().equals(nulling.childColumnIds())) {
+    boolean sameParent =
+        other.parentIndexId() == nulling.parentIndexId()
+            || hasReplacedParent(nulling, other)
+            || hasReplacedParent(other, nulling);
+    if (!sameParent || !other.childColumnIds().equals(nulling.childColumnIds())) {
       return "a column that is also in a different foreign key";
     }
     return other.matchFull() && !nulling.nulledColumnIds().containsAll(other.childColumnIds())
         ? "part of a MATCH FULL foreign key"
         : null;
+  }
+
+  /** A block that rewrites a parent has it under a new id. Nobody can delete from both tables. */
+  private boolean hasReplacedParent(ForeignKey oldKey, ForeignKey newKey) {
+    return newKey.parentTableId() >= base.nextId()
+        && target.tables().stream().noneMatch(table -> table.id() == oldKey.parentTableId());
   }
 
   private static boolean clearsAny(ForeignKey nulling, int tableId, List<Integer> columnIds) {
