@@ -1,5 +1,7 @@
 package io.kindb.catalog;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.kindb.runtime.Since;
 import java.util.List;
 
@@ -38,5 +40,16 @@ public record Catalog(
 
   public Catalog withVersion(long newVersion) {
     return new Catalog(newVersion, nextId, tables, foreignKeys, sequences);
+  }
+
+  /** Returns the ids of the tables, indexes and sequences, which are those that have stored keys. */
+  public Set<Integer> collectRelationIds() {
+    var relationIds = new HashSet<Integer>();
+    for (Table table : tables) {
+      relationIds.add(table.id());
+      table.indexes().forEach(index -> relationIds.add(index.id()));
+    }
+    sequences.forEach(sequence -> relationIds.add(sequence.id()));
+    return relationIds;
   }
 }

@@ -125,7 +125,12 @@ public final class Node implements AutoCloseable {
     return partitionHosts.get(loop.getIndex());
   }
 
-  public StatusCollector createStatusCollector() {
+  /** Called on loop 0. */
+ public boolean isMetadataLeader() {
+ return control.isMetadataLeader();
+ }
+
+ public StatusCollector createStatusCollector() {
     return new StatusCollector(control, gateways, partitionHosts);
   }
 

@@ -195,15 +195,6 @@ class TableRewriteTest {
     cluster.waitUntilReady();
     simulation.runFor(5_000);
     assertThat(client.query("SELECT * FROM kindb.check")).isEmpty();
-    var relationIds = new TreeSet<Integer>();
-    for (Table table : getSchema().getCatalog().tables()) {
-      relationIds.add(table.id());
-      table.indexes().stream().map(Index::id).forEach(relationIds::add);
-    }
-    getSchema().getCatalog().sequences().stream().map(Sequence::id).forEach(relationIds::add);
-    assertThat(
-            IntStream.range(relationIds.getFirst(), getSchema().getCatalog().nextId())
-                .filter(this::hasStoredKeys))
-        .isSubsetOf(relationIds);
+    assertThat(cluster.listAbandonedRelationIds()).isEmpty();
   }
 }

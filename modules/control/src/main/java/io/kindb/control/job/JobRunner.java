@@ -188,7 +188,7 @@ public final class JobRunner {
 
   private Promise<Unit> finishJob(long version) {
     Job job = getJob();
-    Set<Integer> liveIds = collectRelationIds(leadership.getState().image().catalog());
+    Set<Integer> liveIds = leadership.getState().image().catalog().collectRelationIds();
     List<Integer> droppedIds =
         job.droppedRelationIds().stream().filter(id -> !liveIds.contains(id)).distinct().toList();
     List<Work> cleanups = backfillInterrupted ? listCleanups(job, liveIds) : List.of();
@@ -202,16 +202,6 @@ public final class JobRunner {
                     1,
                     work ->
                         new WorkCoordinator(gateway, leadership, work, new BitSet()).runWork()));
-  }
-
-  private static Set<Integer> collectRelationIds(Catalog catalog) {
-    var relationIds = new HashSet<Integer>();
-    for (Table table : catalog.tables()) {
-      relationIds.add(table.id());
-      table.indexes().forEach(index -> relationIds.add(index.id()));
-    }
-    catalog.sequences().forEach(sequence -> relationIds.add(sequence.id()));
-    return relationIds;
   }
 
   /** The backfill's version is closed by now, so no interrupted task can still add an entry. */

@@ -208,6 +208,11 @@ public final class ControlNode {
     return ready;
   }
 
+  /** Returns whether this node leads the metadata group. Called on loop 0. */
+  public boolean isMetadataLeader() {
+    return leader != null && leader.isActive();
+  }
+
   /** Stops reclaiming leaderships. Called on loop 0 before they are handed over for a shutdown. */
   public void prepareShutdown() {
     runOnAgents(ReplicaAgent::stopRequestingLeadership);

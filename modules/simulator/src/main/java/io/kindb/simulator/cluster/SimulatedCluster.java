@@ -1,5 +1,8 @@
 package io.kindb.simulator.cluster;
 
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Keys;
+import java.util.SortedSet;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -134,6 +137,29 @@ public final class SimulatedCluster {
     return listSchemas(SchemaRegistry::findLatestSchema)
         .max(Comparator.comparingLong(Schema::getVersion))
         .orElseThrow();
+  }
+
+  /** Returns the indexes of the running nodes that consider themselves the metadata leader. */
+  public List<Integer> listMetadataLeaders() {
+    return runningNodes.entrySet().stream().filter(entry -> entry.getValue().node.isMetadataLeader()).map(Map.Entry::getKey).toList();
+  }
+
+  /** Returns the dropped or rolled-back relations of which a running node still stores a key. */
+  public SortedSet<Integer> listAbandonedRelationIds() {
+    Schema schema = getLatestSchema();
+    var relationIds = new TreeSet<Integer>();
+    for (RunningNode running : runningNodes.values()) {
+      running.process.getStorage().getSession(running.process.getEventLoop(0)).scan(
+          Keys.createRelationPrefix(1, 0),
+          Keys.createRelationPrefix(schema.getPartitionCount() + 1, 0),
+          false,
+          (key, _) -> {
+            relationIds.add(Keys.getRelationId(key));
+            return true;
+          });
+    }
+    relationIds.removeAll(schema.getCatalog().collectRelationIds());
+    return relationIds.tailSet(Catalog.INITIAL.nextId());
   }
 
   /** {@code listener} sees each effect whenever a replica applies it. It must change nothing. */
