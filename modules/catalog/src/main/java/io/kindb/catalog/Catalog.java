@@ -1,9 +1,9 @@
 package io.kindb.catalog;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.kindb.runtime.Since;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One immutable version of the schema with all its constraints. Lists are ordered by id.
@@ -42,7 +42,9 @@ public record Catalog(
     return new Catalog(newVersion, nextId, tables, foreignKeys, sequences);
   }
 
-  /** Returns the ids of the tables, indexes and sequences, which are those that have stored keys. */
+  /**
+   * Returns the ids of the tables, indexes and sequences, which are those that have stored keys.
+   */
   public Set<Integer> collectRelationIds() {
     var relationIds = new HashSet<Integer>();
     for (Table table : tables) {

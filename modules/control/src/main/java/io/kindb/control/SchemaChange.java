@@ -23,13 +23,16 @@ import java.util.Map;
  *
  * @param truncatedTableIds the tables to empty, including all tables that reference them
  * @param conversionsByTableId the new column values of the tables that are rewritten for them
+ * @param lockedTableIds the tables that only the statement's transaction block may write from now
+ *     on
  */
 public record SchemaChange(
     Catalog target,
     List<Integer> truncatedTableIds,
-    Map<Integer, RowConversion> conversionsByTableId) {
+    Map<Integer, RowConversion> conversionsByTableId,
+    List<Integer> lockedTableIds) {
   /** Creates a change that gives no column new values. */
   public SchemaChange(Catalog target, List<Integer> truncatedTableIds) {
-    this(target, truncatedTableIds, Map.of());
+    this(target, truncatedTableIds, Map.of(), List.of());
   }
 }

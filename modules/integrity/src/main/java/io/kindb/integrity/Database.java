@@ -16,11 +16,14 @@ public interface Database {
   /** Starts a transaction block. It holds nothing in the cluster until it reads. */
   Transaction beginTransaction(IsolationLevel isolationLevel);
 
-  /** Returns the next value of {@code sequence}. The promise is usually complete on return. */
-  Promise<Long> getNextValue(Sequence sequence);
+  /**
+   * Returns the next value of {@code sequence}, which the calling statement found in {@code
+   * catalogVersion}. If it has been dropped since, the statement is run again.
+   */
+  Promise<Long> getNextValue(Sequence sequence, long catalogVersion);
 
   /** Implements {@code setval}. Other nodes first use up the blocks that they have reserved. */
-  Promise<Unit> setValue(Sequence sequence, long value, boolean isCalled);
+  Promise<Unit> setValue(Sequence sequence, long catalogVersion, long value, boolean isCalled);
 
   /** Yields the cluster-wide lock on {@code key}, or nothing if any session holds it. */
   Promise<Optional<AdvisoryLocks.Lock>> tryAdvisoryLock(AdvisoryKey key);

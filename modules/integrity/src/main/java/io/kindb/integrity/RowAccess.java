@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,12 @@ public interface RowAccess {
 
   /** Updates a row that this attempt read and has not written. The primary key may change. */
   void updateRow(TableSchema table, Row row, @Nullable Object[] values);
+
+  /**
+   * Returns the fill that replaces {@link #lockRows} and {@link #updateRow} for an UPDATE of the
+   * columns whose ids satisfy {@code isAssigned}, or null if the statement does not qualify.
+   */
+  @Nullable ColumnFill beginFill(TableSchema table, IntPredicate isAssigned);
 
   /** Deletes a row that this attempt read and has not written. */
   void deleteRow(TableSchema table, Row row);

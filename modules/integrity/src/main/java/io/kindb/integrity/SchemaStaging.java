@@ -10,6 +10,7 @@ import io.kindb.txn.CommitRequest;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +28,7 @@ public interface SchemaStaging {
     return new SqlException(
             SqlState.SERIALIZATION_FAILURE,
             "the schema changes of this transaction were rolled back")
-        .withField(
-            SqlException.Field.HINT,
-            "Their job was cancelled, or this node lost contact with the metadata leader.");
+        .withField(SqlException.Field.HINT, "This node lost contact with the metadata leader.");
   }
 
   /** Returns the transaction's own catalog, or null if it has none. */
@@ -58,7 +57,29 @@ public interface SchemaStaging {
    */
   Promise<Unit> checkWrittenRows(Cancellation cancellation);
 
+  /**
+   * Runs the statements of {@code validation}, whose reads copy no data that the block may drop.
+   */
+  Promise<Unit> runValidation(Supplier<Promise<Unit>> validation);
+
+  /** States that a rewrite has carried the rows of a table over, with every write so far. */
+  void recordRewrite(int tableId);
+
+  /**
+   * Returns the changed tables that the transaction may have copied from while others wrote them.
+   */
+  Set<Integer> listCopySourceIds();
+
+  /**
+   * Fails with SQLSTATE 40001 if another session has written one of {@link #listCopySourceIds}
+   * since the transaction read it. Called after {@link #setCommitCatalog}, while the table is
+   * locked.
+   */
+  Promise<Unit> checkCopySource(int tableId, Cancellation cancellation);
+
   SortedSet<Integer> listWrittenTableIds();
+
+  boolean holdsRowLocks();
 
   /** Returns whether later statements read a snapshot that has been taken already. */
   boolean hasRepeatableSnapshot();

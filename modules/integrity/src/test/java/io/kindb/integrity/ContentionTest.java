@@ -70,18 +70,19 @@ class ContentionTest extends IntegrityTestBase {
   void nodesDrawDistinctSequenceValuesUpToMaximum() {
     startTracker();
     var sequence = new Sequence(99, "numbers", DataType.BIGINT, 10, 2, 10, 1_000, 1);
-    assertThat(IntStream.range(0, 4).mapToObj(_ -> await(client.database.getNextValue(sequence))))
+    assertThat(
+            IntStream.range(0, 4).mapToObj(_ -> await(client.database.getNextValue(sequence, 1))))
         .containsExactly(10L, 12L, 14L, 16L);
     List<Promise<Long>> values =
         IntStream.range(0, 200)
             .mapToObj(
-                index -> (index % 2 == 0 ? client : otherClient).database.getNextValue(sequence))
+                index -> (index % 2 == 0 ? client : otherClient).database.getNextValue(sequence, 1))
             .toList();
     assertThat(await(Promise.all(values))).doesNotHaveDuplicates();
-    await(client.database.setValue(sequence, 998, true));
-    assertThat(await(client.database.getNextValue(sequence))).isEqualTo(1_000);
+    await(client.database.setValue(sequence, 1, 998, true));
+    assertThat(await(client.database.getNextValue(sequence, 1))).isEqualTo(1_000);
     client.awaitError(
-        SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED, client.database.getNextValue(sequence));
+        SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED, client.database.getNextValue(sequence, 1));
   }
 
   @Test

@@ -15,12 +15,12 @@ class SequenceRequestTest extends IntegrityTestBase {
     var sequence = new Sequence(99, "numbers", DataType.BIGINT, 1, 1, 1, 1_000, 1);
     int partitionId = 1 + sequence.id() % TestCluster.PARTITION_COUNT;
     var request =
-        new PartitionRequest.SetSequenceValue(sequence, new SequenceCounter(500, true, 1));
+        new PartitionRequest.SetSequenceValue(sequence, 1, new SequenceCounter(500, true, 1));
     await(client.gateway.router().send(partitionId, request));
-    assertThat(await(client.database.getNextValue(sequence))).isEqualTo(501);
+    assertThat(await(client.database.getNextValue(sequence, 1))).isEqualTo(501);
 
     await(client.gateway.router().send(partitionId, request));
 
-    assertThat(await(client.database.getNextValue(sequence))).isEqualTo(502);
+    assertThat(await(client.database.getNextValue(sequence, 1))).isEqualTo(502);
   }
 }

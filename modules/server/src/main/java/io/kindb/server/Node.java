@@ -126,11 +126,11 @@ public final class Node implements AutoCloseable {
   }
 
   /** Called on loop 0. */
- public boolean isMetadataLeader() {
- return control.isMetadataLeader();
- }
+  public boolean isMetadataLeader() {
+    return control.isMetadataLeader();
+  }
 
- public StatusCollector createStatusCollector() {
+  public StatusCollector createStatusCollector() {
     return new StatusCollector(control, gateways, partitionHosts);
   }
 

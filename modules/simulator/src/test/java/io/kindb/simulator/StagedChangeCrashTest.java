@@ -1,21 +1,24 @@
 package io.kindb.simulator;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.partition.state.Effect;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
-import io.kindb.simulator.runtime.Simulation;
 import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;import io.kindb.partition.state.Effect;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Crashes a node at every stage of a migration: after each statement, each catalog version, and each
- * log entry of its commit. Another session meanwhile deletes a parent under the staged foreign key.
+ * Crashes a node at every stage of a migration: after each statement, each catalog version, and
+ * each log entry of its commit. Another session meanwhile deletes a parent under the staged foreign
+ * key.
  */
 class StagedChangeCrashTest {
   private static final int NODE_COUNT = 4;
@@ -112,7 +115,10 @@ class StagedChangeCrashTest {
       if (!run.advanceToStage(stage)) {
         break;
       }
-      int nodeIndex = victim == Victim.METADATA_LEADER ? run.cluster.listMetadataLeaders().getFirst() : run.gatewayIndex;
+      int nodeIndex =
+          victim == Victim.METADATA_LEADER
+              ? run.cluster.listMetadataLeaders().getFirst()
+              : run.gatewayIndex;
       run.cluster.crashNode(nodeIndex);
       run.simulation.runFor(stage % 2 == 0 ? 100 : 3_000);
       run.cluster.startNode(nodeIndex);
@@ -141,8 +147,10 @@ class StagedChangeCrashTest {
     private @Nullable Promise<SqlResult> delete;
 
     Run(List<String> statements, boolean leaderIsGateway) {
-      cluster.connect(0).query(
-          """
+      cluster
+          .connect(0)
+          .query(
+              """
           CREATE TABLE history (version int PRIMARY KEY);
           CREATE TABLE drafts (id int PRIMARY KEY);
           CREATE TABLE labels (id int PRIMARY KEY, color text UNIQUE);
@@ -150,7 +158,7 @@ class StagedChangeCrashTest {
           INSERT INTO drafts VALUES (1);
           INSERT INTO labels SELECT generate_series(0, 3);
           INSERT INTO tasks SELECT n, n %% 4, 'task ' || n FROM generate_series(1, %d) n"""
-              .formatted(TASK_COUNT));
+                  .formatted(TASK_COUNT));
       simulation.runFor(2_000);
       int leaderIndex = cluster.listMetadataLeaders().getFirst();
       gatewayIndex = leaderIsGateway ? leaderIndex : (leaderIndex + 1) % NODE_COUNT;
@@ -160,7 +168,8 @@ class StagedChangeCrashTest {
       initialVersion = cluster.getLatestSchema().getVersion();
       cluster.addEffectListener(
           effect -> {
-            if (startedStatementCount == statements.size() && !(effect instanceof Effect.AdvanceFence)) {
+            if (startedStatementCount == statements.size()
+                && !(effect instanceof Effect.AdvanceFence)) {
               commitEntryCount++;
             }
           });
@@ -174,8 +183,7 @@ class StagedChangeCrashTest {
 
     /** Returns false if the migration ends before that stage. */
     boolean advanceToStage(int stage) {
-      simulation.runUntil(
-          () -> lastResult.isDone() || countStages() >= stage);
+      simulation.runUntil(() -> lastResult.isDone() || countStages() >= stage);
       return !lastResult.isDone();
     }
 
@@ -183,12 +191,15 @@ class StagedChangeCrashTest {
     boolean checkOutcome(List<List<Object>> migratedSchema) {
       SqlResult result = simulation.await(lastResult);
       List<List<Object>> schema = awaitSchema();
-      boolean applied = result.isOutcomeUnknown() ? schema.equals(migratedSchema) : result.error() == null;
+      boolean applied =
+          result.isOutcomeUnknown() ? schema.equals(migratedSchema) : result.error() == null;
       assertThat(schema).isEqualTo(applied ? migratedSchema : initialSchema);
       if (delete != null) {
         simulation.await(delete).requireSuccess();
       }
-      assertThat(observer.query("SELECT count(*) FROM tasks")).containsExactly(List.of(applied && delete != null ? TASK_COUNT - TASKS_PER_LABEL : TASK_COUNT));
+      assertThat(observer.query("SELECT count(*) FROM tasks"))
+          .containsExactly(
+              List.of(applied && delete != null ? TASK_COUNT - TASKS_PER_LABEL : TASK_COUNT));
       assertThat(observer.query("SELECT * FROM kindb.check")).isEmpty();
       return applied;
     }
@@ -199,14 +210,18 @@ class StagedChangeCrashTest {
       SimulatedConnection connection = cluster.connect(gatewayIndex);
       // A schema change takes its turn only after the running job has ended.
       connection.query("DROP TABLE IF EXISTS absent");
-      assertThat(connection.query("SELECT state FROM kindb.schema_changes")).isSubsetOf(List.of(List.of("succeeded"), List.of("failed")));
+      assertThat(connection.query("SELECT state FROM kindb.schema_changes"))
+          .isSubsetOf(List.of(List.of("succeeded"), List.of("failed")));
       simulation.runFor(2_000);
       assertThat(cluster.listAbandonedRelationIds()).isEmpty();
       return connection.query(SCHEMA_QUERY);
     }
 
     private long countStages() {
-      return startedStatementCount + cluster.getLatestSchema().getVersion() - initialVersion + commitEntryCount;
+      return startedStatementCount
+          + cluster.getLatestSchema().getVersion()
+          - initialVersion
+          + commitEntryCount;
     }
 
     /** Yields the result of the last statement, or of the first that fails. */
@@ -214,15 +229,16 @@ class StagedChangeCrashTest {
       startedStatementCount++;
       return migration
           .execute(statements.getFirst())
-          .then(result -> {
-            if (result.error() != null || statements.size() == 1) {
-              return Promise.of(result);
-            }
-            if (statements.getFirst().contains("REFERENCES labels")) {
-              delete = observer.execute("DELETE FROM labels WHERE id = 0");
-            }
-            return executeStatements(statements.subList(1, statements.size()));
-          });
+          .then(
+              result -> {
+                if (result.error() != null || statements.size() == 1) {
+                  return Promise.of(result);
+                }
+                if (statements.getFirst().contains("REFERENCES labels")) {
+                  delete = observer.execute("DELETE FROM labels WHERE id = 0");
+                }
+                return executeStatements(statements.subList(1, statements.size()));
+              });
     }
   }
 }

@@ -9,6 +9,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.control.ColumnRenamer;
 import io.kindb.control.SchemaChange;
 import io.kindb.control.StagedChanges;
+import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.JobHeader;
 import io.kindb.control.metadata.JobResult;
 import io.kindb.control.metadata.MetadataRequest;
@@ -21,10 +22,15 @@ import io.kindb.control.scan.BlockWorker;
 import io.kindb.integrity.SchemaStaging;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.Transaction;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.txn.CommitRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  * then does the transaction get the new catalog, and validate the tables that it has written.
  */
 final class BlockChanges implements StagedChanges {
+  private static final long LOCK_HOLDER_TURN_TIMEOUT_MILLIS = 30_000;
+
   private final JobClient jobs;
   private final Transaction transaction;
   private final SchemaStaging staging;
@@ -68,8 +76,7 @@ final class BlockChanges implements StagedChanges {
           () -> stageChange(binder.apply(history.getLast().view()), settings, cancellation));
     }
     var first = new FirstChange(binder);
-    return jobs.startJob(statement, first::planJob, cancellation)
-        .recover(failure -> Promise.failed(convertUnknownOutcome(failure)))
+    return startJob(statement, first, selectTurnTimeoutMillis(settings), cancellation)
         .then(
             jobId -> jobId.isEmpty() ? Promise.done() : first.stageChange(settings, cancellation));
   }
@@ -129,6 +136,31 @@ final class BlockChanges implements StagedChanges {
         : job.end().handle(_ -> Promise.done(), _ -> Promise.done());
   }
 
+  /**
+   * The block whose job is running may be waiting for a row that this one has locked. No deadlock
+   * search follows that wait, so a block that holds row locks gives up.
+   */
+  private long selectTurnTimeoutMillis(StatementSettings settings) {
+    long timeoutMillis = settings.lockSettings().lockTimeoutMillis();
+    return timeoutMillis == 0 && staging.holdsRowLocks()
+        ? LOCK_HOLDER_TURN_TIMEOUT_MILLIS
+        : timeoutMillis;
+  }
+
+  /** {@code timeoutMillis} limits the wait for the turn, unless it is 0. */
+  private Promise<Optional<Long>> startJob(
+      String statement, FirstChange first, long timeoutMillis, Promise<Unit> cancellation) {
+    var abandoned = new Promise<Unit>();
+    cancellation.forwardTo(abandoned);
+    EventLoop.Timer timer =
+        timeoutMillis == 0
+            ? null
+            : jobs.gateway().loop().schedule(timeoutMillis, () -> abandoned.complete(Unit.VALUE));
+    return jobs.startJob(statement, first::planJob, abandoned)
+        .andFinally(() -> Optional.ofNullable(timer).ifPresent(EventLoop.Timer::cancel))
+        .recover(failure -> Promise.failed(convertStartFailure(failure, !cancellation.isDone())));
+  }
+
   private Promise<Unit> stageChange(
       SchemaChange change, StatementSettings settings, Promise<Unit> cancellation) {
     var stage = new StatementStage(history.getLast(), change);
@@ -147,7 +179,13 @@ final class BlockChanges implements StagedChanges {
               lastIsSavepoint = false;
               return getJob()
                   .runBatch(plan.batch(), cancellation)
-                  .then(_ -> runLocalWorks(plan, previousView, settings));
+                  .then(
+                      _ -> staging.runValidation(() -> runLocalWorks(plan, previousView, settings)))
+                  .map(
+                      unit -> {
+                        stage.listRewrittenTableIds().forEach(staging::recordRewrite);
+                        return unit;
+                      });
             });
   }
 
@@ -185,24 +223,28 @@ final class BlockChanges implements StagedChanges {
   }
 
   private Promise<Unit> prepareCommit(BlockJob running, StatementSettings settings) {
-    StagedCatalog staged = history.getLast();
     return staging
-        .expandDeletes(staged.changedTableIds(), settings.cancellation())
+        .expandDeletes(history.getLast().changedTableIds(), settings.cancellation())
         .then(_ -> CommitDecision.prepareCommit(jobs.gateway(), running.getId()))
+        .then(decision -> runCommitStage(running, decision, settings));
+  }
+
+  private Promise<Unit> runCommitStage(
+      BlockJob running, Consumer<CommitRequest> decision, StatementSettings settings) {
+    var stage =
+        new CommitStage(
+            history.getLast(), staging.listWrittenTableIds(), staging.listCopySourceIds());
+    return running
+        .runBatch(stage.planBatch(), new Promise<>())
         .then(
-            decision -> {
-              var stage = new CommitStage(staged, staging.listWrittenTableIds());
-              return running
-                  .runBatch(stage.planBatch(), new Promise<>())
-                  .map(
-                      unit -> {
-                        staging.setCommitCatalog(
-                            stage
-                                .createWriterCatalog()
-                                .withVersion(running.getPublished().version()),
-                            decision);
-                        return unit;
-                      });
+            _ -> {
+              staging.setCommitCatalog(
+                  stage.createWriterCatalog().withVersion(running.getPublished().version()),
+                  decision);
+              return Tasks.runForEach(
+                  stage.getDroppedSourceIds(),
+                  1,
+                  tableId -> staging.checkCopySource(tableId, settings.cancellation()));
             });
   }
 
@@ -245,7 +287,16 @@ final class BlockChanges implements StagedChanges {
   }
 
   /** A job that started without its gateway's knowledge has changed nothing, and ends by itself. */
-  private static RuntimeException convertUnknownOutcome(RuntimeException failure) {
+  private static RuntimeException convertStartFailure(
+      RuntimeException failure, boolean stillWaiting) {
+    if (stillWaiting
+        && failure instanceof SqlException error
+        && error.getSqlState() == SqlState.QUERY_CANCELED) {
+      return new SqlException(
+              SqlState.LOCK_NOT_AVAILABLE, "timed out waiting for another schema change")
+          .withField(
+              SqlException.Field.HINT, "kindb.schema_changes lists the running schema change.");
+    }
     return isUnknownOutcome(failure)
         ? new SqlException(SqlState.SERIALIZATION_FAILURE, requireNonNull(failure.getMessage()))
         : failure;
@@ -268,7 +319,12 @@ final class BlockChanges implements StagedChanges {
       change = binder.apply(catalog);
       return new JobClient.PlannedJob(
           new MetadataRequest.StartBlock(jobHeader),
-          SchemaChangePlanner.planChange(catalog, change));
+          change.lockedTableIds().isEmpty()
+              ? SchemaChangePlanner.planChange(catalog, change)
+              : new StatementStage(StagedCatalog.create(catalog), change)
+                  .planStatement(Set.of(), renamer)
+                  .batch()
+                  .steps());
     }
 
     Promise<Unit> stageChange(StatementSettings settings, Promise<Unit> cancellation) {

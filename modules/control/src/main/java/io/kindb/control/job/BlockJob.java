@@ -72,6 +72,7 @@ final class BlockJob {
         new Batch(number, plan.rollback(), plan.steps(), plan.commitSteps(), plan.sequenceIds());
     return jobs.sendRequest(new MetadataRequest.StartBatch(jobId, batch))
         .then(response -> awaitBatch(number, response, cancellation))
+        .then(finished -> jobs.awaitCatalog(finished.catalogVersion()).map(_ -> finished))
         .recover(
             failure -> {
               end();

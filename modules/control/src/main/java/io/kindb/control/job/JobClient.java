@@ -16,6 +16,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.RetryException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -68,6 +69,18 @@ record JobClient(
                 fetcher
                     .waitForCatalog(gateway.loop(), result.catalogVersion(), CATALOG_TIMEOUT_MILLIS)
                     .map(_ -> result));
+  }
+
+  /** Completes when this node has {@code version}, or fails with SQLSTATE 40001. */
+  Promise<Unit> awaitCatalog(long version) {
+    return fetcher
+        .waitForCatalog(gateway.loop(), version, CATALOG_TIMEOUT_MILLIS)
+        .then(
+            _ ->
+                fetcher.getSchemas().getLatestVersion() >= version
+                    ? Promise.done()
+                    : Promise.failed(
+                        new RetryException(RetryException.Reason.STALE_CATALOG).toSqlException()));
   }
 
   Promise<MetadataResponse> sendRequest(MetadataRequest request) {

@@ -2,9 +2,7 @@ package io.kindb.control.job;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlException;
-import io.kindb.catalog.Table;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.async.Tasks;
 import io.kindb.control.metadata.Job;
@@ -22,7 +20,6 @@ import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

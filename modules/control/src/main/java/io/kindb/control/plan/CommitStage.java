@@ -31,14 +31,30 @@ public final class CommitStage {
   private final Set<Integer> writtenTableIds;
   private final NavigableMap<Integer, Table> viewTables;
   private final NavigableMap<Integer, ForeignKey> viewKeys;
+  private final List<Integer> droppedSourceIds;
   private final Set<Integer> lockedTableIds = new TreeSet<>();
 
-  public CommitStage(StagedCatalog staged, Set<Integer> writtenTableIds) {
+  /** {@code copySourceIds} are the existing tables that the block may have copied data from. */
+  public CommitStage(
+      StagedCatalog staged, Set<Integer> writtenTableIds, Set<Integer> copySourceIds) {
     this.staged = staged;
     this.writtenTableIds = writtenTableIds;
     viewTables = Elements.mapById(staged.view().tables(), Table::id);
     viewKeys = Elements.mapById(staged.view().foreignKeys(), ForeignKey::id);
+    droppedSourceIds =
+        staged.base().tables().stream()
+            .filter(table -> copySourceIds.contains(table.id()) && dropsData(table))
+            .map(Table::id)
+            .toList();
+    lockedTableIds.addAll(droppedSourceIds);
     selectLockedTables();
+  }
+
+  /**
+   * Returns the copy sources that lose data. They are locked, so that their rows can be checked.
+   */
+  public List<Integer> getDroppedSourceIds() {
+    return droppedSourceIds;
   }
 
   /**
@@ -110,6 +126,13 @@ public final class CommitStage {
         }
       }
     } while (lockedTableIds.size() > previousCount);
+  }
+
+  private boolean dropsData(Table base) {
+    Table viewed = viewTables.get(base.id());
+    return viewed == null
+        || base.columns().stream()
+            .anyMatch(column -> column.state() != viewed.columns().get(column.id()).state());
   }
 
   /** Returns whether a row of {@code viewed} may be invalid, or unindexed, in {@code base}. */

@@ -48,6 +48,7 @@ public final class StatementStage {
 
   private final StagedCatalog previous;
   private final ViewChange change;
+  private final List<Integer> lockedTableIds;
   private final CatalogDelta delta;
   private final NavigableMap<Integer, ForeignKey> previousKeys;
   private final NavigableMap<Integer, Table> viewTables;
@@ -59,6 +60,7 @@ public final class StatementStage {
 
   public StatementStage(StagedCatalog previous, SchemaChange schemaChange) {
     this.previous = previous;
+    lockedTableIds = schemaChange.lockedTableIds();
     change = ViewChange.compute(previous, schemaChange);
     delta = CatalogDelta.compute(previous.view(), change.view());
     previousKeys = Elements.mapById(previous.view().foreignKeys(), ForeignKey::id);
@@ -91,6 +93,7 @@ public final class StatementStage {
   /** Returns {@link StagedCatalog#changedTableIds} after the statement. */
   public Set<Integer> listChangedTableIds() {
     var tableIds = new TreeSet<>(previous.changedTableIds());
+    tableIds.addAll(lockedTableIds);
     delta.tables().forEach(table -> tableIds.add(table.id()));
     previous.view().tables().stream()
         .map(Table::id)
@@ -101,6 +104,14 @@ public final class StatementStage {
             delta.removedIds().stream().filter(previousKeys::containsKey).map(previousKeys::get))
         .forEach(key -> tableIds.addAll(List.of(key.childTableId(), key.parentTableId())));
     return tableIds;
+  }
+
+  /** Returns the tables whose rows the statement copies to new storage. */
+  public List<Integer> listRewrittenTableIds() {
+    return change.works().stream()
+        .filter(Work.CopyRows.class::isInstance)
+        .map(work -> ((Work.CopyRows) work).sourceTableId())
+        .toList();
   }
 
   /** Called once. {@code bufferedTableIds} are the tables that the block has written so far. */
@@ -163,9 +174,14 @@ public final class StatementStage {
       copiedTableIds.add(copy.targetTableId());
       shareTable(copy.targetTableId());
     }
+    suspendKeys(copy.sourceTableId());
+  }
+
+  /** Keeps cascades out of a table that is read-only for other sessions. */
+  private void suspendKeys(int tableId) {
     sharedKeys.replaceAll(
         (_, key) ->
-            key.childTableId() == copy.sourceTableId() && key.state() == ForeignKey.State.PUBLIC
+            key.childTableId() == tableId && key.state() == ForeignKey.State.PUBLIC
                 ? key.withState(ForeignKey.State.SUSPENDED)
                 : key);
   }
@@ -175,7 +191,9 @@ public final class StatementStage {
       sharedTables.computeIfPresent(
           table.id(), (_, shared) -> SharedTables.addElements(shared, table, renamer));
     }
-    for (int tableId : change.replacedTableIds()) {
+    lockedTableIds.forEach(this::suspendKeys);
+    for (int tableId :
+        Stream.concat(change.replacedTableIds().stream(), lockedTableIds.stream()).toList()) {
       sharedTables.computeIfPresent(
           tableId,
           (_, table) ->

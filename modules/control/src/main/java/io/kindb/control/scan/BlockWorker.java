@@ -154,7 +154,9 @@ public record BlockWorker(
                 1,
                 row ->
                     converter
-                        .drawSequenceValues(database::getNextValue)
+                        .drawSequenceValues(
+                            sequence ->
+                                database.getNextValue(sequence, rows.getSchema().getVersion()))
                         .map(
                             drawn ->
                                 insertCopy(

@@ -23,6 +23,7 @@ import io.kindb.runtime.UnreachableException;
 import io.kindb.txn.CommitOutcome;
 import io.kindb.txn.CommitRequest;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.RetryException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -191,9 +192,10 @@ final class PartitionAccess {
    */
   static <T> Promise<T> convertRefusal(RuntimeException failure) {
     return Promise.failed(
-        failure instanceof SqlException error
-                && error.getSqlState() == SqlState.SERIALIZATION_FAILURE
-            ? new UnreachableException(String.valueOf(error.getMessage()))
+        failure instanceof RetryException
+                || (failure instanceof SqlException error
+                    && error.getSqlState() == SqlState.SERIALIZATION_FAILURE)
+            ? new UnreachableException(String.valueOf(failure.getMessage()))
             : failure);
   }
 

@@ -53,6 +53,7 @@ final class RowCopier implements PageProcessor {
   private final TableSchema target;
   private final RowConverter converter;
   private final SequenceGenerator sequences;
+  private final long catalogVersion;
   private final Violations violations;
   private final NavigableMap<byte[], PutRow> copiesByKey = new TreeMap<>(Bytes.ORDER);
   private long bufferedBytes;
@@ -65,6 +66,7 @@ final class RowCopier implements PageProcessor {
       RowEvaluator evaluator) {
     this.access = access;
     this.work = work;
+    catalogVersion = schema.getVersion();
     source = schema.getTable(work.sourceTableId());
     target = schema.getTable(work.targetTableId());
     converter =
@@ -113,7 +115,9 @@ final class RowCopier implements PageProcessor {
   private Promise<List<List<Long>>> drawSequenceValues(int rowCount) {
     var values = new ArrayList<Promise<List<Long>>>(rowCount);
     for (int index = 0; index < rowCount; index++) {
-      values.add(converter.drawSequenceValues(sequences::getNextValue));
+      values.add(
+          converter.drawSequenceValues(
+              sequence -> sequences.getNextValue(sequence, catalogVersion)));
     }
     return Promise.all(values).recover(PartitionAccess::convertRefusal);
   }

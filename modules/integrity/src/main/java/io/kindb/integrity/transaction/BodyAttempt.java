@@ -12,6 +12,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.Cancellation;
+import io.kindb.integrity.ColumnFill;
 import io.kindb.integrity.RowAccess;
 import io.kindb.integrity.RowCursor;
 import io.kindb.integrity.RowToLock;
@@ -35,6 +36,7 @@ import io.kindb.txn.read.Snapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a statement's body: its reads at one snapshot, and the writes that it asks for. */
@@ -133,6 +135,13 @@ final class BodyAttempt implements RowAccess {
   @Override
   public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
     writes.addWrite(RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom()));
+  }
+
+  @Override
+  public @Nullable ColumnFill beginFill(TableSchema table, IntPredicate isAssigned) {
+    return state.getTransactionSchema().canFill(table, isAssigned)
+        ? new StoredColumnFill(state, this, table, isAssigned, cancellation)
+        : null;
   }
 
   @Override

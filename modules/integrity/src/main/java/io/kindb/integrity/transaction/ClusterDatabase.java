@@ -46,13 +46,14 @@ public final class ClusterDatabase implements Database {
   }
 
   @Override
-  public Promise<Long> getNextValue(Sequence sequence) {
-    return sequences.getNextValue(sequence);
+  public Promise<Long> getNextValue(Sequence sequence, long catalogVersion) {
+    return sequences.getNextValue(sequence, catalogVersion);
   }
 
   @Override
-  public Promise<Unit> setValue(Sequence sequence, long value, boolean isCalled) {
-    return sequences.setValue(sequence, value, isCalled);
+  public Promise<Unit> setValue(
+      Sequence sequence, long catalogVersion, long value, boolean isCalled) {
+    return sequences.setValue(sequence, catalogVersion, value, isCalled);
   }
 
   @Override

@@ -9,7 +9,6 @@ import io.kindb.integrity.StatementBody;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.constraint.InsertPlan;
-import io.kindb.integrity.constraint.PendingConstraints;
 import io.kindb.integrity.transaction.AttemptMode.Progress;
 import io.kindb.integrity.transaction.AttemptMode.Repetition;
 import io.kindb.partition.protocol.Write;
@@ -160,7 +159,7 @@ final class StatementRun<T> {
     if (writeAttempt != null && writeAttempt.wasOptimistic()) {
       return Promise.failed(new RetryException(Reason.CHECK_CONFLICT));
     }
-    if (PendingConstraints.isViolation(schema, error)) {
+    if (state.getTransactionSchema().awaitsConstraint(schema, error)) {
       return Promise.failed(new RetryException(Reason.SCHEMA_CHANGING));
     }
     return confirmVersion().then(_ -> Promise.failed(failure));

@@ -28,12 +28,14 @@ final class TransactionBlock implements Transaction {
 
   @Override
   public <T> Promise<T> executeStatement(StatementSettings settings, StatementBody<T> body) {
+    state.getTransactionSchema().recordStatementStart();
     return statementQueue.executeStatement(
         () -> new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute());
   }
 
   @Override
   public int createSavepoint() {
+    state.getTransactionSchema().recordSavepoint();
     var savepoint =
         new Savepoint(state.getExpander().getStableSize(), state.getLockMark(), state.getTiming());
     if (savepoints.isEmpty() || !savepoints.getLast().equals(savepoint)) {

@@ -5,23 +5,32 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.Cancellation;
+import io.kindb.integrity.RowToLock;
 import io.kindb.integrity.SchemaStaging;
 import io.kindb.integrity.buffer.BufferConverter;
 import io.kindb.integrity.buffer.WriteBuffer;
+import io.kindb.integrity.constraint.PendingConstraints;
 import io.kindb.integrity.constraint.WriteScope;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.CommitRequest;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.RetrySchedule;
+import io.kindb.txn.read.KeyReader;
 import io.kindb.txn.read.Snapshot;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +56,16 @@ final class TransactionSchema implements SchemaStaging {
   private @Nullable Schema commitSchema;
   private @Nullable Consumer<CommitRequest> decision;
 
+  /** How many columns each changed table had at a savepoint. A rollback may keep those. */
+  private final Map<Integer, Integer> savedColumnCountsByTableId = new HashMap<>(0);
+
+  private @Nullable CopySources copySources;
+  private long statementTimestamp;
+  private boolean validating;
+
+  /** For a batch of a block's {@link ColumnFill}, that block's version; otherwise 0. */
+  private long blockVersion;
+
   TransactionSchema(TransactionState state) {
     this.state = state;
   }
@@ -66,6 +85,9 @@ final class TransactionSchema implements SchemaStaging {
       return requireNonNull(snapshotSchema);
     }
     Schema latest = state.getGateway().getLatestSchema();
+    if (blockVersion != 0 && latest.getVersion() > blockVersion) {
+      throw SchemaStaging.createReversedError();
+    }
     if (!isStaging()) {
       return latest;
     }
@@ -100,6 +122,12 @@ final class TransactionSchema implements SchemaStaging {
     if (table.getTable().state() == ElementState.LOCKED) {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
+    if (base != null
+        && !validating
+        && changedTableIds.contains(table.getId())
+        && isWritableByOthers(table.getId())) {
+      getCopySources().recordRead(table.getId(), statementTimestamp);
+    }
     Schema published = base != null ? base : schema;
     if (state.getRepeatableSnapshot() != null
         && requireNonNull(snapshotSchema).getVersion() != published.getVersion()) {
@@ -108,6 +136,62 @@ final class TransactionSchema implements SchemaStaging {
         SchemaAdoption.checkUnchanged(publishedTable, snapshotSchema);
       }
     }
+  }
+
+  /** Returns whether a statement that failed with {@code error} should wait for a later version. */
+  boolean awaitsConstraint(Schema schema, SqlException error) {
+    return blockVersion == 0 && PendingConstraints.isViolation(schema, error);
+  }
+
+  /** Makes this transaction a part of the block whose staged elements {@code version} holds. */
+  void joinBlock(long version) {
+    blockVersion = version;
+  }
+
+  void recordStatementStart() {
+    if (isStaging()) {
+      statementTimestamp = state.getGateway().clock().nextTimestamp();
+    }
+  }
+
+  void recordSavepoint() {
+    for (int tableId : changedTableIds) {
+      TableSchema table = requireNonNull(current).findTable(tableId);
+      if (table != null) {
+        savedColumnCountsByTableId.merge(tableId, table.getTable().columns().size(), Math::max);
+      }
+    }
+  }
+
+  /**
+   * Returns whether an UPDATE of these columns can be a {@link ColumnFill}. Its constraints must
+   * not depend on buffered rows, and the transaction's later reads must see it.
+   */
+  boolean canFill(TableSchema table, IntPredicate isAssigned) {
+    if (base == null
+        || state.getRepeatableSnapshot() != null
+        || !isWritableByOthers(table.getId())) {
+      return false;
+    }
+    int keptCount =
+        savedColumnCountsByTableId.getOrDefault(
+            table.getId(), base.getTable(table.getId()).getTable().columns().size());
+    return IntStream.range(0, keptCount).noneMatch(isAssigned)
+        && IntStream.range(keptCount, table.getTable().columns().size()).anyMatch(isAssigned)
+        && !RowToLock.hasUniqueColumn(table, isAssigned::test)
+        && table.getParentEdges().stream()
+            .noneMatch(
+                edge ->
+                    state.getBuffer().mayHaveChanges(edge.getParent().getId())
+                        && edge.getForeignKey().childColumnIds().stream()
+                            .anyMatch(isAssigned::test));
+  }
+
+  CopySources getCopySources() {
+    if (copySources == null) {
+      copySources = new CopySources();
+    }
+    return copySources;
   }
 
   /** Adds the record of the decision to the commit of a transaction that has changed the schema. */
@@ -190,8 +274,38 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   @Override
+  public Promise<Unit> runValidation(Supplier<Promise<Unit>> validation) {
+    validating = true;
+    return Promise.start(validation).andFinally(() -> validating = false);
+  }
+
+  @Override
+  public void recordRewrite(int tableId) {
+    getCopySources().forgetTable(tableId);
+  }
+
+  @Override
+  public Set<Integer> listCopySourceIds() {
+    return state.getBuffer().getSize() > 0 || getCopySources().hasOwnCommits()
+        ? getCopySources().getTableIds()
+        : Set.of();
+  }
+
+  @Override
+  public Promise<Unit> checkCopySource(int tableId, Cancellation cancellation) {
+    Table table = requireNonNull(base).getTable(tableId).getTable();
+    KeyReader keys = state.createWriteScope(requireNonNull(commitSchema), cancellation).keys();
+    return retryReads(() -> getCopySources().checkTable(table, keys), cancellation);
+  }
+
+  @Override
   public SortedSet<Integer> listWrittenTableIds() {
     return state.getBuffer().listChangedTableIds();
+  }
+
+  @Override
+  public boolean holdsRowLocks() {
+    return state.getLockMark() > 0;
   }
 
   @Override
@@ -203,6 +317,11 @@ final class TransactionSchema implements SchemaStaging {
   private boolean retainsCatalog() {
     Snapshot snapshot = state.getRepeatableSnapshot();
     return snapshot != null && snapshot.retainsCatalog();
+  }
+
+  private boolean isWritableByOthers(int tableId) {
+    TableSchema published = state.getGateway().getLatestSchema().findTable(tableId);
+    return published != null && published.getTable().state() == ElementState.PUBLIC;
   }
 
   /** Repeats {@code operation}, which is not a statement, while a partition asks for that. */

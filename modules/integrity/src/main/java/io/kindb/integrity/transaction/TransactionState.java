@@ -50,6 +50,7 @@ final class TransactionState {
    */
   private long retainedLockMark;
 
+  private long commitTimestamp;
   private boolean usedConflictLookup;
   private boolean closed;
 
@@ -225,11 +226,17 @@ final class TransactionState {
   }
 
   /** Records the committed transaction, whose commit has released its locks. */
-  void recordCommit(Schema schema, List<RowDelta> deltas) {
+  void recordCommit(Schema schema, List<RowDelta> deltas, long timestamp) {
+    commitTimestamp = timestamp;
     deltas.forEach(delta -> resources.chains().recordCommit(schema, delta));
     if (locks != null) {
       locks.recordCommit();
     }
+  }
+
+  /** Returns 0 unless the transaction has committed writes. */
+  long getCommitTimestamp() {
+    return commitTimestamp;
   }
 
   /** Ends the transaction. The result completes when its locks are released. */

@@ -3,6 +3,7 @@ package io.kindb.partition.leader;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
 import io.kindb.catalog.Sequence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -63,6 +64,9 @@ final class SequenceAllocator {
 
   Promise<PartitionResponse> allocateValues(PartitionRequest.AllocateSequenceValues request) {
     Sequence sequence = request.sequence();
+    if (isDropped(sequence, request.catalogVersion())) {
+      return Promise.of(new PartitionResponse.SenderBehind(request.catalogVersion() + 1));
+    }
     ActiveSequence active = activateSequence(sequence);
     long count = active.counter.countRemaining(sequence, request.count());
     var response = new PartitionResponse.SequenceValues(active.counter, count);
@@ -82,6 +86,9 @@ final class SequenceAllocator {
    * the second case it counts as having taken effect just before that one.
    */
   Promise<PartitionResponse> setValue(PartitionRequest.SetSequenceValue request) {
+    if (isDropped(request.sequence(), request.catalogVersion())) {
+      return Promise.of(new PartitionResponse.SenderBehind(request.catalogVersion() + 1));
+    }
     ActiveSequence active = activateSequence(request.sequence());
     if (request.counter().generation() == active.counter.generation() + 1) {
       active.counter = request.counter();
@@ -93,6 +100,17 @@ final class SequenceAllocator {
   /** Keeps the counter of a dropped relation from being stored again. */
   void forgetSequence(int relationId) {
     sequencesById.remove(relationId);
+  }
+
+  /**
+   * The counter of such a sequence may have been reclaimed, and would start again. A sequence that
+   * a running job creates is in no catalog either, but its requests have the newest version.
+   */
+  private boolean isDropped(Sequence sequence, long catalogVersion) {
+    Schema latest = leadership.context.schemas().findLatestSchema();
+    return latest != null
+        && catalogVersion < latest.getVersion()
+        && latest.getCatalog().sequences().stream().noneMatch(other -> other.id() == sequence.id());
   }
 
   private ActiveSequence activateSequence(Sequence sequence) {

@@ -264,11 +264,19 @@ public sealed interface PartitionRequest {
   @Tag(18)
   record GetChecksum(long checksumId) implements PartitionRequest {}
 
-  /** Allocates up to {@code count} values, or only reads with 0. Yields {@code SequenceValues}. */
+  /**
+   * Allocates up to {@code count} values, or only reads with 0. Yields {@code SequenceValues}, or
+   * {@code SenderBehind} if a version after {@code catalogVersion} lacks the sequence.
+   */
   @Tag(40)
-  record AllocateSequenceValues(Sequence sequence, long count) implements PartitionRequest {}
+  record AllocateSequenceValues(Sequence sequence, long catalogVersion, long count)
+      implements PartitionRequest {}
 
-  /** Stores {@code counter} if its generation is the next one. Yields {@code Done}. */
+  /**
+   * Stores {@code counter} if its generation is the next one. Yields {@code Done}, or {@code
+   * SenderBehind} as above.
+   */
   @Tag(41)
-  record SetSequenceValue(Sequence sequence, SequenceCounter counter) implements PartitionRequest {}
+  record SetSequenceValue(Sequence sequence, long catalogVersion, SequenceCounter counter)
+      implements PartitionRequest {}
 }

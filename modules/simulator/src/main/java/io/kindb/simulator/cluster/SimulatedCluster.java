@@ -1,11 +1,10 @@
 package io.kindb.simulator.cluster;
 
-import io.kindb.catalog.Catalog;
-import io.kindb.catalog.Keys;
-import java.util.SortedSet;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.AdminRequest;
@@ -31,6 +30,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -141,7 +141,10 @@ public final class SimulatedCluster {
 
   /** Returns the indexes of the running nodes that consider themselves the metadata leader. */
   public List<Integer> listMetadataLeaders() {
-    return runningNodes.entrySet().stream().filter(entry -> entry.getValue().node.isMetadataLeader()).map(Map.Entry::getKey).toList();
+    return runningNodes.entrySet().stream()
+        .filter(entry -> entry.getValue().node.isMetadataLeader())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the dropped or rolled-back relations of which a running node still stores a key. */
@@ -149,14 +152,18 @@ public final class SimulatedCluster {
     Schema schema = getLatestSchema();
     var relationIds = new TreeSet<Integer>();
     for (RunningNode running : runningNodes.values()) {
-      running.process.getStorage().getSession(running.process.getEventLoop(0)).scan(
-          Keys.createRelationPrefix(1, 0),
-          Keys.createRelationPrefix(schema.getPartitionCount() + 1, 0),
-          false,
-          (key, _) -> {
-            relationIds.add(Keys.getRelationId(key));
-            return true;
-          });
+      running
+          .process
+          .getStorage()
+          .getSession(running.process.getEventLoop(0))
+          .scan(
+              Keys.createRelationPrefix(1, 0),
+              Keys.createRelationPrefix(schema.getPartitionCount() + 1, 0),
+              false,
+              (key, _) -> {
+                relationIds.add(Keys.getRelationId(key));
+                return true;
+              });
     }
     relationIds.removeAll(schema.getCatalog().collectRelationIds());
     return relationIds.tailSet(Catalog.INITIAL.nextId());

@@ -1,22 +1,25 @@
 package io.kindb.simulator.run;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
-import io.kindb.runtime.Unit;
-import static java.util.Objects.requireNonNull;
-import static io.kindb.runtime.Invariants.checkInvariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Applies and reverts a migration in transaction blocks, beside clients that use its tables.
  *
  * <p>The migration's rows and schema changes are all present or all absent, as its last answered
- * commit says. The blocks that roll back also cascade, truncate and drop, and no item may ever be lost
- * to that. No increment of an item is lost either, although the migration fills and rewrites its table.
+ * commit says. The blocks that roll back also cascade, truncate and drop, and no item may ever be
+ * lost to that. No increment of an item is lost either, although the migration fills and rewrites
+ * its table.
  */
 final class MigrationWorkload implements Workload {
   private static final int ITEM_COUNT = 12;
@@ -72,13 +75,17 @@ final class MigrationWorkload implements Workload {
 
   @Override
   public List<ClientRole> listClientRoles() {
-    return List.of(new ClientRole(1, 6_000, this::runMigration), new ClientRole(2, 300, this::incrementItem), new ClientRole(1, 500, this::replaceGroup));
+    return List.of(
+        new ClientRole(1, 6_000, this::runMigration),
+        new ClientRole(2, 300, this::incrementItem),
+        new ClientRole(1, 500, this::replaceGroup));
   }
 
   @Override
   public void checkFinalState(SimulatedConnection connection) {
     long deadlineMillis = cluster.getSimulation().getNowMillis() + JOB_TIMEOUT_MILLIS;
-    String jobQuery = "SELECT * FROM kindb.schema_changes WHERE state NOT IN ('succeeded', 'failed')";
+    String jobQuery =
+        "SELECT * FROM kindb.schema_changes WHERE state NOT IN ('succeeded', 'failed')";
     while (!connection.query(jobQuery).isEmpty() || !cluster.listAbandonedRelationIds().isEmpty()) {
       checkInvariant(
           cluster.getSimulation().getNowMillis() < deadlineMillis,
@@ -88,16 +95,20 @@ final class MigrationWorkload implements Workload {
       cluster.getSimulation().runFor(1_000);
     }
     recordState(connection.awaitResult(STATE_QUERY).requireSuccess());
-    List<@Nullable Object> totals = connection.query("SELECT count(*), sum(amount)::bigint FROM items").getFirst();
+    List<@Nullable Object> totals =
+        connection.query("SELECT count(*), sum(amount)::bigint FROM items").getFirst();
     long extraCount = (Long) requireNonNull(totals.getLast()) - confirmedIncrementCount;
     checkInvariant(
-        Objects.equals(totals.getFirst(), (long) ITEM_COUNT) && extraCount >= 0 && extraCount <= unknownIncrementCount,
+        Objects.equals(totals.getFirst(), (long) ITEM_COUNT)
+            && extraCount >= 0
+            && extraCount <= unknownIncrementCount,
         "the items have count and sum %s after %d confirmed and %d unknown increments",
         totals,
         confirmedIncrementCount,
         unknownIncrementCount);
     if (Boolean.TRUE.equals(applied)) {
-      List<List<@Nullable Object>> unfilled = connection.query("SELECT id FROM items WHERE kind_id <> 1 + id % 2");
+      List<List<@Nullable Object>> unfilled =
+          connection.query("SELECT id FROM items WHERE kind_id <> 1 + id % 2");
       checkInvariant(unfilled.isEmpty(), "the items %s have a wrong kind", unfilled);
     }
   }
@@ -105,7 +116,9 @@ final class MigrationWorkload implements Workload {
   /** The first statement makes the block wait for the job of the one before it. */
   private Promise<Unit> runMigration(Client client) {
     return client
-        .execute("BEGIN; CREATE TABLE migration_marker (id serial); DROP TABLE migration_marker; " + STATE_QUERY)
+        .execute(
+            "BEGIN; CREATE TABLE migration_marker (id serial); DROP TABLE migration_marker; "
+                + STATE_QUERY)
         .then(
             state -> {
               if (!checkSucceeded(state)) {
@@ -114,16 +127,29 @@ final class MigrationWorkload implements Workload {
               recordState(state);
               return runStatements(client, drawStatements());
             })
-        .then(completed -> completed && choices.drawChance(70) ? commitMigration(client) : client.execute("ROLLBACK").map(_ -> countEvent("rolled back")));
+        .then(
+            completed ->
+                completed && choices.drawChance(70)
+                    ? commitMigration(client)
+                    : client.execute("ROLLBACK").map(_ -> countEvent("rolled back")));
   }
 
   private List<String> drawStatements() {
-    var statements = new ArrayList<>(Boolean.TRUE.equals(applied) ? listRevertStatements() : listApplyStatements());
+    var statements =
+        new ArrayList<>(
+            Boolean.TRUE.equals(applied) ? listRevertStatements() : listApplyStatements());
     if (choices.drawChance(25)) {
-      statements.add(choices.drawIndex(statements.size() + 1), "ALTER TABLE items ALTER amount TYPE bigint USING amount + 0");
+      statements.add(
+          choices.drawIndex(statements.size() + 1),
+          "ALTER TABLE items ALTER amount TYPE bigint USING amount + 0");
     }
     if (choices.drawChance(50)) {
-      statements.addAll(choices.drawIndex(statements.size() + 1), List.of("SAVEPOINT attempt", choices.drawElement(DESTRUCTIVE_STATEMENTS), "ROLLBACK TO attempt"));
+      statements.addAll(
+          choices.drawIndex(statements.size() + 1),
+          List.of(
+              "SAVEPOINT attempt",
+              choices.drawElement(DESTRUCTIVE_STATEMENTS),
+              "ROLLBACK TO attempt"));
     }
     return statements;
   }
@@ -133,7 +159,7 @@ final class MigrationWorkload implements Workload {
         "CREATE TABLE item_kinds (id serial PRIMARY KEY, name text)",
         "INSERT INTO item_kinds VALUES (1, 'even'), (2, 'odd')",
         "ALTER TABLE items ADD kind_id int",
-        "UPDATE items SET kind_id = 1 + id % 2" + choices.drawText("", ", group_id = group_id"),
+        "UPDATE items SET kind_id = 1 + id % 2" + choices.drawText("", ", group_id = group_id + 0"),
         "ALTER TABLE items ALTER kind_id SET NOT NULL",
         "ALTER TABLE items ADD CONSTRAINT items_kind_fkey FOREIGN KEY (kind_id) REFERENCES item_kinds ON DELETE CASCADE",
         "CREATE INDEX items_kind ON items (kind_id, amount)",
@@ -157,7 +183,11 @@ final class MigrationWorkload implements Workload {
         : client
             .pause(50)
             .then(_ -> client.execute(statements.getFirst()))
-            .then(result -> checkSucceeded(result) ? runStatements(client, statements.subList(1, statements.size())) : Promise.of(false));
+            .then(
+                result ->
+                    checkSucceeded(result)
+                        ? runStatements(client, statements.subList(1, statements.size()))
+                        : Promise.of(false));
   }
 
   private Promise<Unit> commitMigration(Client client) {
@@ -168,14 +198,18 @@ final class MigrationWorkload implements Workload {
             result -> {
               boolean committed = checkSucceeded(result);
               applied = result.isOutcomeUnknown() ? null : Boolean.valueOf(wasApplied != committed);
-              return countEvent(committed ? "committed" : result.isOutcomeUnknown() ? "outcome unknown" : "commit refused");
+              return countEvent(
+                  committed
+                      ? "committed"
+                      : result.isOutcomeUnknown() ? "outcome unknown" : "commit refused");
             });
   }
 
   private void recordState(SqlResult result) {
     long partCount = (Long) requireNonNull(result.rows().getFirst().getFirst());
     checkInvariant(
-        (partCount == 0 || partCount == PART_COUNT) && (applied == null || applied == (partCount > 0)),
+        (partCount == 0 || partCount == PART_COUNT)
+            && (applied == null || applied == (partCount > 0)),
         "partCount=%d of the migration's %d are present, with applied=%s",
         partCount,
         PART_COUNT,
@@ -199,8 +233,14 @@ final class MigrationWorkload implements Workload {
   }
 
   private Promise<Unit> replaceGroup(Client client) {
-    String format = choices.drawText("DELETE FROM item_groups WHERE id = %d", "INSERT INTO item_groups VALUES (%d) ON CONFLICT DO NOTHING");
-    return client.execute(format.formatted(choices.drawIndex(GROUP_COUNT))).map(MigrationWorkload::checkSucceeded).map(_ -> Unit.VALUE);
+    String format =
+        choices.drawText(
+            "DELETE FROM item_groups WHERE id = %d",
+            "INSERT INTO item_groups VALUES (%d) ON CONFLICT DO NOTHING");
+    return client
+        .execute(format.formatted(choices.drawIndex(GROUP_COUNT)))
+        .map(MigrationWorkload::checkSucceeded)
+        .map(_ -> Unit.VALUE);
   }
 
   /** Throws unless the statement succeeded or failed transiently. */

@@ -32,7 +32,8 @@ final class WorkloadMix {
         workloads.add(new LockWorkload(cluster.getSimulation(), statistics));
       }
       if (choices.drawChance(25)) {
-        workloads.add(new SequenceWorkload(choices, statistics)); }
+        workloads.add(new SequenceWorkload(choices, statistics));
+      }
       if (choices.drawChance(30)) {
         workloads.add(new MigrationWorkload(cluster, choices, statistics));
       }

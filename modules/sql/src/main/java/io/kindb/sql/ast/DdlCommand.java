@@ -62,6 +62,9 @@ public sealed interface DdlCommand {
   record Truncate(List<QualifiedName> tables, boolean restartIdentity, boolean cascade)
       implements DdlCommand {}
 
+  /** LOCK TABLE, in a mode that excludes other writers. */
+  record LockTable(List<QualifiedName> tables) implements DdlCommand {}
+
   /** The objects that share the namespace of relations. */
   enum RelationKind {
     TABLE,

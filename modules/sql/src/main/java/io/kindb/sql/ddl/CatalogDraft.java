@@ -35,6 +35,7 @@ final class CatalogDraft {
   private final SortedMap<Integer, ForeignKey> foreignKeys = new TreeMap<>();
   private final SortedMap<Integer, Sequence> sequences = new TreeMap<>();
   private final SortedSet<Integer> truncatedTableIds = new TreeSet<>();
+  private final SortedSet<Integer> lockedTableIds = new TreeSet<>();
   private final SortedMap<Integer, RowConversion> conversionsByTableId = new TreeMap<>();
   private int nextId;
 
@@ -63,7 +64,10 @@ final class CatalogDraft {
 
   SchemaChange buildChange() {
     return new SchemaChange(
-        getCatalog(), List.copyOf(truncatedTableIds), new TreeMap<>(conversionsByTableId));
+        getCatalog(),
+        List.copyOf(truncatedTableIds),
+        new TreeMap<>(conversionsByTableId),
+        List.copyOf(lockedTableIds));
   }
 
   int allocateId() {
@@ -97,6 +101,10 @@ final class CatalogDraft {
   /** Marks the table for truncation, and returns false if it was marked already. */
   boolean truncateTable(int tableId) {
     return truncatedTableIds.add(tableId);
+  }
+
+  void lockTable(int tableId) {
+    lockedTableIds.add(tableId);
   }
 
   void putConversion(int tableId, RowConversion conversion) {

@@ -128,6 +128,7 @@ public final class DdlExecutor {
       case Comment _ -> "COMMENT";
       case Drop drop -> "DROP " + drop.kind();
       case Truncate _ -> "TRUNCATE TABLE";
+      case DdlCommand.LockTable _ -> "LOCK TABLE";
     };
   }
 
@@ -151,6 +152,8 @@ public final class DdlExecutor {
                   SqlState.SUCCESSFUL_COMPLETION, "comments are not stored, skipping"));
       case Drop drop -> new DropCommands(draft, drop.cascade()).dropRelations(drop);
       case Truncate truncate -> new TruncateCommand(draft).truncateTables(truncate);
+      case DdlCommand.LockTable lock ->
+          lock.tables().forEach(name -> draft.lockTable(draft.resolveTable(name).id()));
     }
     SetNullRules.checkChange(draft.getBase(), draft.getCatalog());
     return draft.buildChange();

@@ -74,7 +74,7 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
         .getExecution()
         .getServices()
         .database()
-        .getNextValue(target)
+        .getNextValue(target, frame.getCatalog().version())
         .map(value -> frame.getSession().getSequenceValues().recordNextValue(target, value));
   }
 
@@ -87,7 +87,7 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
         .getExecution()
         .getServices()
         .database()
-        .setValue(target, value, called)
+        .setValue(target, frame.getCatalog().version(), value, called)
         .map(
             _ ->
                 called

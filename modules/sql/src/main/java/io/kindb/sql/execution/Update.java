@@ -1,11 +1,15 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
+import io.kindb.integrity.ColumnFill;
 import io.kindb.integrity.RowToLock;
 import io.kindb.integrity.WaitPolicy;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +25,17 @@ public record Update(
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    ColumnFill fill = frame.getRowAccess().beginFill(constraints.table(), this::isAssigned);
+    if (fill != null) {
+      RowSource rows = input.open(frame, NO_LIMIT);
+      return () ->
+          rows.readBatch()
+              .then(
+                  batch ->
+                      batch.isEmpty()
+                          ? fill.finish().map(_ -> batch)
+                          : fillRows(frame, fill, batch));
+    }
     if (frame.getRowAccess().locksWrites()) {
       return locker
           .openInKeyOrder(frame, input, RowLockMode.UPDATE)
@@ -61,6 +76,30 @@ public record Update(
                       return updateRow(
                           frame, row, values != null ? values : computeValues(frame, row));
                     }));
+  }
+
+  private Promise<List<@Nullable Object[]>> fillRows(
+      Frame frame, ColumnFill fill, List<@Nullable Object[]> batch) {
+    int columnCount = newValues.size();
+    return frame
+        .<@Nullable Object[]>evaluateRows(batch, row -> computeValues(frame, row))
+        .then(
+            values -> {
+              var output = new ArrayList<@Nullable Object[]>(batch.size());
+              for (int index = 0; index < batch.size(); index++) {
+                output.add(
+                    new ColumnRange(0, columnCount)
+                        .mergeRow(batch.get(index), values.get(index), 0));
+              }
+              return fill.addRows(
+                      batch.stream().map(row -> (Row) row[columnCount]).toList(), values)
+                  .map(_ -> output);
+            });
+  }
+
+  private boolean isAssigned(int columnId) {
+    return constraints.table().getTable().columns().get(columnId).state() != ElementState.DROPPED
+        && !(newValues.get(columnId) instanceof BoundColumn column && column.index() == columnId);
   }
 
   private @Nullable Object[] computeValues(Frame frame, @Nullable Object[] row) {

@@ -1,14 +1,20 @@
 package io.kindb.sql.parser;
 
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ACCESS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONCURRENTLY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONTINUE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CREATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DROP;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EQUAL;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EXCLUSIVE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IDENTITY;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INDEX;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LOCK;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MODE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ON;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RESTART;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROW;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_constraint_common;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_index_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_schema_statement;
@@ -25,6 +31,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_in
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_columns;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_rest;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_where;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_lock_mode;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_names_references;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_only_table_multiply;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_storage_parameter_oid;
@@ -35,9 +42,11 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_ve
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_with_storage_parameter;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SCHEMA;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENCE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SHARE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TRUNCATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNIQUE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UPDATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
 
@@ -97,6 +106,27 @@ final class DdlConverter {
     node.acceptTokens(CONTINUE, IDENTITY);
     return new Truncate(
         tables, node.acceptTokens(RESTART, IDENTITY), NameConverter.readCascade(node));
+  }
+
+  static DdlCommand convertLockTable(SyntaxNode node) {
+    node.requireTokens(LOCK);
+    node.acceptTokens(TABLE);
+    List<QualifiedName> tables =
+        node.readRules(RULE_only_table_multiply, NameConverter::readTableName);
+    if (node.acceptTokens(IN)) {
+      node.visitRule(RULE_lock_mode, DdlConverter::readLockMode);
+      node.requireTokens(MODE);
+    }
+    return new DdlCommand.LockTable(tables);
+  }
+
+  private static void readLockMode(SyntaxNode mode) {
+    if (mode.getTokenTypeAt(1) == UPDATE
+        || !(mode.acceptTokens(ACCESS, EXCLUSIVE)
+            || mode.acceptTokens(SHARE, ROW, EXCLUSIVE)
+            || mode.acceptAnyToken(EXCLUSIVE, SHARE))) {
+      throw mode.createUnsupportedError("LOCK TABLE in a mode that admits other writers");
+    }
   }
 
   /** Reads the key of an index. ASC, DESC and NULLS are storage hints that change no result. */

@@ -12,6 +12,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_co
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_copy_to_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_data_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_explain_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_lock_table;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_schema_alter;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_schema_create;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_schema_drop;
@@ -43,7 +44,7 @@ final class StatementConverter {
           node.readNextRule(StatementConverter::readStatement);
       case RULE_data_statement -> node.readNextRule(DmlConverter::convertDataStatement);
       case RULE_script_transaction ->
-          node.readNextRule(TransactionConverter::convertControlStatement);
+          node.readNextRule(StatementConverter::readTransactionStatement);
       case RULE_set_statement -> node.readNextRule(SessionConverter::convertSet);
       case RULE_show_statement -> node.readNextRule(SessionConverter::convertShow);
       case RULE_explain_statement -> node.readNextRule(UtilityConverter::convertExplain);
@@ -55,8 +56,15 @@ final class StatementConverter {
       case RULE_comment_on_statement ->
           createDdl(node, node.readNextRule(UtilityConverter::convertComment));
       case RULE_truncate_stmt -> createDdl(node, node.readNextRule(DdlConverter::convertTruncate));
+
       default -> readKeywordStatement(node);
     };
+  }
+
+  private static Statement readTransactionStatement(SyntaxNode node) {
+    return node.peekRule() == RULE_lock_table
+        ? createDdl(node, node.readNextRule(DdlConverter::convertLockTable))
+        : TransactionConverter.convertControlStatement(node);
   }
 
   private static Statement readKeywordStatement(SyntaxNode node) {

@@ -5,6 +5,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
@@ -60,6 +61,9 @@ final class StatementDispatcher {
   }
 
   private Promise<StatementResult> executeDdl(DdlStatement statement, Interruption interruption) {
+    if (statement.command() instanceof DdlCommand.LockTable && block.isAutocommit()) {
+      throw TransactionBlock.createOutsideBlockError("LOCK TABLE");
+    }
     state.checkWritable("a schema change");
     objects.closePortals();
     StatementSettings settings = state.createStatementSettings(interruption.getCancellation());

@@ -34,7 +34,7 @@ class ParseErrorTest {
       COPY t FROM '/tmp/rows' => COPY with a file or program on the server
       COPY t FROM STDIN WHERE a => FROM STDIN WHERE
       COMMIT AND CHAIN => COMMIT AND CHAIN
-      LOCK TABLE t => LOCK TABLE
+      LOCK TABLE t IN ROW SHARE MODE => LOCK TABLE in a mode that admits other writers
       CREATE VIEW v AS SELECT 1 => CREATE VIEW
       CREATE TABLE t AS SELECT 1 => CREATE TABLE AS
       CREATE TEMP TABLE t (a int) => TEMP TABLE

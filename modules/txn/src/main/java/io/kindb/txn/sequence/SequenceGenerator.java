@@ -9,6 +9,7 @@ import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.RetryException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,13 +22,18 @@ import org.jspecify.annotations.Nullable;
  * one request in progress at a time. Consecutive calls of {@code nextval} share a request, but only
  * one that is sent after they began, so that each value follows all values returned before its
  * call.
+ *
+ * <p>Each call names the catalog version in which it found the sequence, and fails with a {@link
+ * RetryException} if a later version has dropped it.
  */
 public final class SequenceGenerator {
   private sealed interface Call {}
 
-  private record NextValue(Sequence sequence, Promise<Long> result) implements Call {}
+  private record NextValue(Sequence sequence, long catalogVersion, Promise<Long> result)
+      implements Call {}
 
-  private record SetValue(Sequence sequence, long value, boolean isCalled, Promise<Unit> result)
+  private record SetValue(
+      Sequence sequence, long catalogVersion, long value, boolean isCalled, Promise<Unit> result)
       implements Call {}
 
   private final Gateway gateway;
@@ -43,20 +49,21 @@ public final class SequenceGenerator {
 
   /** Yields the newest state. No node has returned a value beyond it. */
   public static Promise<SequenceCounter> readCounter(Gateway gateway, Sequence sequence) {
-    return allocateValues(gateway, sequence, 0).map(SequenceValues::previous);
+    return allocateValues(gateway, sequence, Long.MAX_VALUE, 0).map(SequenceValues::previous);
   }
 
-  public Promise<Long> getNextValue(Sequence sequence) {
+  public Promise<Long> getNextValue(Sequence sequence, long catalogVersion) {
     Long value = queuesBySequenceId.containsKey(sequence.id()) ? null : takeCachedValue(sequence);
     if (value != null) {
       return Promise.of(value);
     }
-    var call = new NextValue(sequence, new Promise<>());
+    var call = new NextValue(sequence, catalogVersion, new Promise<>());
     enqueueCall(sequence, call);
     return call.result;
   }
 
-  public Promise<Unit> setValue(Sequence sequence, long value, boolean isCalled) {
+  public Promise<Unit> setValue(
+      Sequence sequence, long catalogVersion, long value, boolean isCalled) {
     if (value < sequence.minimum() || value > sequence.maximum()) {
       return Promise.failed(
           new SqlException(
@@ -64,7 +71,7 @@ public final class SequenceGenerator {
               "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
                   .formatted(value, sequence.name(), sequence.minimum(), sequence.maximum())));
     }
-    var call = new SetValue(sequence, value, isCalled, new Promise<>());
+    var call = new SetValue(sequence, catalogVersion, value, isCalled, new Promise<>());
     enqueueCall(sequence, call);
     return call.result;
   }
@@ -110,16 +117,19 @@ public final class SequenceGenerator {
       }
       case NextValue first -> {
         var batch = new ArrayList<Promise<Long>>();
-        while (queue.peek() instanceof NextValue call && call.sequence.equals(first.sequence)) {
+        while (queue.peek() instanceof NextValue call
+            && call.sequence.equals(first.sequence)
+            && call.catalogVersion == first.catalogVersion) {
           queue.remove();
           batch.add(call.result);
         }
-        yield completeBatch(first.sequence, batch);
+        yield completeBatch(first.sequence, first.catalogVersion, batch);
       }
     };
   }
 
-  private Promise<Unit> completeBatch(Sequence sequence, List<Promise<Long>> batch) {
+  private Promise<Unit> completeBatch(
+      Sequence sequence, long catalogVersion, List<Promise<Long>> batch) {
     int cachedCount = 0;
     while (cachedCount < batch.size()) {
       Long value = takeCachedValue(sequence);
@@ -133,7 +143,7 @@ public final class SequenceGenerator {
       return Promise.done();
     }
     long count = Math.ceilDiv(results.size(), sequence.cacheSize()) * sequence.cacheSize();
-    return Promise.start(() -> allocateValues(gateway, sequence, count))
+    return Promise.start(() -> allocateValues(gateway, sequence, catalogVersion, count))
         .handle(
             values -> distributeValues(sequence, values, results),
             failure -> {
@@ -171,9 +181,10 @@ public final class SequenceGenerator {
                   .router()
                   .send(
                       getPartitionId(gateway, sequence),
-                      new PartitionRequest.SetSequenceValue(sequence, counter))
+                      new PartitionRequest.SetSequenceValue(sequence, call.catalogVersion, counter))
                   .handle(
-                      _ -> {
+                      response -> {
+                        RetryException.throwIfFenced(response);
                         cache.installBlock(sequence, counter, 0);
                         return Promise.done();
                       },
@@ -188,13 +199,17 @@ public final class SequenceGenerator {
 
   /** A request that is repeated or gets no answer at worst leaves a gap. */
   private static Promise<SequenceValues> allocateValues(
-      Gateway gateway, Sequence sequence, long count) {
+      Gateway gateway, Sequence sequence, long catalogVersion, long count) {
     return gateway
         .router()
         .sendOrRefuse(
             getPartitionId(gateway, sequence),
-            new PartitionRequest.AllocateSequenceValues(sequence, count))
-        .map(SequenceValues.class::cast);
+            new PartitionRequest.AllocateSequenceValues(sequence, catalogVersion, count))
+        .map(
+            response -> {
+              RetryException.throwIfFenced(response);
+              return (SequenceValues) response;
+            });
   }
 
   private static int getPartitionId(Gateway gateway, Sequence sequence) {

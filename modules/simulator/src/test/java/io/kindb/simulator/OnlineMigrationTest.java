@@ -1,0 +1,199 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Migrations in a transaction block, beside other sessions that use the same tables. */
+class OnlineMigrationTest {
+  private static final long TASK_COUNT = 3_000;
+
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 8);
+  private final Simulation simulation = cluster.getSimulation();
+  private final SimulatedConnection migration = cluster.connect(0);
+  private final SimulatedConnection other = cluster.connect(1);
+
+  @BeforeEach
+  void createTables() {
+    migration.query(
+        """
+        CREATE TABLE projects (id int PRIMARY KEY);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE, points int);
+        INSERT INTO projects SELECT generate_series(0, 9);
+        INSERT INTO tasks SELECT n, n %% 10, 1 FROM generate_series(1, %d) n"""
+            .formatted(TASK_COUNT));
+  }
+
+  @AfterEach
+  void checkAudit() {
+    simulation.runFor(2_000);
+    assertThat(other.query("SELECT * FROM kindb.check")).isEmpty();
+    assertThat(cluster.listAbandonedRelationIds()).isEmpty();
+  }
+
+  @Test
+  void fillOfNewColumnLocksNoRowAndLosesNoUpdate() {
+    migration.query("BEGIN; ALTER TABLE tasks ADD origin_id int");
+    Promise<SqlResult> fill = migration.execute("UPDATE tasks SET origin_id = project_id");
+    long updateCount = 0;
+    while (!fill.isDone()) {
+      updateCount +=
+          other
+              .awaitResult("UPDATE tasks SET points = points + 1 WHERE id IN (1, 501, 1001, 2001)")
+              .requireSuccess()
+              .getRowCount();
+    }
+    assertThat(fill.getValue().requireSuccess().getRowCount()).isEqualTo(TASK_COUNT);
+    other.query(
+        "UPDATE tasks SET points = points + 1 WHERE id = 1; DELETE FROM projects WHERE id = 0");
+    migration.query(
+        """
+        ALTER TABLE tasks ALTER origin_id SET NOT NULL, ADD FOREIGN KEY (origin_id) REFERENCES projects;
+        CREATE INDEX ON tasks (origin_id, points); COMMIT""");
+
+    long remainingCount = TASK_COUNT - TASK_COUNT / 10;
+    assertThat(other.query("SELECT count(*), sum(points) FROM tasks WHERE origin_id = project_id"))
+        .containsExactly(List.of(remainingCount, remainingCount + updateCount + 1));
+  }
+
+  @Test
+  void fillWaitsForLockedRowAndKeepsItsUpdate() {
+    other.query("BEGIN; UPDATE tasks SET points = 5 WHERE id = 7");
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD rank int; SELECT * FROM tasks WHERE id = 8 FOR UPDATE");
+    Promise<SqlResult> fill = migration.execute("UPDATE tasks SET rank = id");
+    simulation.runFor(4_000);
+    assertThat(fill.isDone()).isFalse();
+    other.query("COMMIT");
+    simulation.await(fill).requireSuccess();
+    migration.query("COMMIT");
+
+    assertThat(other.query("SELECT count(*), sum(points) FROM tasks WHERE rank = id"))
+        .containsExactly(List.of(TASK_COUNT, TASK_COUNT + 4));
+  }
+
+  @Test
+  void fillIsEvaluatedOncePerRowAndFollowsSavepoints() {
+    migration.query(
+        """
+        BEGIN; ALTER TABLE tasks ADD rank int DEFAULT 0; CREATE INDEX ON tasks (rank);
+        UPDATE tasks SET rank = rank + 1 WHERE rank >= 0;
+        SAVEPOINT filled; UPDATE tasks SET rank = 9; ROLLBACK TO filled; COMMIT""");
+
+    assertThat(other.query("SELECT count(*) FROM tasks WHERE rank = 1"))
+        .containsExactly(List.of(TASK_COUNT));
+  }
+
+  @Test
+  void fillObeysTheTimingOfItsForeignKey() {
+    migration.query(
+        """
+        BEGIN; ALTER TABLE tasks ADD origin_id int REFERENCES projects DEFERRABLE INITIALLY DEFERRED;
+        UPDATE tasks SET origin_id = 77 WHERE id < 5; INSERT INTO projects VALUES (77); COMMIT""");
+    SqlResult refused =
+        migration.awaitResult(
+            "ALTER TABLE tasks ADD target_id int REFERENCES projects; UPDATE tasks SET target_id = 78");
+
+    assertThat(refused.getSqlState()).isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+    assertThat(other.query("SELECT count(*) FROM tasks WHERE origin_id = 77"))
+        .containsExactly(List.of(4L));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points                | ALTER TABLE tasks DROP points
+          ALTER TABLE tasks RENAME TO old; CREATE TABLE new (id int); INSERT INTO new SELECT id FROM old | DROP TABLE old
+          """)
+  void dropOfCopiedDataCommitsOnlyWithoutConcurrentWrite(String copy, String drop) {
+    for (String write :
+        List.of("UPDATE tasks SET points = 2 WHERE id = 1", "INSERT INTO tasks VALUES (0, 0, 3)")) {
+      migration.query("BEGIN; " + copy);
+      other.query(write);
+      migration.query(drop);
+      assertThat(migration.awaitResult("COMMIT").getSqlState())
+          .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    }
+    assertThat(other.query("SELECT sum(points) FROM tasks"))
+        .containsExactly(List.of(TASK_COUNT + 4));
+
+    migration.query("BEGIN; %s; %s; COMMIT".formatted(copy, drop));
+  }
+
+  @Test
+  void lockTableHoldsBackWritersAndCascadesButNotReaders() {
+    assertThat(migration.awaitResult("LOCK TABLE tasks").getSqlState())
+        .isEqualTo(SqlState.NO_ACTIVE_SQL_TRANSACTION);
+    migration.query(
+        "BEGIN; LOCK TABLE tasks IN SHARE ROW EXCLUSIVE MODE; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
+    List<Promise<SqlResult>> writes =
+        List.of(
+            cluster.connect(1).execute("INSERT INTO tasks VALUES (0, 1)"),
+            cluster.connect(2).execute("DELETE FROM projects WHERE id = 0"));
+    simulation.runFor(1_000);
+    assertThat(writes).noneMatch(Promise::isDone);
+    assertThat(other.query("SELECT count(*) FROM tasks")).containsExactly(List.of(TASK_COUNT));
+    migration.query("ALTER TABLE tasks DROP points; COMMIT");
+
+    writes.forEach(write -> simulation.await(write).requireSuccess());
+    assertThat(other.query("SELECT count(*), count(score) FROM tasks"))
+        .containsExactly(List.of(TASK_COUNT * 9 / 10 + 1, TASK_COUNT * 9 / 10));
+  }
+
+  @Test
+  void violationOfStagedConstraintWaitsForItsOutcome() {
+    for (String ending : List.of("ROLLBACK", "COMMIT")) {
+      migration.query(
+          "BEGIN; DELETE FROM tasks WHERE points < 0; ALTER TABLE tasks ADD CHECK (points >= 0)");
+      Promise<SqlResult> insert =
+          other.execute("INSERT INTO tasks VALUES (%d, 1, -1)".formatted(-ending.length()));
+      simulation.runFor(1_000);
+      assertThat(insert.isDone()).isFalse();
+      migration.query(ending);
+      assertThat(simulation.await(insert).getSqlState())
+          .isEqualTo(
+              ending.equals("COMMIT") ? SqlState.CHECK_VIOLATION : SqlState.SUCCESSFUL_COMPLETION);
+    }
+  }
+
+  @Test
+  void blockThatHoldsTheAwaitedRowGivesUpItsWaitForTheTurn() {
+    migration.query("BEGIN; CREATE TABLE first (id int)");
+    other.query("BEGIN; UPDATE tasks SET points = 2 WHERE id = 1");
+    Promise<SqlResult> update = migration.execute("UPDATE tasks SET points = 3 WHERE id = 1");
+
+    assertThat(other.awaitResult("CREATE TABLE second (id int)").getSqlState())
+        .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+    other.query("ROLLBACK");
+    simulation.await(update).requireSuccess();
+    migration.query("COMMIT");
+  }
+
+  @Test
+  void newTablesPublishNoVersionBeforeTheCommit() {
+    long version = cluster.getLatestSchema().getVersion();
+    migration.query("BEGIN");
+    for (int index = 0; index < 100; index++) {
+      migration.query(
+          "CREATE TABLE t%1$d (id serial PRIMARY KEY, task_id int REFERENCES tasks); CREATE INDEX ON t%1$d (task_id, id)"
+              .formatted(index));
+    }
+    assertThat(cluster.getLatestSchema().getVersion()).isEqualTo(version);
+    migration.query("COMMIT");
+
+    assertThat(cluster.getLatestSchema().getVersion()).isEqualTo(version + 2);
+  }
+}
