@@ -81,7 +81,7 @@ class CascadeStepTest extends PartitionTestBase {
 
   private static PartitionResponse createDoneResult(long rowCount) {
     return new PartitionResponse.StepResults(
-        List.of(PartitionResponse.StepStatus.DONE), rowCount, List.of(), null);
+        List.of(PartitionResponse.StepStatus.DONE), rowCount, List.of(), 0, null);
   }
 
   private PartitionResponse applyStep(long catalogVersion) {

@@ -41,6 +41,9 @@ public interface EventLoop {
 
   Messenger getMessenger();
 
+  /** Returns the budget that all loops of the node share. */
+  MemoryBudget getMemoryBudget();
+
   /**
    * Reports an exception that shows a defect, but after which the node can continue. A server logs
    * it, and a simulation fails.

@@ -22,4 +22,6 @@ public interface NodeRuntime {
   Network getNetwork();
 
   Disk getDisk();
+
+  MemoryBudget getMemoryBudget();
 }

@@ -12,10 +12,17 @@ import org.jspecify.annotations.Nullable;
  * may cache what it reads, so it must not read a key again that another session has written.
  */
 public interface StorageSession extends StorageReader {
-  /** Gets many keys that are unlikely to be read again. It is fastest if they are adjacent. */
-  default List<byte @Nullable []> getAll(List<byte[]> keys) {
+  /**
+   * Gets many keys that are unlikely to be read again. It is fastest if they are adjacent. Returns
+   * the values of a prefix of {@code keys}, which ends early once they reach {@code maxBytes}.
+   */
+  default List<byte @Nullable []> getAll(List<byte[]> keys, long maxBytes) {
     var values = new ArrayList<byte @Nullable []>(keys.size());
-    keys.forEach(key -> values.add(get(key)));
+    for (long byteCount = 0; values.size() < keys.size() && byteCount < maxBytes; ) {
+      byte[] value = get(keys.get(values.size()));
+      values.add(value);
+      byteCount += value == null ? 0 : value.length;
+    }
     return values;
   }
 

@@ -290,7 +290,7 @@ final class CascadeLevel {
             ? PartitionResponse.StepStatus.PENDING
             : PartitionResponse.StepStatus.FAILED;
     return new PartitionResponse.StepResults(
-        Collections.nCopies(stepCount, status), 0, List.of(), description);
+        Collections.nCopies(stepCount, status), 0, List.of(), 0, description);
   }
 
   private static @Nullable String describeDefect(@Nullable RuntimeException failure) {
@@ -310,7 +310,7 @@ final class CascadeLevel {
       switch (results.statuses().get(index++)) {
         case DONE -> finishStep(page);
         case PENDING -> retryStep(partitionId, step, page);
-        case NEEDS_TRANSACTION -> runTransaction(partitionId, step, page);
+        case NEEDS_TRANSACTION -> runTransaction(partitionId, step, page, results.maxRowBytes());
         case FAILED -> retryFailedStep(partitionId, step, page, requireNonNull(results.failure()));
       }
     }
@@ -320,8 +320,8 @@ final class CascadeLevel {
     refillWindow();
   }
 
-  private void runTransaction(int partitionId, Step step, RangeProgress.Page page) {
-    SetNullTransaction.clearReference(gateway, catalogVersion, partitionId, step)
+  private void runTransaction(int partitionId, Step step, RangeProgress.Page page, int rowBytes) {
+    SetNullTransaction.clearReference(gateway, catalogVersion, partitionId, step, rowBytes)
         .reportDefect(gateway.loop(), "a SET NULL transaction")
         .onComplete(
             (done, failure) -> {

@@ -12,6 +12,8 @@ import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.SetNullWrites;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.CommitOutcome;
 import io.kindb.txn.CommitRequest;
@@ -31,6 +33,9 @@ final class SetNullTransaction {
   /** A commit that loses a conflict by its age is the oldest after a few attempts. */
   private static final int MAX_COMMIT_COUNT = 8;
 
+  /** The row is held as it was read, decoded, updated, and in the request. */
+  private static final int ROW_COPY_COUNT = 4;
+
   private final Gateway gateway;
   private final FenceTag tag;
   private final TransactionId id;
@@ -44,9 +49,12 @@ final class SetNullTransaction {
     locks = new TransactionLocks(gateway, id);
   }
 
-  /** Makes one attempt. Yields true if the row no longer holds the step's reference. */
+  /**
+   * Makes one attempt, once there is memory for a row of {@code rowBytes}. Yields true if the row
+   * no longer holds the step's reference.
+   */
   static Promise<Boolean> clearReference(
-      Gateway gateway, long catalogVersion, int partitionId, Step step) {
+      Gateway gateway, long catalogVersion, int partitionId, Step step, int rowBytes) {
     Schema schema = gateway.cluster().getSchemas().findSchema(catalogVersion);
     if (schema == null) {
       gateway.cluster().requestRefresh();
@@ -57,10 +65,18 @@ final class SetNullTransaction {
       return Promise.of(false);
     }
     byte[] rowKey = Keys.createRowKey(partitionId, edge.getChild().getId(), step.primaryKey());
-    var transaction = new SetNullTransaction(gateway, catalogVersion);
-    return transaction
-        .lockAndUpdate(edge, rowKey, step.referenceId())
-        .andFinally(transaction.locks::close);
+    MemoryReservation reservation =
+        gateway.loop().getMemoryBudget().createReservation(MemoryClass.READS);
+    return reservation
+        .awaitSize(gateway.loop(), (long) ROW_COPY_COUNT * rowBytes, null)
+        .then(
+            _ -> {
+              var transaction = new SetNullTransaction(gateway, catalogVersion);
+              return transaction
+                  .lockAndUpdate(edge, rowKey, step.referenceId())
+                  .andFinally(transaction.locks::close);
+            })
+        .andFinally(reservation::close);
   }
 
   private Promise<Boolean> lockAndUpdate(Edge edge, byte[] rowKey, long referenceId) {

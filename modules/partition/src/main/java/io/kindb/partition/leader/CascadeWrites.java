@@ -55,6 +55,20 @@ final class CascadeWrites {
     return pending.readRow(rowKey);
   }
 
+  /**
+   * Reserves memory for a local step on the row that has just been read. Otherwise forgets the row
+   * and returns false.
+   */
+  boolean tryReserveRow(byte[] rowKey, int writtenBytes) {
+    pending.addWrittenBytes(writtenBytes);
+    boolean reserved = pending.tryReserveMemory();
+    if (!reserved) {
+      pending.addWrittenBytes(-writtenBytes);
+      pending.discardRow(rowKey);
+    }
+    return reserved;
+  }
+
   boolean isRemoved(byte[] key) {
     return removedKeys.contains(key);
   }

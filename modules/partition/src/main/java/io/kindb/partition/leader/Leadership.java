@@ -13,13 +13,17 @@ import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionFormat;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +53,7 @@ final class Leadership {
 
   private final Replica replica;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>(2);
+  private final Set<MemoryReservation> reservations = new LinkedHashSet<>();
   private boolean active = true;
 
   /** The effects that wait for the next log entry. */
@@ -81,6 +86,19 @@ final class Leadership {
 
   void end() {
     active = false;
+    List.copyOf(reservations).forEach(this::closeReservation);
+  }
+
+  /** Returns an empty reservation, which lasts at most as long as this leadership. */
+  MemoryReservation openReservation(MemoryClass memoryClass) {
+    MemoryReservation reservation = context.loop().getMemoryBudget().createReservation(memoryClass);
+    reservations.add(reservation);
+    return reservation;
+  }
+
+  void closeReservation(MemoryReservation reservation) {
+    reservations.remove(reservation);
+    reservation.close();
   }
 
   /** Replicates {@code effect}, and runs {@code onApplied} right after it changes the state. */

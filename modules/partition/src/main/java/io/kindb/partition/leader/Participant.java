@@ -17,6 +17,7 @@ import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.OutcomeTable;
 import io.kindb.partition.state.PreparedContent;
 import io.kindb.partition.state.RowLock;
+import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -92,10 +93,7 @@ final class Participant {
     if (blockers.isEmpty()) {
       castVote(attempt, request, locks);
     } else {
-      attempt
-          .owner
-          .awaitGrant()
-          .onValue(_ -> leadership.context.loop().execute(() -> castVote(attempt, request, locks)));
+      castVoteAfter(attempt.owner.awaitGrant(), attempt, request, locks);
     }
     return attempt.vote;
   }
@@ -239,11 +237,21 @@ final class Participant {
     return null;
   }
 
+  private void castVoteAfter(
+      Promise<Unit> wait, Attempt attempt, PartitionRequest.Prepare request, List<RowLock> locks) {
+    wait.onValue(_ -> leadership.context.loop().execute(() -> castVote(attempt, request, locks)));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // NEEDS_MEMORY equals the vote for an overload.
   private void castVote(Attempt attempt, PartitionRequest.Prepare request, List<RowLock> locks) {
     if (attempt.phase != Attempt.Phase.WAITING || !leadership.isActive()) {
       return;
     }
     PartitionResponse.Aborted refusal = evaluator.evaluatePrepare(request, attempt.pending);
+    if (refusal == PrepareEvaluator.NEEDS_MEMORY) {
+      castVoteAfter(attempt.pending.awaitMemory(), attempt, request, locks);
+      return;
+    }
     if (refusal != null) {
       voteNo(attempt, refusal);
       return;
@@ -392,7 +400,7 @@ final class Participant {
         new Attempt(
             id,
             owner,
-            new PendingMutation(leadership, owner, mutation),
+            new PendingMutation(leadership, owner, mutation, MemoryClass.COMMITS),
             participantIds,
             gatewayNodeId);
     attemptsById.put(id, attempt);

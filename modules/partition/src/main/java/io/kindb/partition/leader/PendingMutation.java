@@ -9,6 +9,8 @@ import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.EncodedList;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Unit;
@@ -18,17 +20,29 @@ import org.jspecify.annotations.Nullable;
 
 /** A mutation on the leader, from its evaluation under locks until it is applied or aborted. */
 final class PendingMutation {
+  /** The most that one call reads from storage, apart from its last row. */
+  static final int MAX_READ_BYTES = 1 << 20;
+
+  /** A written row is held as a payload, a log entry, and a frame for each of two followers. */
+  private static final int HEAP_BYTES_PER_WRITTEN_BYTE = 4;
+
   private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
   private static final byte[] NO_PAYLOAD = {};
 
   private final Leadership leadership;
   private final LockOwner owner;
   private final Map<byte[], byte @Nullable []> rowsByKey = KeyMap.createLookupMap();
+  private final MemoryClass memoryClass;
+  private @Nullable MemoryReservation reservation;
+  private long rowBytes;
+  private long writtenBytes;
   private Mutation mutation;
   private boolean conditionsChecked;
   private long voteTimestamp;
 
-  PendingMutation(Leadership leadership, LockOwner owner, Mutation mutation) {
+  PendingMutation(
+      Leadership leadership, LockOwner owner, Mutation mutation, MemoryClass memoryClass) {
+    this.memoryClass = memoryClass;
     this.leadership = leadership;
     this.owner = owner;
     this.mutation = mutation;
@@ -47,7 +61,7 @@ final class PendingMutation {
     byte[] value = rowsByKey.get(key);
     if (value == null && !rowsByKey.containsKey(key)) {
       value = leadership.storage.get(key);
-      rowsByKey.put(key, value);
+      setBeforeImage(key, value);
     }
     return value;
   }
@@ -59,13 +73,50 @@ final class PendingMutation {
   void recordConditionRow(Condition condition, byte @Nullable [] value) {
     conditionsChecked = true;
     if (value != null && condition.mode() != LockMode.KEY_SHARE) {
-      rowsByKey.put(condition.key(), value);
+      setBeforeImage(condition.key(), value);
     }
   }
 
   /** Sets the value that the mutation replaces, in place of the one in storage. */
-  void setBeforeImage(byte[] key, byte[] value) {
-    rowsByKey.put(key, value);
+  void setBeforeImage(byte[] key, byte @Nullable [] value) {
+    rowBytes += getLength(value) - getLength(rowsByKey.put(key, value));
+  }
+
+  /** Forgets a row that the mutation will not change. */
+  void discardRow(byte[] key) {
+    rowBytes -= getLength(rowsByKey.remove(key));
+  }
+
+  /** Returns the size of the before-images. */
+  long getRowBytes() {
+    return rowBytes;
+  }
+
+  /** Counts a row that the mutation is about to write. A negative size takes one back. */
+  void addWrittenBytes(long byteCount) {
+    writtenBytes += byteCount;
+  }
+
+  /**
+   * Reserves memory for the rows so far, until {@link #release}. Returns false if there is none.
+   */
+  boolean tryReserveMemory() {
+    long byteCount = computeHeapBytes();
+    return byteCount <= MemoryReservation.UNRESERVED_BYTES || getReservation().tryResize(byteCount);
+  }
+
+  /**
+   * Discards the rows, and completes when their memory is reserved, so that they can be read again.
+   * It also completes when the mutation is released or the leadership ends.
+   */
+  Promise<Unit> awaitMemory() {
+    long byteCount = computeHeapBytes();
+    rowsByKey.clear();
+    rowBytes = 0;
+    writtenBytes = 0;
+    // A waiter that holds nothing cannot be part of a deadlock.
+    getReservation().forceResize(0);
+    return getReservation().awaitSize(leadership.context.loop(), byteCount, null);
   }
 
   /** Holds {@code locks}, which have no conflicts, for as long as the mutation's other locks. */
@@ -77,12 +128,16 @@ final class PendingMutation {
     return owner.awaitRelease();
   }
 
-  /** Reads locked rows together, for later calls of {@link #readRow}. */
-  void prefetchRows(List<byte[]> keys) {
-    List<byte @Nullable []> values = leadership.storage.getAll(keys);
-    for (int index = 0; index < keys.size(); index++) {
-      rowsByKey.put(keys.get(index), values.get(index));
+  /**
+   * Reads locked rows together, for later calls of {@link #readRow}. Returns how many of the first
+   * {@code keys} it has read, which is at least one.
+   */
+  int prefetchRows(List<byte[]> keys) {
+    List<byte @Nullable []> values = leadership.storage.getAll(keys, MAX_READ_BYTES);
+    for (int index = 0; index < values.size(); index++) {
+      setBeforeImage(keys.get(index), values.get(index));
     }
+    return values.size();
   }
 
   /** Reduces the writes to their encoded kinds and keys, once the effect has its own copy. */
@@ -133,5 +188,23 @@ final class PendingMutation {
   void release() {
     leadership.pendingWrites.removeWrites(mutation, voteTimestamp);
     leadership.locks.release(owner);
+    if (reservation != null) {
+      leadership.closeReservation(reservation);
+    }
+  }
+
+  private long computeHeapBytes() {
+    return rowBytes + HEAP_BYTES_PER_WRITTEN_BYTE * writtenBytes;
+  }
+
+  private MemoryReservation getReservation() {
+    if (reservation == null) {
+      reservation = leadership.openReservation(memoryClass);
+    }
+    return reservation;
+  }
+
+  private static int getLength(byte @Nullable [] value) {
+    return value == null ? 0 : value.length;
   }
 }

@@ -26,7 +26,12 @@ import org.jspecify.annotations.Nullable;
  * Checks the conditions of a prepare that holds its locks, and turns its writes into a mutation.
  */
 final class PrepareEvaluator {
+  /** Not a vote: the evaluation is to be repeated after {@link PendingMutation#awaitMemory}. */
+  static final PartitionResponse.Aborted NEEDS_MEMORY =
+      new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1);
+
   private static final int MIN_MULTI_GET_CONDITION_COUNT = 16;
+  private static final int MAX_MULTI_GET_CONDITION_COUNT = 1_024;
 
   private final Leadership leadership;
   private final FenceKeeper fence;
@@ -37,7 +42,7 @@ final class PrepareEvaluator {
     this.fence = fence;
   }
 
-  /** Returns the no vote, or null after filling in {@code pending}. */
+  /** Returns the no vote, {@link #NEEDS_MEMORY}, or null after filling in {@code pending}. */
   PartitionResponse.@Nullable Aborted evaluatePrepare(
       PartitionRequest.Prepare request, PendingMutation pending) {
     PartitionResponse refusal = fence.findRefusal(request.tag());
@@ -53,14 +58,32 @@ final class PrepareEvaluator {
     }
 
     List<Condition> conditions = List.copyOf(request.conditions());
-    List<byte @Nullable []> storedValues = readConditionRows(conditions);
-    for (int index = 0; index < conditions.size(); index++) {
-      AbortReason reason = findViolation(conditions.get(index), storedValues.get(index), pending);
-      if (reason != null) {
-        return new PartitionResponse.Aborted(reason, index);
+    boolean commitsAlone = request.participantIds().length == 1;
+    for (int index = 0; index < conditions.size(); ) {
+      for (byte[] storedValue : readConditionRows(conditions.subList(index, conditions.size()))) {
+        AbortReason reason = findViolation(conditions.get(index), storedValue, pending);
+        if (reason != null) {
+          return new PartitionResponse.Aborted(reason, index);
+        }
+        index++;
       }
     }
-    return addWrites(request, schema, pending);
+    // The memory of a prepared transaction is the PreparedBudget's, since it may not wait.
+    return commitsAlone && !tryReserveMemory(request, pending)
+        ? NEEDS_MEMORY
+        : addWrites(request, schema, pending);
+  }
+
+  private static boolean tryReserveMemory(
+      PartitionRequest.Prepare request, PendingMutation pending) {
+    for (Write write : request.writes()) {
+      if (write instanceof Write.PutRow put) {
+        pending.addWrittenBytes(put.payload().length);
+      } else if (write instanceof Write.PatchRow patch) {
+        pending.addWrittenBytes(requireNonNull(pending.readRow(patch.key())).length);
+      }
+    }
+    return pending.tryReserveMemory();
   }
 
   private boolean isOverloaded(PartitionRequest.Prepare request, PendingMutation pending) {
@@ -75,17 +98,24 @@ final class PrepareEvaluator {
         || Keys.getPartitionId(write.key()) != leadership.getPartitionId();
   }
 
-  /** Many rows are read together, which is faster and does not displace cached ones. */
+  /**
+   * Returns the rows of a prefix of {@code conditions}. Many rows are read together, which is
+   * faster and does not displace cached ones.
+   */
   private List<byte @Nullable []> readConditionRows(List<Condition> conditions) {
     if (conditions.size() >= MIN_MULTI_GET_CONDITION_COUNT) {
-      return leadership.storage.getAll(conditions.stream().map(Condition::key).toList());
+      return leadership.storage.getAll(
+          conditions.stream().limit(MAX_MULTI_GET_CONDITION_COUNT).map(Condition::key).toList(),
+          PendingMutation.MAX_READ_BYTES);
     }
     var values = new ArrayList<byte @Nullable []>(conditions.size());
-    for (Condition condition : conditions) {
-      values.add(
-          condition instanceof Condition.NoEntries
-              ? null
-              : leadership.storage.get(condition.key()));
+    for (int byteCount = 0;
+        values.size() < conditions.size() && byteCount < PendingMutation.MAX_READ_BYTES; ) {
+      Condition condition = conditions.get(values.size());
+      byte[] value =
+          condition instanceof Condition.NoEntries ? null : leadership.storage.get(condition.key());
+      values.add(value);
+      byteCount += value == null ? 0 : value.length;
     }
     return values;
   }

@@ -29,7 +29,7 @@ final class RowDeleter {
   /** The creator of a root tombstone. */
   static final int NO_CREATOR = 0;
 
-  private static final int ROW_BYTES_PER_COST = 1_024;
+  static final int ROW_BYTES_PER_COST = 1_024;
 
   /** Most rows have no more children, so their ranges are read once. */
   private static final int FIRST_PAGE_SIZE = 16;
@@ -193,11 +193,15 @@ final class RowDeleter {
       return leadership.state.findTombstone(rowKey) == null;
     }
     localCost += storedValue.length / ROW_BYTES_PER_COST;
+    boolean deletesRow = edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
+    if (!writes.tryReserveRow(rowKey, deletesRow ? 0 : storedValue.length)) {
+      return false;
+    }
     Row row = table.getRowCodec().decodeRow(rowKey, storedValue);
     if (!edge.getReverseIndex().confirmEntry(entryKey, row)) {
       return true;
     }
-    if (edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
+    if (deletesRow) {
       localRowCount++;
       return deleteRow(table, row, edge.getForeignKey().reverseIndexId(), depth).isEmpty();
     }

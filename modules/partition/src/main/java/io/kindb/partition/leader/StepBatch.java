@@ -1,5 +1,7 @@
 package io.kindb.partition.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.lock.LockOwner;
@@ -10,12 +12,14 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
+import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A step that throws is durable work, and would stop each leader in turn. So it is reported as
  * failed, and the batch is evaluated again without it.
+ *
+ * <p>The size of the rows is known only once they are read. So a batch evaluates the steps of its
+ * first megabyte of rows, when it has their memory, and passes the others on.
  */
 final class StepBatch {
   /** A delete comes first among the steps of a row, since it makes the others unnecessary. */
@@ -40,14 +47,23 @@ final class StepBatch {
   private final FenceKeeper fence;
   private final TombstoneTracker tombstones;
   private final List<RowStep> steps;
+  private final Consumer<List<RowStep>> remainderConsumer;
   private final PartitionRequest.ApplySteps firstRequest;
   private final List<byte[]> rowKeys;
   private final Promise<Unit> applied = new Promise<>();
   private int localCost;
 
-  /** {@code steps} is not empty, and has one catalog version. */
+  /**
+   * {@code steps} is not empty, and has one catalog version. {@code remainderConsumer} receives
+   * those that do not fit, for a later batch.
+   */
   StepBatch(
-      Leadership leadership, FenceKeeper fence, TombstoneTracker tombstones, List<RowStep> steps) {
+      Leadership leadership,
+      FenceKeeper fence,
+      TombstoneTracker tombstones,
+      List<RowStep> steps,
+      Consumer<List<RowStep>> remainderConsumer) {
+    this.remainderConsumer = remainderConsumer;
     this.leadership = leadership;
     this.fence = fence;
     this.tombstones = tombstones;
@@ -73,33 +89,56 @@ final class StepBatch {
     }
     var owner = new LockOwner(firstRequest.cascade().id(), locks);
     leadership.locks.enqueue(owner, blockers);
+    var pending =
+        new PendingMutation(leadership, owner, Mutation.createEmpty(), MemoryClass.CASCADES);
     if (blockers.isEmpty()) {
-      evaluateSteps(owner);
+      evaluateSteps(owner, pending);
     } else {
-      owner
-          .awaitGrant()
-          .onValue(_ -> leadership.context.loop().execute(() -> evaluateSteps(owner)));
+      evaluateAfter(owner.awaitGrant(), owner, pending);
     }
     return applied;
   }
 
-  /** Includes the local steps once the batch has been evaluated. */
+  /** Includes the local steps and the size of the rows once the batch has been evaluated. */
   int computeCost() {
     return localCost + steps.stream().mapToInt(RowStep::getCost).sum();
   }
 
-  private void evaluateSteps(LockOwner owner) {
+  private void evaluateAfter(Promise<Unit> wait, LockOwner owner, PendingMutation pending) {
+    wait.onValue(_ -> leadership.context.loop().execute(() -> evaluateSteps(owner, pending)));
+  }
+
+  private void evaluateSteps(LockOwner owner, PendingMutation pending) {
     if (!leadership.isActive()) {
       return;
     }
-    var pending = new PendingMutation(leadership, owner, Mutation.createEmpty());
+
     if (fence.findRefusal(new FenceTag(firstRequest.catalogVersion(), true)) != null) {
       pending.release();
       steps.forEach(step -> step.run.respond());
       applied.complete(Unit.VALUE);
       return;
     }
-    pending.prefetchRows(rowKeys);
+    int rowCount = pending.prefetchRows(rowKeys);
+    int stepCount = 0;
+    for (RowStep step : steps) {
+      if (rowCount < rowKeys.size() && Arrays.equals(step.rowKey, rowKeys.get(rowCount))) {
+        break;
+      }
+      stepCount++;
+      byte[] clearedRow = step.deletesRow() ? null : pending.readRow(step.rowKey);
+      pending.addWrittenBytes(clearedRow == null ? 0 : clearedRow.length);
+    }
+    localCost = (int) (pending.getRowBytes() / RowDeleter.ROW_BYTES_PER_COST);
+    if (!pending.tryReserveMemory()) {
+      evaluateAfter(pending.awaitMemory(), owner, pending);
+      return;
+    }
+    if (stepCount < steps.size()) {
+      List<RowStep> laterSteps = steps.subList(stepCount, steps.size());
+      remainderConsumer.accept(new ArrayList<>(laterSteps));
+      laterSteps.clear();
+    }
     var remainingSteps = new ArrayList<>(steps);
     if (tryEvaluateSteps(remainingSteps, pending, RowDeleter.RangeAccess.LOCAL_STEPS) != null) {
       // Without local steps, a descendant's failure belongs to its own step.
@@ -144,7 +183,7 @@ final class StepBatch {
       writer = step.changedRow ? step : null;
     }
     writes.finishMutation();
-    localCost = deleter.getLocalCost();
+    localCost += deleter.getLocalCost();
     return null;
   }
 
@@ -166,6 +205,7 @@ final class StepBatch {
       step.changedRow = true;
     } else {
       step.status = PartitionResponse.StepStatus.NEEDS_TRANSACTION;
+      step.run.recordTransactionRow(requireNonNull(storedValue).length);
     }
   }
 

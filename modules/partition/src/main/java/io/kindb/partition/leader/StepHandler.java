@@ -104,13 +104,36 @@ final class StepHandler {
     } else {
       submitQueue(id, queue);
     }
+    return startSteps(steps);
+  }
+
+  /** The sender repeats the steps of a request that has been answered. */
+  private void submitRemainder(List<RowStep> steps) {
+    PartitionRequest.ApplySteps request = steps.getFirst().run.request;
+    leadership
+        .context
+        .stepScheduler()
+        .submitBatch(
+            request.cascade().id(),
+            request.depth(),
+            () -> {
+              steps.removeIf(step -> step.run.response.isDone());
+              return leadership.isActive() ? startSteps(steps) : StepScheduler.Batch.EMPTY;
+            });
+  }
+
+  private StepBatch createBatch(List<RowStep> steps) {
+    return new StepBatch(leadership, fence, tombstones, steps, this::submitRemainder);
+  }
+
+  private StepScheduler.Batch startSteps(List<RowStep> steps) {
     // A repeated step that has already created its tombstone only has to wait for it.
     steps.removeIf(tombstones::attachCreator);
     steps.removeIf(this::deferIfLocked);
     if (steps.isEmpty()) {
       return StepScheduler.Batch.EMPTY;
     }
-    var batch = new StepBatch(leadership, fence, tombstones, steps);
+    StepBatch batch = createBatch(steps);
     Promise<Unit> applied = batch.start();
     return new StepScheduler.Batch(batch.computeCost(), applied);
   }
@@ -121,9 +144,7 @@ final class StepHandler {
       return false;
     }
     rowLocks.runUnderLock(
-        step.rowKey,
-        step.getLockMode(),
-        () -> new StepBatch(leadership, fence, tombstones, new ArrayList<>(List.of(step))).start());
+        step.rowKey, step.getLockMode(), () -> createBatch(new ArrayList<>(List.of(step))).start());
     return true;
   }
 

@@ -28,6 +28,7 @@ final class StepRun {
   private int takenCount;
   private int unfinishedCount;
   private long rowCount;
+  private int maxRowBytes;
 
   StepRun(PartitionRequest.ApplySteps request, Schema schema) {
     this.request = request;
@@ -66,6 +67,10 @@ final class StepRun {
     }
   }
 
+  void recordTransactionRow(int sizeBytes) {
+    maxRowBytes = Math.max(maxRowBytes, sizeBytes);
+  }
+
   void addOverlap(CascadeAddress cascade) {
     overlaps.add(cascade);
   }
@@ -78,7 +83,7 @@ final class StepRun {
     if (!response.isDone()) {
       response.complete(
           new PartitionResponse.StepResults(
-              List.of(statuses), rowCount, List.copyOf(overlaps), failure));
+              List.of(statuses), rowCount, List.copyOf(overlaps), maxRowBytes, failure));
     }
   }
 }

@@ -115,6 +115,7 @@ public sealed interface PartitionResponse {
    *
    * @param rowCount the rows that the finished steps and their descendants changed
    * @param overlaps the running cascades that had already deleted the row of a step
+   * @param maxRowBytes the largest row of a step that {@code NEEDS_TRANSACTION}
    * @param failure the exception of a step that is {@code FAILED}
    */
   @Tag(16)
@@ -122,6 +123,7 @@ public sealed interface PartitionResponse {
       List<StepStatus> statuses,
       long rowCount,
       List<CascadeAddress> overlaps,
+      int maxRowBytes,
       @Nullable String failure)
       implements PartitionResponse {}
 

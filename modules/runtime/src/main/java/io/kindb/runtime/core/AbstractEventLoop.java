@@ -1,6 +1,7 @@
 package io.kindb.runtime.core;
 
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.Messenger;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
@@ -19,6 +20,7 @@ public abstract class AbstractEventLoop implements EventLoop {
   private final int index;
   private final RandomGenerator random;
   private final LoopMessenger messenger;
+  private final MemoryBudget memoryBudget;
   private final DefectLog defectLog = new DefectLog();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> endOfTurnTasks = new ArrayDeque<>();
@@ -29,6 +31,7 @@ public abstract class AbstractEventLoop implements EventLoop {
   protected AbstractEventLoop(int index, RandomGenerator random, NodeContext context) {
     this.index = index;
     this.random = random;
+    this.memoryBudget = context.getMemoryBudget();
     this.messenger = new LoopMessenger(this, context);
   }
 
@@ -48,6 +51,11 @@ public abstract class AbstractEventLoop implements EventLoop {
   @Override
   public Messenger getMessenger() {
     return messenger;
+  }
+
+  @Override
+  public final MemoryBudget getMemoryBudget() {
+    return memoryBudget;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.core.AddressBook;
 import io.kindb.runtime.core.BoundedHybridClock;
 import io.kindb.runtime.core.NodeContext;
@@ -35,6 +36,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   private final int maxFramesPerSecond;
   private final AddressBook addressBook;
   private final HybridClock clock;
+  private final MemoryBudget memoryBudget;
   private final ClusterVersion clusterVersion = new ClusterVersion(ClusterVersion.LATEST);
   private final LoopGroup group;
   private final TcpTransport transport;
@@ -51,6 +53,7 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   /** {@code disk} is null in a client, which neither stores anything nor advances any clock. */
   public NettyRuntime(RuntimeOptions options, @Nullable Disk disk) {
     this.disk = disk;
+    this.memoryBudget = new MemoryBudget(options.memoryBudgetBytes());
     this.fatalErrorHandler = options.fatalErrorHandler();
     this.maxFramesPerSecond = Math.ceilDiv(options.maxFramesPerSecond(), options.loopCount());
     this.addressBook = new AddressBook(options.advertisedAddress());
@@ -72,6 +75,11 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
   @Override
   public int getMaxFramesPerSecond() {
     return maxFramesPerSecond;
+  }
+
+  @Override
+  public MemoryBudget getMemoryBudget() {
+    return memoryBudget;
   }
 
   /** Starts the loops. */

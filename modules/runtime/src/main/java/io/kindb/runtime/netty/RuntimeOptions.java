@@ -7,6 +7,7 @@ import java.util.function.Consumer;
  * The configuration of a {@link NettyRuntime}.
  *
  * @param advertisedAddress the address at which peers reach this node
+ * @param memoryBudgetBytes the capacity of the node's {@link io.kindb.runtime.MemoryBudget}
  * @param sendBufferLimitBytes the backlog of a connection at which further messages are dropped
  * @param maxFramesPerSecond the limit on the frames of all loops together, or 0 for none. A limit
  *     raises throughput where packets are costly, and adds latency elsewhere: see journal/scale.md
@@ -16,16 +17,24 @@ public record RuntimeOptions(
     NodeAddress advertisedAddress,
     int loopCount,
     PeerSecurity security,
+    long memoryBudgetBytes,
     int sendBufferLimitBytes,
     int maxFramesPerSecond,
     Consumer<Throwable> fatalErrorHandler) {
-  /** Creates options without a limit on frames. */
+  /** Creates options that limit each connection, but neither the frames nor the total memory. */
   public RuntimeOptions(
       NodeAddress advertisedAddress,
       int loopCount,
       PeerSecurity security,
       int sendBufferLimitBytes,
       Consumer<Throwable> fatalErrorHandler) {
-    this(advertisedAddress, loopCount, security, sendBufferLimitBytes, 0, fatalErrorHandler);
+    this(
+        advertisedAddress,
+        loopCount,
+        security,
+        Long.MAX_VALUE,
+        sendBufferLimitBytes,
+        0,
+        fatalErrorHandler);
   }
 }

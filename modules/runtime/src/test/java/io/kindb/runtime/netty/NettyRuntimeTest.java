@@ -194,6 +194,7 @@ class NettyRuntimeTest {
                 findFreeAddress(),
                 loopCount,
                 PeerSecurity.createWithoutCertificate(secret),
+                64 << 20,
                 1 << 20,
                 maxFramesPerSecond,
                 fatalErrors::add),

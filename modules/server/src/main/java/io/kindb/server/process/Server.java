@@ -55,6 +55,7 @@ final class Server implements AutoCloseable {
             budget.loopCount(),
             new PeerSecurity(
                 options.credentials().clusterSecret()::getAcceptedValues, options.tlsContext()),
+            budget.getBufferHeapBytes(),
             budget.getSendBufferLimitBytes(),
             budget.maxPacketRate(),
             fatalErrorHandler);

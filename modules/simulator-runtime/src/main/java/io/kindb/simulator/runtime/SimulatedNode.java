@@ -41,6 +41,7 @@ public final class SimulatedNode {
   private SimulatedDisk disk;
   private ImmutableTree storageContent = ImmutableTree.EMPTY;
   private int maxClusterVersion = ClusterVersion.LATEST;
+  private long memoryBudgetBytes = 64 << 20;
   private long clockOffsetMicros;
   private long maxBlockingLatencyMicros = 1_000;
   private @Nullable SimulatedProcess process;
@@ -165,6 +166,15 @@ public final class SimulatedNode {
 
   public int getMaxClusterVersion() {
     return maxClusterVersion;
+  }
+
+  /** Takes effect when the next process starts. */
+  public void setMemoryBudgetBytes(long capacityBytes) {
+    memoryBudgetBytes = capacityBytes;
+  }
+
+  long getMemoryBudgetBytes() {
+    return memoryBudgetBytes;
   }
 
   long getWallClockMicros() {

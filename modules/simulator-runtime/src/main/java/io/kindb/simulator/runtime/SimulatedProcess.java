@@ -4,6 +4,7 @@ import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.core.AddressBook;
 import io.kindb.runtime.core.BoundedHybridClock;
 import io.kindb.runtime.core.NodeContext;
@@ -21,6 +22,7 @@ public final class SimulatedProcess implements NodeContext {
   private final AddressBook addressBook;
   private final SimulatedTransport transport;
   private final HybridClock clock;
+  private final MemoryBudget memoryBudget;
   private final ClusterVersion clusterVersion;
   private final List<EventLoop> loops = new ArrayList<>();
   private final List<Runnable> unfinishedBlockingWork = new ArrayList<>();
@@ -38,6 +40,7 @@ public final class SimulatedProcess implements NodeContext {
     this.simulation = simulation;
     this.node = node;
     this.disk = disk;
+    this.memoryBudget = new MemoryBudget(node.getMemoryBudgetBytes());
     this.storage = storage;
     this.random = random;
     this.clusterVersion = new ClusterVersion(node.getMaxClusterVersion());
@@ -82,6 +85,11 @@ public final class SimulatedProcess implements NodeContext {
   @Override
   public SimulatedTransport getTransport() {
     return transport;
+  }
+
+  @Override
+  public MemoryBudget getMemoryBudget() {
+    return memoryBudget;
   }
 
   public SimulatedStorage getStorage() {

@@ -127,7 +127,7 @@ abstract class StorageContractTest {
             random.nextInt(3),
             () -> IntStream.range(0, 50).forEach(_ -> applyRandomWrite(random, expected)));
         List<byte[]> keys = Stream.generate(() -> drawKey(random)).limit(50).toList();
-        assertThat(session.getAll(keys))
+        assertThat(session.getAll(keys, Long.MAX_VALUE))
             .containsExactlyElementsOf(keys.stream().map(expected::get).toList());
       }
       if (step % 1_500 == 0) {

@@ -37,7 +37,7 @@ public final class CachingSession implements StorageSession {
   }
 
   @Override
-  public List<byte @Nullable []> getAll(List<byte[]> keys) {
+  public List<byte @Nullable []> getAll(List<byte[]> keys, long maxBytes) {
     var values = new ArrayList<byte @Nullable []>(keys.size());
     var missedKeys = new ArrayList<byte[]>();
     for (byte[] key : keys) {
@@ -47,8 +47,16 @@ public final class CachingSession implements StorageSession {
         missedKeys.add(key);
       }
     }
-    Iterator<byte @Nullable []> storedValues = store.getAll(missedKeys).iterator();
-    values.replaceAll(value -> value != null ? value : storedValues.next());
+    Iterator<byte @Nullable []> storedValues = store.getAll(missedKeys, maxBytes).iterator();
+    long byteCount = 0;
+    for (int index = 0; index < values.size(); index++) {
+      if (byteCount >= maxBytes) {
+        return values.subList(0, index);
+      }
+      byte[] value = values.get(index) != null ? values.get(index) : storedValues.next();
+      values.set(index, value);
+      byteCount += value == null ? 0 : value.length;
+    }
     return values;
   }
 

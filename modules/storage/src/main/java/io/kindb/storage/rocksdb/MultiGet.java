@@ -29,6 +29,9 @@ final class MultiGet implements AutoCloseable {
     T invoke() throws Throwable;
   }
 
+  /** RocksDB divides a call into batches of this size, so a larger one is no faster. */
+  private static final int MAX_KEYS_PER_CALL = 32;
+
   private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private static final FunctionDescriptor DESTRUCTOR = FunctionDescriptor.ofVoid(JAVA_LONG);
   private static final MethodHandle CREATE_OPTIONS =
@@ -66,10 +69,22 @@ final class MultiGet implements AutoCloseable {
     options = callNative(() -> (long) CREATE_OPTIONS.invokeExact());
   }
 
-  List<byte @Nullable []> getAll(List<byte[]> keys) {
-    try (Arena arena = Arena.ofConfined()) {
-      return callNative(() -> copyValues(fetchValues(keys, arena), arena));
+  /** RocksDB loads all values of a call, so the sizes so far decide the keys of the next one. */
+  List<byte @Nullable []> getAll(List<byte[]> keys, long maxBytes) {
+    var values = new ArrayList<byte @Nullable []>(keys.size());
+    long byteCount = 0;
+    while (values.size() < keys.size() && byteCount < maxBytes) {
+      long remainingBytes = maxBytes - byteCount;
+      long fittingCount = values.isEmpty() ? 1 : remainingBytes / (1 + byteCount / values.size());
+      int end = values.size() + Math.clamp(fittingCount, 1, MAX_KEYS_PER_CALL);
+      List<byte[]> callKeys = keys.subList(values.size(), Math.min(end, keys.size()));
+      try (Arena arena = Arena.ofConfined()) {
+        byteCount +=
+            callNative(
+                () -> copyValues(fetchValues(callKeys, arena), remainingBytes, arena, values));
+      }
     }
+    return values;
   }
 
   @Override
@@ -111,20 +126,28 @@ final class MultiGet implements AutoCloseable {
     return values.toArray(JAVA_LONG);
   }
 
-  private static List<byte @Nullable []> copyValues(long[] pointers, Arena arena) throws Throwable {
-    var values = new ArrayList<byte @Nullable []>(pointers.length);
+  /** Adds to {@code values} until {@code maxBytes} are reached, and returns the bytes added. */
+  private static long copyValues(
+      long[] pointers, long maxBytes, Arena arena, List<byte @Nullable []> values)
+      throws Throwable {
     MemorySegment length = arena.allocate(JAVA_LONG);
+    long byteCount = 0;
     for (long pointer : pointers) {
-      byte[] value = null;
+      if (byteCount < maxBytes) {
+        byte[] value = null;
+        if (pointer != 0) {
+          long address = (long) GET_VALUE_BYTES.invokeExact(pointer, length);
+          value = new byte[Math.toIntExact(length.get(JAVA_LONG, 0))];
+          MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, address, value, 0, value.length);
+          byteCount += value.length;
+        }
+        values.add(value);
+      }
       if (pointer != 0) {
-        long address = (long) GET_VALUE_BYTES.invokeExact(pointer, length);
-        value = new byte[Math.toIntExact(length.get(JAVA_LONG, 0))];
-        MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, address, value, 0, value.length);
         DESTROY_VALUE.invokeExact(pointer);
       }
-      values.add(value);
     }
-    return values;
+    return byteCount;
   }
 
   private static RocksDBException createException(String message) {

@@ -35,12 +35,12 @@ final class RocksSession implements StorageSession {
   }
 
   @Override
-  public List<byte @Nullable []> getAll(List<byte[]> keys) {
+  public List<byte @Nullable []> getAll(List<byte[]> keys, long maxBytes) {
     if (keys.size() < MIN_MULTI_GET_KEY_COUNT) {
-      return StorageSession.super.getAll(keys);
+      return StorageSession.super.getAll(keys, maxBytes);
     }
     keys.forEach(key -> batches.submitPrefix(key, key.length));
-    return multiGet.getAll(keys);
+    return multiGet.getAll(keys, maxBytes);
   }
 
   @Override

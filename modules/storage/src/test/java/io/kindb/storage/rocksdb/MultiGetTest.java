@@ -46,8 +46,16 @@ class MultiGetTest {
     byte[] entryKey = {1, 2};
     database.put(entryKey, new byte[0]);
 
-    assertThat(multiGet.getAll(List.of(FLUSHED_KEY, new byte[] {1}, entryKey, FLUSHED_KEY)))
+    assertThat(multiGet.getAll(List.of(FLUSHED_KEY, new byte[] {1}, entryKey, FLUSHED_KEY), 100))
         .containsExactly(FLUSHED_VALUE, null, new byte[0], FLUSHED_VALUE);
+  }
+
+  @Test
+  void endsWithTheValueThatReachesTheByteLimit() {
+    byte[] absentKey = {1};
+
+    assertThat(multiGet.getAll(List.of(absentKey, FLUSHED_KEY, FLUSHED_KEY, FLUSHED_KEY), 4))
+        .containsExactly(null, FLUSHED_VALUE, FLUSHED_VALUE);
   }
 
   @Test
@@ -58,7 +66,7 @@ class MultiGetTest {
     content[0] ^= 1;
     Files.write(file, content);
 
-    assertThatThrownBy(() -> multiGet.getAll(List.of(FLUSHED_KEY)))
+    assertThatThrownBy(() -> multiGet.getAll(List.of(FLUSHED_KEY), 100))
         .isInstanceOf(IOError.class)
         .hasCauseInstanceOf(CorruptDataException.class);
   }

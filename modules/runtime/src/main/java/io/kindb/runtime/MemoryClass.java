@@ -1,0 +1,48 @@
+package io.kindb.runtime;
+
+/**
+ * A use of a node's {@link MemoryBudget}, with its share of the capacity. The shares add up to more
+ * than the capacity, since few are in use at a time.
+ */
+public enum MemoryClass {
+  /** The messages of clients, while they are received, parsed and executed. */
+  CLIENT_INPUT(0.375, false),
+  /** Results that a client's socket has not accepted yet. */
+  CLIENT_OUTPUT(0.125, false),
+  /** The rows that scans and open portals hold, read-ahead included. */
+  SCANS(1.0 / 3, false),
+  /** The rows that statements sort, hash and buffer. */
+  SORTS(0.125, false),
+  /** The uncommitted writes of this node's clients. */
+  WRITE_BUFFERS(1.0 / 3, false),
+  /** The responses to the reads that this node has sent. */
+  READS(0.125, true),
+  /** The commits and patches of one partition, from their evaluation until they are applied. */
+  COMMITS(0.0625, true),
+  /** The prepared transactions of all replicas. */
+  PREPARED(0.1, true),
+  /** Cascade steps, from their evaluation until they are applied. */
+  CASCADES(0.0625, true),
+  /** Log entries, requests and responses that a peer's socket has not accepted yet. */
+  PEER_OUTPUT(0.125, true);
+
+  private final double share;
+  private final boolean guaranteed;
+
+  MemoryClass(double share, boolean guaranteed) {
+    this.share = share;
+    this.guaranteed = guaranteed;
+  }
+
+  double getShare() {
+    return share;
+  }
+
+  /**
+   * Returns whether one reservation of any size is granted whatever other classes hold. Such work
+   * ends without a client's help, and its size is bounded by a row or a transaction.
+   */
+  boolean isGuaranteed() {
+    return guaranteed;
+  }
+}
