@@ -99,6 +99,36 @@ class StagedChangeCrashTest {
     assertThat(outcomes).contains(false, true);
   }
 
+  /**
+   * Until the job publishes the block, its rows exist while others still have the dropped rules.
+   */
+  @Test
+  void committedRowsAreNotExposedToDroppedRules() {
+    var run =
+        new Run(
+            List.of(
+                "ALTER TABLE tasks ADD CONSTRAINT link FOREIGN KEY (label_id) REFERENCES labels ON DELETE CASCADE; CREATE INDEX titles ON tasks (title)",
+                "BEGIN; ALTER TABLE tasks DROP CONSTRAINT link; DROP INDEX titles; INSERT INTO tasks VALUES (0, 1, 'kept')",
+                "COMMIT"),
+            false);
+    run.simulation.runUntil(() -> run.rowsCommitted);
+    run.cluster.crashNode(run.gatewayIndex);
+    Promise<SqlResult> delete =
+        run.cluster.connect(run.observerIndex).execute("DELETE FROM labels WHERE id = 1");
+
+    assertThat(
+            run.cluster
+                .connect(run.observerIndex)
+                .query("SELECT id FROM tasks WHERE title = 'kept'"))
+        .containsExactly(List.of(0L));
+    run.simulation.await(delete).requireSuccess();
+    assertThat(
+            run.cluster
+                .connect(run.observerIndex)
+                .query("SELECT count(*) FROM tasks WHERE label_id = 1"))
+        .containsExactly(List.of(TASKS_PER_LABEL + 1));
+  }
+
   @Test
   void disconnectReversesTheBlock() {
     var run = new Run(ADDING_STATEMENTS.subList(0, ADDING_STATEMENTS.size() - 1), false);
@@ -137,12 +167,14 @@ class StagedChangeCrashTest {
     final SimulatedCluster cluster = SimulatedCluster.start(1, NODE_COUNT, PARTITION_COUNT);
     final Simulation simulation = cluster.getSimulation();
     final int gatewayIndex;
+    final int observerIndex;
     final SimulatedConnection migration;
     final List<List<Object>> initialSchema;
     final Promise<SqlResult> lastResult;
     private final SimulatedConnection observer;
     private final long initialVersion;
     private int commitEntryCount;
+    boolean rowsCommitted;
     private int startedStatementCount;
     private @Nullable Promise<SqlResult> delete;
 
@@ -163,7 +195,8 @@ class StagedChangeCrashTest {
       int leaderIndex = cluster.listMetadataLeaders().getFirst();
       gatewayIndex = leaderIsGateway ? leaderIndex : (leaderIndex + 1) % NODE_COUNT;
       migration = cluster.connect(gatewayIndex);
-      observer = cluster.connect((leaderIndex + 2) % NODE_COUNT);
+      observerIndex = (leaderIndex + 2) % NODE_COUNT;
+      observer = cluster.connect(observerIndex);
       initialSchema = observer.query(SCHEMA_QUERY);
       initialVersion = cluster.getLatestSchema().getVersion();
       cluster.addEffectListener(
@@ -171,6 +204,7 @@ class StagedChangeCrashTest {
             if (startedStatementCount == statements.size()
                 && !(effect instanceof Effect.AdvanceFence)) {
               commitEntryCount++;
+              rowsCommitted |= effect instanceof Effect.Commit || effect instanceof Effect.Resolve;
             }
           });
       lastResult = executeStatements(statements);
@@ -234,7 +268,7 @@ class StagedChangeCrashTest {
                 if (result.error() != null || statements.size() == 1) {
                   return Promise.of(result);
                 }
-                if (statements.getFirst().contains("REFERENCES labels")) {
+                if (statements.getFirst().endsWith("REFERENCES labels ON DELETE CASCADE")) {
                   delete = observer.execute("DELETE FROM labels WHERE id = 0");
                 }
                 return executeStatements(statements.subList(1, statements.size()));

@@ -34,7 +34,7 @@ final class CascadeClearance {
    * cannot starve the statement.
    */
   Promise<Boolean> obtainClearance(JobHeader header, Catalog base, List<Step> steps) {
-    List<Integer> foreignKeyIds = listAffectedKeyIds(base, steps);
+    List<Integer> foreignKeyIds = steps.isEmpty() ? List.of() : listAffectedKeyIds(base, steps);
     if (foreignKeyIds.isEmpty() || waitCount == jobs.maxCascadeWaitCount()) {
       return Promise.of(true);
     }

@@ -86,16 +86,25 @@ public record CatalogDelta(
         .toList();
   }
 
+  /** Both lists are ordered by id. */
   private static <T> List<T> findChanges(
       List<T> source, List<T> target, ToIntFunction<T> idGetter, List<Integer> removedIds) {
-    NavigableMap<Integer, T> unmatched = Elements.mapById(source, idGetter);
     var changes = new ArrayList<T>();
+    int sourceIndex = 0;
     for (T element : target) {
-      if (!Objects.equals(element, unmatched.remove(idGetter.applyAsInt(element)))) {
+      int id = idGetter.applyAsInt(element);
+      while (sourceIndex < source.size() && idGetter.applyAsInt(source.get(sourceIndex)) < id) {
+        removedIds.add(idGetter.applyAsInt(source.get(sourceIndex++)));
+      }
+      boolean present =
+          sourceIndex < source.size() && idGetter.applyAsInt(source.get(sourceIndex)) == id;
+      if (!Objects.equals(element, present ? source.get(sourceIndex++) : null)) {
         changes.add(element);
       }
     }
-    removedIds.addAll(unmatched.keySet());
+    source
+        .subList(sourceIndex, source.size())
+        .forEach(element -> removedIds.add(idGetter.applyAsInt(element)));
     return changes;
   }
 

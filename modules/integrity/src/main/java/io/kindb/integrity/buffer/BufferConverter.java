@@ -2,10 +2,13 @@ package io.kindb.integrity.buffer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange.Kind;
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +17,14 @@ public record BufferConverter(WriteBuffer buffer, TableSchema table) {
   /**
    * Gives every row the table's columns, and the stamps that it would have if the table's indexes
    * had existed all along. Stamps are only added, since a rollback may bring an index back.
+   *
+   * @param previousTable the definition to which the rows conform, if it is known
    */
-  public void convertRows(RandomGenerator random) {
-    buffer.rewriteChanges(
-        table.getId(), (change, previous) -> convertChange(change, previous, random));
+  public void convertRows(@Nullable TableSchema previousTable, RandomGenerator random) {
+    if (previousTable == null || !describeLayout(previousTable).equals(describeLayout(table))) {
+      buffer.rewriteChanges(
+          table.getId(), (change, previous) -> convertChange(change, previous, random));
+    }
   }
 
   /**
@@ -33,6 +40,15 @@ public record BufferConverter(WriteBuffer buffer, TableSchema table) {
           Kind kind = isLatest && change.kind() == Kind.DELETE ? Kind.REMOVE : change.kind();
           return change.withContents(kind, change.base(), change.row(), change.payload(), previous);
         });
+  }
+
+  /** Returns what the payloads and stamps of a table's rows depend on. */
+  private static List<List<?>> describeLayout(TableSchema table) {
+    return List.of(
+        table.getTable().columns().stream()
+            .map(column -> column.state() == ElementState.DROPPED)
+            .toList(),
+        table.getTable().indexes().stream().map(Index::id).toList());
   }
 
   private RowChange convertChange(

@@ -53,7 +53,7 @@ final class SchemaAdoption {
         throw createAlteredError(table);
       }
       if (!isSameDefinition(table, current)) {
-        alteredTables.add(current);
+        alteredTables.add(table);
       }
     }
     if (!listActionsBelowDeletes(previous, buffer)
@@ -79,9 +79,10 @@ final class SchemaAdoption {
   }
 
   /** A rollback to a savepoint can bring any buffered row back, so all of them must be valid. */
-  private static void convertRows(WriteScope scope, TableSchema table) {
+  private static void convertRows(WriteScope scope, TableSchema previous) {
+    TableSchema table = scope.schema().getTable(previous.getId());
     try {
-      new BufferConverter(scope.buffer(), table).convertRows(scope.random());
+      new BufferConverter(scope.buffer(), table).convertRows(previous, scope.random());
       Consumer<@Nullable Object[]> validator = scope.errors().createRowValidator(table.getTable());
       scope.buffer().forEachWrittenRow(table.getId(), row -> validator.accept(row.values()));
     } catch (SqlException violation) {

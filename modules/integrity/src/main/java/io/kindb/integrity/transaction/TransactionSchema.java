@@ -43,8 +43,11 @@ import org.jspecify.annotations.Nullable;
 final class TransactionSchema implements SchemaStaging {
   private final TransactionState state;
 
-  /** The schema to which the buffered rows conform. */
+  /** The schema to which the buffered rows conform, or null if {@link #stagedCatalog} is newer. */
   private @Nullable Schema current;
+
+  /** Compiled on demand, since a migration may create hundreds of tables without reading one. */
+  private @Nullable Catalog stagedCatalog;
 
   /** The published schema under which the REPEATABLE READ snapshot was taken. */
   private @Nullable Schema snapshotSchema;
@@ -91,7 +94,7 @@ final class TransactionSchema implements SchemaStaging {
     if (!isStaging()) {
       return latest;
     }
-    Schema schema = commitSchema != null ? commitSchema : requireNonNull(current);
+    Schema schema = commitSchema != null ? commitSchema : getCurrent();
     if (latest.getVersion() > schema.getVersion()) {
       throw SchemaStaging.createReversedError();
     }
@@ -156,7 +159,7 @@ final class TransactionSchema implements SchemaStaging {
 
   void recordSavepoint() {
     for (int tableId : changedTableIds) {
-      TableSchema table = requireNonNull(current).findTable(tableId);
+      TableSchema table = getCurrent().findTable(tableId);
       if (table != null) {
         savedColumnCountsByTableId.merge(tableId, table.getTable().columns().size(), Math::max);
       }
@@ -209,7 +212,7 @@ final class TransactionSchema implements SchemaStaging {
 
   @Override
   public @Nullable Schema findStagedSchema() {
-    return isStaging() ? current : null;
+    return isStaging() ? getCurrent() : null;
   }
 
   @Override
@@ -221,8 +224,11 @@ final class TransactionSchema implements SchemaStaging {
 
   @Override
   public Promise<Unit> expandDeletes(Set<Integer> tableIds, Cancellation cancellation) {
-    Schema schema = requireNonNull(current);
     WriteBuffer buffer = state.getBuffer();
+    if (buffer.getSize() == 0) {
+      return Promise.done();
+    }
+    Schema schema = getCurrent();
     return retryReads(
             () ->
                 state
@@ -242,16 +248,17 @@ final class TransactionSchema implements SchemaStaging {
 
   @Override
   public void setCatalog(Catalog catalog, Set<Integer> tableIds) {
-    Schema previous = requireNonNull(current);
-    current = compileCatalog(catalog, Set.of());
+    Schema previous = state.getBuffer().getSize() == 0 ? null : getCurrent();
+    current = null;
+    stagedCatalog = catalog;
     changedTableIds = tableIds;
-
-    for (TableSchema table : current.getTables()) {
-      TableSchema previousTable = previous.findTable(table.getId());
-      if (state.getBuffer().mayHaveChanges(table.getId())
-          && (previousTable == null || !previousTable.getTable().equals(table.getTable()))) {
+    if (previous == null) {
+      return;
+    }
+    for (TableSchema table : getCurrent().getTables()) {
+      if (state.getBuffer().mayHaveChanges(table.getId())) {
         new BufferConverter(state.getBuffer(), table)
-            .convertRows(state.getGateway().loop().getRandom());
+            .convertRows(previous.findTable(table.getId()), state.getGateway().loop().getRandom());
       }
     }
   }
@@ -269,7 +276,7 @@ final class TransactionSchema implements SchemaStaging {
 
   @Override
   public Promise<Unit> checkWrittenRows(Cancellation cancellation) {
-    WriteScope scope = state.createWriteScope(requireNonNull(current), cancellation);
+    WriteScope scope = state.createWriteScope(getCurrent(), cancellation);
     return retryReads(() -> new OutdatedChangeCheck(scope).checkAllKeys(), cancellation);
   }
 
@@ -317,6 +324,13 @@ final class TransactionSchema implements SchemaStaging {
   private boolean retainsCatalog() {
     Snapshot snapshot = state.getRepeatableSnapshot();
     return snapshot != null && snapshot.retainsCatalog();
+  }
+
+  private Schema getCurrent() {
+    if (current == null) {
+      current = compileCatalog(requireNonNull(stagedCatalog), Set.of());
+    }
+    return current;
   }
 
   private boolean isWritableByOthers(int tableId) {
