@@ -86,7 +86,7 @@ final class RequestGate {
             (Service<Object, Object>) arguments[0],
             (nodeId, request) ->
                 disownsLocks && request instanceof HolderQuery query
-                    ? Promise.of(new HolderQuery.Answer(query.ids()))
+                    ? Promise.of(new HolderQuery.Answer(query.ids(), 0))
                     : handler.handleRequest(nodeId, request));
     return null;
   }

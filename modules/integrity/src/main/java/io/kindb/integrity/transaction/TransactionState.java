@@ -122,6 +122,7 @@ final class TransactionState {
   TransactionLocks getLocks() {
     if (locks == null) {
       locks = new TransactionLocks(gateway, getAge());
+ if (closed) { locks.close(); }
     }
     return locks;
   }

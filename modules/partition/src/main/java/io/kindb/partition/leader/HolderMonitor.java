@@ -27,11 +27,14 @@ public final class HolderMonitor {
   /** Rounds are counted instead of time, so that a pause of this node ends no lock. */
   private static final int MAX_UNANSWERED_COUNT = 4;
 
+  /** Planning the commit of a large transaction occupies its loop, which gets more rounds for it. */
+  private static final int LOCKS_PER_EXTRA_ROUND = 10_000;
+
   private record Entry(RowLockTable table, RowLockHolder holder) {}
 
   private final EventLoop loop;
   private final Supplier<List<RowLockTable>> tables;
-  private final Map<Integer, Integer> unansweredCountsByOrigin = new HashMap<>();
+  private final Map<Integer, Integer> remainingRoundsByOrigin = new HashMap<>();
   private Set<TransactionId> previousOwners = Set.of();
   private long nextRoundMillis;
 
@@ -60,7 +63,7 @@ public final class HolderMonitor {
       }
     }
     previousOwners = owners;
-    unansweredCountsByOrigin.keySet().retainAll(entriesByOrigin.keySet());
+    remainingRoundsByOrigin.keySet().retainAll(entriesByOrigin.keySet());
     entriesByOrigin.values().forEach(this::queryGateway);
   }
 
@@ -68,7 +71,7 @@ public final class HolderMonitor {
     List<TransactionId> ids =
         entries.stream().map(entry -> entry.holder.getOwner()).distinct().toList();
     TransactionId first = ids.getFirst();
-    if (unansweredCountsByOrigin.merge(first.origin(), 1, Integer::sum) > MAX_UNANSWERED_COUNT) {
+    if (remainingRoundsByOrigin.merge(first.origin(), MAX_UNANSWERED_COUNT - 1, (rounds, _) -> rounds - 1) < 0) {
       entries.forEach(entry -> entry.table.removeHolder(entry.holder));
       return;
     }
@@ -82,7 +85,7 @@ public final class HolderMonitor {
         .onComplete(
             (answer, _) -> {
               if (answer != null) {
-                unansweredCountsByOrigin.remove(first.origin());
+                remainingRoundsByOrigin.put(first.origin(), MAX_UNANSWERED_COUNT + (int) (answer.lockCount() / LOCKS_PER_EXTRA_ROUND));
                 removeHolders(entries, new HashSet<>(answer.endedIds()));
               }
             });

@@ -10,6 +10,11 @@ public record HolderQuery(List<TransactionId> ids) {
   public static final Service<HolderQuery, Answer> SERVICE =
       new Service<>(36, RecordCodec.create(HolderQuery.class), RecordCodec.create(Answer.class));
 
-  /** The transactions that have ended, or that a previous run of the node began. */
-  public record Answer(List<TransactionId> endedIds) {}
+/**
+   * The state of the loop.
+   *
+   * @param endedIds the transactions that have ended, or that a previous run of the node began
+   * @param lockCount the locks of the others, in all partitions
+   */
+  public record Answer(List<TransactionId> endedIds, long lockCount) {}
 }

@@ -42,9 +42,7 @@ final class HeldLockSet {
   private final Int2LongMap tokensByPartitionId = new Int2LongLinkedOpenHashMap(2);
   private final Int2IntMap lockCountsByPartitionId = new Int2IntOpenHashMap(2);
 
-  boolean isEmpty() {
-    return locks.isEmpty();
-  }
+int getSize() { return locks.size(); }
 
   /** Returns the tokens of the partitions in which locks are held. */
   Int2LongMap getTokens() {

@@ -30,7 +30,7 @@ public final class LockRegistry {
 
   private final EventLoop loop;
   private final PartitionRouter router;
-  private final Map<TransactionId, Status> statusesByOwner = new LinkedHashMap<>();
+  private final Map<TransactionId, TransactionLocks> transactionsByOwner = new LinkedHashMap<>();
 
   /** Must be called on {@code loop} when the node starts, to answer for its earlier runs. */
   public LockRegistry(EventLoop loop, PartitionRouter router) {
@@ -38,13 +38,14 @@ public final class LockRegistry {
     this.router = router;
     loop.getMessenger()
         .serve(
-            STATUS_SERVICE, (_, owner) -> Promise.of(statusesByOwner.getOrDefault(owner, ENDED)));
+            STATUS_SERVICE, (_, owner) -> Promise.of(getStatus(owner)));
     loop.getMessenger().serve(HolderQuery.SERVICE, (_, query) -> Promise.of(answerQuery(query)));
   }
 
   /** Yields the sessions that the session {@code processId} of this loop waits for. */
   public Promise<List<Integer>> listBlockers(int processId) {
-    for (Status status : statusesByOwner.values()) {
+    for (TransactionLocks transaction : transactionsByOwner.values()) {
+ Status status = transaction.getStatus();
       if (status.processId == processId && status.currentWait != null) {
         return fetchBlockers(status.currentWait)
             .then(blockers -> Parallel.map(blockers, this::fetchStatus))
@@ -56,12 +57,10 @@ public final class LockRegistry {
     return Promise.of(List.of());
   }
 
-  void setStatus(TransactionId owner, int processId, @Nullable LockWait currentWait) {
-    statusesByOwner.put(owner, new Status(processId, currentWait));
-  }
+void addTransaction(TransactionId owner, TransactionLocks transaction) { transactionsByOwner.put(owner, transaction); }
 
   void removeTransaction(TransactionId owner) {
-    statusesByOwner.remove(owner);
+    transactionsByOwner.remove(owner);
   }
 
   /** A transaction whose gateway does not answer counts as ended, since its locks will be. */
@@ -90,8 +89,14 @@ public final class LockRegistry {
             _ -> Promise.of(List.of()));
   }
 
+private Status getStatus(TransactionId owner) {
+    TransactionLocks transaction = transactionsByOwner.get(owner);
+    return transaction == null ? ENDED : transaction.getStatus();
+  }
+
   private HolderQuery.Answer answerQuery(HolderQuery query) {
     return new HolderQuery.Answer(
-        query.ids().stream().filter(id -> !statusesByOwner.containsKey(id)).toList());
+        query.ids().stream().filter(id -> !transactionsByOwner.containsKey(id)).toList(),
+        transactionsByOwner.values().stream().mapToLong(TransactionLocks::getLockCount).sum());
   }
 }

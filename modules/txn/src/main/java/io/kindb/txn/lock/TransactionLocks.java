@@ -62,11 +62,15 @@ public final class TransactionLocks {
   private Promise<?> lastOperation = Promise.done();
   private long nextNumber;
   private long waitMillis;
-  private boolean closed;
+  private int processId;
+ private @Nullable LockWait currentWait;
+ private boolean closed;
 
-  public TransactionLocks(Gateway gateway, TransactionId owner) {
+  /** The caller must call {@link #close}. */
+ public TransactionLocks(Gateway gateway, TransactionId owner) {
     this.gateway = gateway;
     this.owner = owner;
+ gateway.lockRegistry().addTransaction(owner, this);
   }
 
   /** Returns a position after all locks that have been requested so far. */
@@ -78,6 +82,10 @@ public final class TransactionLocks {
   public long getWaitMillis() {
     return waitMillis;
   }
+
+public int getLockCount() { return held.getSize(); }
+
+ LockRegistry.Status getStatus() { return new LockRegistry.Status(processId, currentWait); }
 
   /** Returns whether a held lock on the target's key covers its mode. */
   public boolean isHeld(LockTarget target) {
@@ -222,8 +230,8 @@ public final class TransactionLocks {
       var partitionIds = new IntLinkedOpenHashSet(2);
       requests.forEach(request -> partitionIds.add(Keys.getPartitionId(request.key())));
 
-      setStatus(null);
-      var answers = new Answer[window.size()];
+      processId = context.settings().processId();
+ var answers = new Answer[window.size()];
       // A single lock needs no try before its wait, unless its row may be too new to wait for.
       LockTarget single =
           requests.size() == 1
@@ -249,12 +257,12 @@ public final class TransactionLocks {
     private Promise<Unit> awaitLock(
         LockTarget target, LockRequest request, long startNumber, Answer[] answers) {
       var waiter = new LockWaiter(gateway, context, owner, target, request);
-      setStatus(waiter.getWait());
+      currentWait = waiter.getWait();
       return waiter
           .awaitLock()
           .andFinally(
               () -> {
-                setStatus(null);
+                currentWait = null;
                 waitMillis += waiter.getElapsedMillis();
               })
           .map(response -> storeAnswers(List.of(request), response, startNumber, answers));
@@ -324,11 +332,7 @@ public final class TransactionLocks {
       return Promise.done();
     }
 
-    private void setStatus(@Nullable LockWait wait) {
-      if (!closed) {
-        gateway.lockRegistry().setStatus(owner, context.settings().processId(), wait);
-      }
-    }
+
 
     private void checkRunning() {
       context.cancellationCheck().run();
