@@ -87,6 +87,25 @@ class RowLockFaultTest extends RowLockTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "INSERT INTO tasks VALUES (1)"})
+  void rewriteOfATableFailsTheHoldersOfItsRows(String holderStatement) {
+    client.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE; " + holderStatement);
+
+    otherClient.query("ALTER TABLE projects ALTER counter TYPE bigint USING counter + 0");
+    otherClient.query("BEGIN; SELECT FROM projects WHERE id = 3 FOR UPDATE; COMMIT");
+
+    assertThat(format(client.awaitResult("COMMIT"))).isEqualTo("40001");
+  }
+
+  @Test
+  void duplicateOfARowThatAlwaysHasAWriterIsReported() {
+    startWriters(3, _ -> "BEGIN; UPDATE projects SET counter = counter + 1 WHERE id = 3; COMMIT");
+
+    assertThat(format(runUnblocked(client, "INSERT INTO projects VALUES (4, 30)")))
+        .isEqualTo("23505");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"SELECT 1", "INSERT INTO projects VALUES (4)"})
   void crashOfALeaderFailsTheHolderThatOthersHaveOvertaken(String holderStatement) {
     client.query("BEGIN; " + LOCK_ALL + "; " + holderStatement);

@@ -6,6 +6,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -206,6 +207,25 @@ class RowLockTest extends RowLockTestBase {
                 otherClient.awaitResult(
                     "SELECT id FROM tasks ORDER BY state LIMIT 2 FOR UPDATE SKIP LOCKED")))
         .isEqualTo("[[1200], [1201]]");
+  }
+
+  @Test
+  void lockedRowsOfAllStatementsCountTowardsTheTransactionLimit() {
+    IntStream.range(1, 7)
+        .forEach(
+            part ->
+                client.query(
+                    "INSERT INTO tasks SELECT id, NULL, %d FROM generate_series(%d0000, %d9999) id"
+                        .formatted(part, part, part)));
+    client.query("BEGIN; SELECT FROM tasks WHERE state = 1 FOR SHARE");
+
+    SqlResult result =
+        client.awaitResult(
+            IntStream.range(2, 7)
+                .mapToObj("SELECT FROM tasks WHERE state = %d FOR SHARE;"::formatted)
+                .collect(Collectors.joining()));
+
+    assertThat(format(result)).isEqualTo("54000");
   }
 
   @Test

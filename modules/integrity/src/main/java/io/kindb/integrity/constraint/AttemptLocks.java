@@ -11,6 +11,7 @@ import io.kindb.txn.lock.LockTarget;
 import io.kindb.txn.lock.TransactionLocks;
 import io.kindb.txn.lock.TransactionLocks.OnConflict;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The row locks of a transaction, as one attempt at a statement uses them. */
@@ -18,6 +19,7 @@ public final class AttemptLocks {
   private final Supplier<TransactionLocks> locks;
   private final LockContext context;
   private final boolean locking;
+  private final Predicate<byte[]> hasAwaitedRow;
 
   /**
    * Creates the view. {@code locks} is not called until a lock is needed.
@@ -25,7 +27,12 @@ public final class AttemptLocks {
    * @param locking whether the attempt locks all that it writes or references, and waits for those
    *     locks. Otherwise only its commit finds the locks of other transactions.
    */
-  public AttemptLocks(Supplier<TransactionLocks> locks, LockContext context, boolean locking) {
+  public AttemptLocks(
+      Supplier<TransactionLocks> locks,
+      LockContext context,
+      boolean locking,
+      Predicate<byte[]> hasAwaitedRow) {
+    this.hasAwaitedRow = hasAwaitedRow;
     this.locks = locks;
     this.context = context;
     this.locking = locking;
@@ -33,6 +40,11 @@ public final class AttemptLocks {
 
   public boolean isLocking() {
     return locking;
+  }
+
+  /** Returns whether an earlier attempt at the statement has waited for a writer of the row. */
+  boolean hasAwaitedRow(byte[] key) {
+    return hasAwaitedRow.test(key);
   }
 
   /** See {@link TransactionLocks#acquireLocks}. */

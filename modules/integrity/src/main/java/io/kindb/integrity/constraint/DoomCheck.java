@@ -191,10 +191,10 @@ public final class DoomCheck {
   /**
    * Fails with a {@link RetryException} if another transaction, which may be removing {@code row},
    * blocks {@code mode}, or has changed the row's keys. The statement then waits without the locks
-   * of its checks.
+   * of its checks. It waits once, since a hot row always has a writer.
    */
   private Promise<Unit> awaitWriter(Row row, RowLockMode mode) {
-    if (scope.buffer().findChange(row.key()) != null) {
+    if (scope.buffer().findChange(row.key()) != null || scope.locks().hasAwaitedRow(row.key())) {
       return Promise.done();
     }
     return scope

@@ -49,7 +49,8 @@ public record WriteScope(
                 LockSettings.DEFAULT,
                 false,
                 cancellation::throwIfCancelled),
-            false),
+            false,
+            _ -> false),
         null,
         errors,
         gateway.loop().getRandom());

@@ -1,5 +1,6 @@
 package io.kindb.integrity.transaction;
 
+import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
@@ -7,7 +8,6 @@ import io.kindb.catalog.SqlState;
 import io.kindb.integrity.RowToLock;
 import io.kindb.integrity.WaitPolicy;
 import io.kindb.integrity.buffer.RowChange;
-import io.kindb.integrity.buffer.WriteQuota;
 import io.kindb.integrity.constraint.AttemptLocks;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.RowLockMode;
@@ -35,7 +35,7 @@ final class BodyLocks {
   private final TransactionState state;
   private final AttemptLocks locks;
   private @Nullable TentativeLock tentativeLock;
-  private int lockedRowCount;
+  private boolean hasLockedRows;
 
   BodyLocks(TransactionState state, AttemptLocks locks) {
     this.state = state;
@@ -45,7 +45,7 @@ final class BodyLocks {
   /** Returns whether {@link #readAndTryLock} may replace the read of {@code target}. */
   boolean canLockOnRead(LockTarget target) {
     return state.getRepeatableSnapshot() == null
-        && lockedRowCount == 0
+        && !hasLockedRows
         && tentativeLock == null
         && state.getBuffer().findChange(target.key()) == null
         && !state.getLocks().isHeld(target);
@@ -69,6 +69,10 @@ final class BodyLocks {
       List<RowToLock> rows, WaitPolicy policy, boolean repeatable) {
     var targets = new ArrayList<LockTarget>(rows.size());
     for (RowToLock row : rows) {
+      // New storage gets no lock while a version with the old storage is live.
+      if (row.table().getTable().state() != ElementState.PUBLIC) {
+        throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+      }
       if (isStored(row.row())) {
         boolean needsVersion =
             repeatable && row.mode() != RowLockMode.KEY_SHARE && row.row().version() != 0;
@@ -79,8 +83,12 @@ final class BodyLocks {
                 needsVersion ? row.row().version() : LockTarget.ANY_VERSION));
       }
     }
-    lockedRowCount += rows.size();
-    WriteQuota.checkRowCount(lockedRowCount);
+    hasLockedRows = true;
+    if (!rows.isEmpty() && rows.getFirst().mode().isReadLock()) {
+      state
+          .getBuffer()
+          .checkCapacity((long) state.getLocks().getReadLockCount() + targets.size(), 0);
+    }
     if (tentativeLock != null
         && !targets.isEmpty()
         && isSameLock(tentativeLock.target, targets.getFirst())) {

@@ -17,6 +17,7 @@ import io.kindb.integrity.buffer.WriteBuffer;
 import io.kindb.integrity.constraint.WriteScope;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.RecordCodec;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,6 +64,19 @@ final class SchemaAdoption {
           "a foreign key was changed during a transaction that deletes rows");
     }
     alteredTables.forEach(table -> convertRows(scope, table));
+  }
+
+  /**
+   * Throws if a table with locked rows has been dropped, or has new storage, which has no locks
+   * (I17).
+   */
+  static void checkLockedTables(Schema previous, Schema schema, IntSet relationIds) {
+    for (int relationId : relationIds) {
+      TableSchema table = previous.findTable(relationId);
+      if (table != null && schema.findTable(relationId) == null) {
+        throw createAlteredError(table);
+      }
+    }
   }
 
   /**

@@ -277,7 +277,10 @@ final class StatementRun<T> {
         .createAttemptLocks(schema, state.createCancellationCheck(settings.cancellation()))
         .acquireLocks(List.of(target), OnConflict.WAIT)
         .handle(
-            _ -> state.releaseStatementLocks(mark),
+            _ -> {
+              state.recordAwaitedRow(target.key());
+              return state.releaseStatementLocks(mark);
+            },
             failure ->
                 failure instanceof RetryException retry
                     ? prepareRetry(schema, retry)

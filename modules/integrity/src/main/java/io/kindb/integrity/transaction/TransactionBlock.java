@@ -94,7 +94,7 @@ final class TransactionBlock implements Transaction {
         hasWrites() || state.getTransactionSchema().isStaging()
             ? new StatementRun<>(state, StatementKind.COMMIT, settings, _ -> Promise.done())
                 .execute()
-            : state.verifyLocks(false);
+            : verifyLocks(settings);
     return committed.handle(
         _ -> state.close(), failure -> state.close().then(_ -> Promise.failed(failure)));
   }
@@ -102,5 +102,20 @@ final class TransactionBlock implements Transaction {
   @Override
   public Promise<Unit> rollback() {
     return state.close();
+  }
+
+  /**
+   * The locks count only if their tables exist in a catalog version that a partition confirms
+   * afterwards.
+   */
+  private Promise<Unit> verifyLocks(StatementSettings settings) {
+    StatementBody<Unit> body =
+        rows -> {
+          rows.getSchema();
+          return state.verifyLocks(false);
+        };
+    return state.holdsLocks()
+        ? new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute()
+        : Promise.done();
   }
 }

@@ -112,6 +112,9 @@ final class TransactionSchema implements SchemaStaging {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
     if (current != null && current.getVersion() != schema.getVersion()) {
+      if (state.holdsLocks()) {
+        SchemaAdoption.checkLockedTables(current, schema, state.getLocks().listRelationIds());
+      }
       SchemaAdoption.moveWrites(current, state.createWriteScope(schema, new Cancellation()));
     }
     current = schema;

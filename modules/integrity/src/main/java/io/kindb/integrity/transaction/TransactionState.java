@@ -15,6 +15,7 @@ import io.kindb.integrity.constraint.RepeatableView;
 import io.kindb.integrity.constraint.WriteScope;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.CommitRequest;
@@ -26,6 +27,7 @@ import io.kindb.txn.lock.TransactionLocks;
 import io.kindb.txn.read.KeyReader;
 import io.kindb.txn.read.Snapshot;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements of one transaction share. */
@@ -42,6 +44,7 @@ final class TransactionState {
   private @Nullable TransactionId age;
   private @Nullable TransactionLocks locks;
   private LockSettings lockSettings = LockSettings.DEFAULT;
+  private @Nullable Set<byte[]> awaitedRowKeys;
   private boolean locking;
   private boolean restartable;
 
@@ -122,7 +125,9 @@ final class TransactionState {
   TransactionLocks getLocks() {
     if (locks == null) {
       locks = new TransactionLocks(gateway, getAge());
- if (closed) { locks.close(); }
+      if (closed) {
+        locks.close();
+      }
     }
     return locks;
   }
@@ -135,10 +140,29 @@ final class TransactionState {
     return locks == null ? 0 : locks.getWaitMillis();
   }
 
+  boolean holdsLocks() {
+    return locks != null && locks.getLockCount() > 0;
+  }
+
+  /**
+   * Returns whether the current statement has already waited for a writer of the row {@code key}.
+   */
+  private boolean hasAwaitedRow(byte[] key) {
+    return awaitedRowKeys != null && awaitedRowKeys.contains(key);
+  }
+
+  void recordAwaitedRow(byte[] key) {
+    if (awaitedRowKeys == null) {
+      awaitedRowKeys = KeyMap.createLookupSet();
+    }
+    awaitedRowKeys.add(key);
+  }
+
   /** Keeps the locks so far until the transaction ends or rolls back to a savepoint. */
   void retainLocks() {
     if (locks != null) {
       locks.discardValues(retainedLockMark);
+      awaitedRowKeys = null;
       retainedLockMark = locks.getMark();
     }
   }
@@ -179,7 +203,7 @@ final class TransactionState {
             lockSettings,
             restartable,
             cancellationCheck);
-    return new AttemptLocks(this::getLocks, context, locking);
+    return new AttemptLocks(this::getLocks, context, locking, this::hasAwaitedRow);
   }
 
   /** Returns a check that stops the requests of a statement that was cancelled or abandoned. */

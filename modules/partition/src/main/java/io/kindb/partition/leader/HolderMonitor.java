@@ -27,7 +27,9 @@ public final class HolderMonitor {
   /** Rounds are counted instead of time, so that a pause of this node ends no lock. */
   private static final int MAX_UNANSWERED_COUNT = 4;
 
-  /** Planning the commit of a large transaction occupies its loop, which gets more rounds for it. */
+  /**
+   * Planning the commit of a large transaction occupies its loop, which gets more rounds for it.
+   */
   private static final int LOCKS_PER_EXTRA_ROUND = 10_000;
 
   private record Entry(RowLockTable table, RowLockHolder holder) {}
@@ -71,7 +73,9 @@ public final class HolderMonitor {
     List<TransactionId> ids =
         entries.stream().map(entry -> entry.holder.getOwner()).distinct().toList();
     TransactionId first = ids.getFirst();
-    if (remainingRoundsByOrigin.merge(first.origin(), MAX_UNANSWERED_COUNT - 1, (rounds, _) -> rounds - 1) < 0) {
+    if (remainingRoundsByOrigin.merge(
+            first.origin(), MAX_UNANSWERED_COUNT - 1, (rounds, _) -> rounds - 1)
+        < 0) {
       entries.forEach(entry -> entry.table.removeHolder(entry.holder));
       return;
     }
@@ -85,7 +89,9 @@ public final class HolderMonitor {
         .onComplete(
             (answer, _) -> {
               if (answer != null) {
-                remainingRoundsByOrigin.put(first.origin(), MAX_UNANSWERED_COUNT + (int) (answer.lockCount() / LOCKS_PER_EXTRA_ROUND));
+                remainingRoundsByOrigin.put(
+                    first.origin(),
+                    MAX_UNANSWERED_COUNT + (int) (answer.lockCount() / LOCKS_PER_EXTRA_ROUND));
                 removeHolders(entries, new HashSet<>(answer.endedIds()));
               }
             });

@@ -10,7 +10,7 @@ public record HolderQuery(List<TransactionId> ids) {
   public static final Service<HolderQuery, Answer> SERVICE =
       new Service<>(36, RecordCodec.create(HolderQuery.class), RecordCodec.create(Answer.class));
 
-/**
+  /**
    * The state of the loop.
    *
    * @param endedIds the transactions that have ended, or that a previous run of the node began

@@ -80,6 +80,11 @@ public enum RowLockMode {
     return this == INSERT || this == DUPLICATE_CHECK;
   }
 
+  /** Returns whether a locking clause can ask for this mode. */
+  public boolean isReadLock() {
+    return strength > 0 && !write;
+  }
+
   /** Returns the commit lock that stands in for this lock between a vote and its outcome. */
   public LockMode getCommitMode() {
     return switch (this) {

@@ -41,8 +41,22 @@ final class HeldLockSet {
   private final Map<byte[], Lock> lastLocksByKey = KeyMap.createLookupMap();
   private final Int2LongMap tokensByPartitionId = new Int2LongLinkedOpenHashMap(2);
   private final Int2IntMap lockCountsByPartitionId = new Int2IntOpenHashMap(2);
+  private int readLockCount;
 
-int getSize() { return locks.size(); }
+  int getSize() {
+    return locks.size();
+  }
+
+  int getReadLockCount() {
+    return readLockCount;
+  }
+
+  /** Returns the ids of the tables and indexes in which locks are held. */
+  IntSet listRelationIds() {
+    var relationIds = new IntLinkedOpenHashSet();
+    locks.forEach(lock -> relationIds.add(Keys.getRelationId(lock.request.key())));
+    return relationIds;
+  }
 
   /** Returns the tokens of the partitions in which locks are held. */
   Int2LongMap getTokens() {
@@ -69,6 +83,7 @@ int getSize() { return locks.size(); }
     int partitionId = Keys.getPartitionId(request.key());
     var lock = new Lock(request, result, lastLocksByKey.get(request.key()));
     locks.add(lock);
+    readLockCount += request.mode().isReadLock() ? 1 : 0;
     lastLocksByKey.put(request.key(), lock);
     tokensByPartitionId.put(partitionId, token);
     lockCountsByPartitionId.put(partitionId, lockCountsByPartitionId.get(partitionId) + 1);
@@ -79,6 +94,7 @@ int getSize() { return locks.size(); }
     var partitionIds = new IntLinkedOpenHashSet(2);
     while (!locks.isEmpty() && locks.getLast().request.number() >= startNumber) {
       Lock lock = locks.removeLast();
+      readLockCount -= lock.request.mode().isReadLock() ? 1 : 0;
       int partitionId = Keys.getPartitionId(lock.request.key());
       partitionIds.add(partitionId);
       if (lock.earlier == null) {

@@ -36,16 +36,14 @@ public final class LockRegistry {
   public LockRegistry(EventLoop loop, PartitionRouter router) {
     this.loop = loop;
     this.router = router;
-    loop.getMessenger()
-        .serve(
-            STATUS_SERVICE, (_, owner) -> Promise.of(getStatus(owner)));
+    loop.getMessenger().serve(STATUS_SERVICE, (_, owner) -> Promise.of(getStatus(owner)));
     loop.getMessenger().serve(HolderQuery.SERVICE, (_, query) -> Promise.of(answerQuery(query)));
   }
 
   /** Yields the sessions that the session {@code processId} of this loop waits for. */
   public Promise<List<Integer>> listBlockers(int processId) {
     for (TransactionLocks transaction : transactionsByOwner.values()) {
- Status status = transaction.getStatus();
+      Status status = transaction.getStatus();
       if (status.processId == processId && status.currentWait != null) {
         return fetchBlockers(status.currentWait)
             .then(blockers -> Parallel.map(blockers, this::fetchStatus))
@@ -57,7 +55,9 @@ public final class LockRegistry {
     return Promise.of(List.of());
   }
 
-void addTransaction(TransactionId owner, TransactionLocks transaction) { transactionsByOwner.put(owner, transaction); }
+  void addTransaction(TransactionId owner, TransactionLocks transaction) {
+    transactionsByOwner.put(owner, transaction);
+  }
 
   void removeTransaction(TransactionId owner) {
     transactionsByOwner.remove(owner);
@@ -89,7 +89,7 @@ void addTransaction(TransactionId owner, TransactionLocks transaction) { transac
             _ -> Promise.of(List.of()));
   }
 
-private Status getStatus(TransactionId owner) {
+  private Status getStatus(TransactionId owner) {
     TransactionLocks transaction = transactionsByOwner.get(owner);
     return transaction == null ? ENDED : transaction.getStatus();
   }

@@ -63,14 +63,14 @@ public final class TransactionLocks {
   private long nextNumber;
   private long waitMillis;
   private int processId;
- private @Nullable LockWait currentWait;
- private boolean closed;
+  private @Nullable LockWait currentWait;
+  private boolean closed;
 
   /** The caller must call {@link #close}. */
- public TransactionLocks(Gateway gateway, TransactionId owner) {
+  public TransactionLocks(Gateway gateway, TransactionId owner) {
     this.gateway = gateway;
     this.owner = owner;
- gateway.lockRegistry().addTransaction(owner, this);
+    gateway.lockRegistry().addTransaction(owner, this);
   }
 
   /** Returns a position after all locks that have been requested so far. */
@@ -83,9 +83,23 @@ public final class TransactionLocks {
     return waitMillis;
   }
 
-public int getLockCount() { return held.getSize(); }
+  public int getLockCount() {
+    return held.getSize();
+  }
 
- LockRegistry.Status getStatus() { return new LockRegistry.Status(processId, currentWait); }
+  /** Returns how many of the locks belong to no write of the same row. */
+  public int getReadLockCount() {
+    return held.getReadLockCount();
+  }
+
+  /** Returns the ids of the tables and indexes in which locks are held. */
+  public IntSet listRelationIds() {
+    return held.listRelationIds();
+  }
+
+  LockRegistry.Status getStatus() {
+    return new LockRegistry.Status(processId, currentWait);
+  }
 
   /** Returns whether a held lock on the target's key covers its mode. */
   public boolean isHeld(LockTarget target) {
@@ -231,7 +245,7 @@ public int getLockCount() { return held.getSize(); }
       requests.forEach(request -> partitionIds.add(Keys.getPartitionId(request.key())));
 
       processId = context.settings().processId();
- var answers = new Answer[window.size()];
+      var answers = new Answer[window.size()];
       // A single lock needs no try before its wait, unless its row may be too new to wait for.
       LockTarget single =
           requests.size() == 1
@@ -331,8 +345,6 @@ public int getLockCount() { return held.getSize(); }
       windowSize = Math.min(MAX_WINDOW_SIZE, WINDOW_GROWTH_FACTOR * windowSize);
       return Promise.done();
     }
-
-
 
     private void checkRunning() {
       context.cancellationCheck().run();
