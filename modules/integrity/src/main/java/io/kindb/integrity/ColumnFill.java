@@ -2,7 +2,7 @@ package io.kindb.integrity;
 
 import io.kindb.catalog.Row;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.Unit;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +12,14 @@ import org.jspecify.annotations.Nullable;
  * rows at once, in small transactions, and the block neither buffers nor locks those rows.
  */
 public interface ColumnFill {
+  /** How many rows to pass at a time, if there are that many. */
+  int ROUND_ROW_COUNT = 1_024;
+
   /**
    * Gives each of {@code rows}, which the statement has read, the assigned columns of its values.
+   * Yields the indexes of the rows that it declines, which the statement must lock and update.
+   *
+   * @param readsMore whether the statement's input may have further rows
    */
-  Promise<Unit> addRows(List<Row> rows, List<@Nullable Object[]> values);
-
-  /** Must complete after the last {@link #addRows}, before the statement's body ends. */
-  Promise<Unit> finish();
+  Promise<BitSet> writeRows(List<Row> rows, List<@Nullable Object[]> values, boolean readsMore);
 }

@@ -95,6 +95,28 @@ class OnlineMigrationTest {
         .containsExactly(List.of(TASK_COUNT));
   }
 
+  /** The delete commits after the fill's snapshot, and before its first reference to that user. */
+  @Test
+  void fillIsEvaluatedAgainForRowsWhoseParentIsDeletedMeanwhile() {
+    migration.query(
+        """
+        CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1), (2);
+        ALTER TABLE tasks ADD assignee_id int DEFAULT 1 REFERENCES users ON DELETE SET NULL;
+        UPDATE tasks SET assignee_id = 2 WHERE id = 7; COMMIT""");
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD reviewer_id int REFERENCES users ON DELETE SET NULL");
+    Promise<SqlResult> fill =
+        migration.execute(
+            "UPDATE tasks SET reviewer_id = assignee_id WHERE id <> 7 OR pg_sleep(1) IS NOT NULL");
+    simulation.runFor(500);
+    other.query("DELETE FROM users WHERE id = 2");
+    assertThat(simulation.await(fill).requireSuccess().getRowCount()).isEqualTo(TASK_COUNT);
+    migration.query("COMMIT");
+
+    assertThat(other.query("SELECT id FROM tasks WHERE reviewer_id IS NULL"))
+        .containsExactly(List.of(7L));
+  }
+
   @Test
   void fillObeysTheTimingOfItsForeignKey() {
     migration.query(

@@ -1,5 +1,6 @@
 package io.kindb.integrity.transaction;
 
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
@@ -12,18 +13,23 @@ import io.kindb.integrity.RowToLock;
 import io.kindb.integrity.StatementSettings;
 import io.kindb.integrity.WaitPolicy;
 import io.kindb.integrity.constraint.DoomCheck;
+import io.kindb.integrity.constraint.Edges;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.Parallel;
+import io.kindb.txn.RetryException;
 import io.kindb.txn.lock.LockSettings;
 import io.kindb.txn.lock.LockTarget;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -34,24 +40,22 @@ import org.jspecify.annotations.Nullable;
  * published catalog, like any other writer's. It changes the assigned columns of each row's newest
  * version, so the result is that of the UPDATE followed by the concurrent writes.
  *
- * <p>A row that the block has written or locked stays in the block. So does a batch that violates a
- * published constraint or waits too long for a lock: the block's own checks and deadlock detection
- * then decide.
+ * <p>It declines the rows that the block has written or locked, and those that violate a published
+ * constraint or are locked for too long. The block's own checks and deadlock detection then decide.
  */
 final class StoredColumnFill implements ColumnFill {
   private static final int BATCH_ROW_COUNT = 128;
-  private static final int BATCH_CONCURRENCY = 8;
+  private static final long CASCADE_WAIT_MILLIS = 60_000;
   private static final LockSettings LOCK_SETTINGS = new LockSettings(0, 2_000, 1_000);
 
-  /** A row as the statement read it, and its new values. */
-  private record Assignment(Row row, @Nullable Object[] values) {}
+  /** A row as the statement read it, its index in the call, and its new values. */
+  private record Assignment(int index, Row row, @Nullable Object[] values) {}
 
   private final TransactionState state;
   private final RowAccess statement;
   private final TableSchema table;
   private final int[] columnIds;
   private final StatementSettings settings;
-  private List<Assignment> pending = new ArrayList<>();
 
   StoredColumnFill(
       TransactionState state,
@@ -65,41 +69,46 @@ final class StoredColumnFill implements ColumnFill {
     columnIds = IntStream.range(0, table.getTable().columns().size()).filter(isAssigned).toArray();
     settings =
         new StatementSettings(
-            0, statement.getSchema().getVersion(), LOCK_SETTINGS, cancellation, _ -> {});
+            CASCADE_WAIT_MILLIS,
+            statement.getSchema().getVersion(),
+            LOCK_SETTINGS,
+            cancellation,
+            _ -> {});
   }
 
   /** A statement that writes while it reads needs a snapshot that cannot restart. */
   @Override
-  public Promise<Unit> addRows(List<Row> rows, List<@Nullable Object[]> values) {
-    for (int index = 0; index < rows.size(); index++) {
-      pending.add(new Assignment(rows.get(index), values.get(index)));
-    }
-    return pending.size() < BATCH_ROW_COUNT * BATCH_CONCURRENCY
-        ? Promise.done()
-        : statement.beginStreaming().then(_ -> finish());
-  }
-
-  @Override
-  public Promise<Unit> finish() {
+  public Promise<BitSet> writeRows(
+      List<Row> rows, List<@Nullable Object[]> values, boolean readsMore) {
+    var declined = new BitSet();
     var stored = new ArrayList<Assignment>();
-    var buffered = new ArrayList<Assignment>();
-    pending.forEach(
-        assignment -> (isHeldByBlock(assignment.row) ? buffered : stored).add(assignment));
-    pending = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      if (isHeldByBlock(rows.get(index))) {
+        declined.set(index);
+      } else {
+        stored.add(new Assignment(index, rows.get(index), values.get(index)));
+      }
+    }
+    if (stored.isEmpty()) {
+      return Promise.of(declined);
+    }
     stored.sort(Comparator.comparing(assignment -> assignment.row.key(), Bytes.ORDER));
     var batches = new ArrayList<List<Assignment>>();
     for (int start = 0; start < stored.size(); start += BATCH_ROW_COUNT) {
       batches.add(stored.subList(start, Math.min(stored.size(), start + BATCH_ROW_COUNT)));
-      statement.disableRetry();
     }
-    return Parallel.forEach(
-            batches,
-            batch ->
-                commitBatch(batch, false).map(committed -> committed || buffered.addAll(batch)))
+    return (readsMore ? statement.beginStreaming() : Promise.done())
         .then(
-            _ ->
-                updateRows(
-                    statement, table, buffered, buffered.stream().map(Assignment::row).toList()));
+            _ -> {
+              statement.disableRetry();
+              return Parallel.map(batches, batch -> commitBatch(batch, false));
+            })
+        .map(
+            remainders -> {
+              remainders.forEach(
+                  remainder -> remainder.forEach(assignment -> declined.set(assignment.index)));
+              return declined;
+            });
   }
 
   private boolean isHeldByBlock(Row row) {
@@ -108,45 +117,80 @@ final class StoredColumnFill implements ColumnFill {
   }
 
   /**
-   * Yields false if the batch is left to the block.
+   * Yields the assignments that are declined.
    *
-   * @param awaitsCascades whether to wait for the cascades that remove rows of the batch. One of
-   *     them may have removed the parent that such a row is given.
+   * @param parentWasMissing whether an earlier attempt found no parent for some value. A concurrent
+   *     delete may have removed it, together with the row or with the reference that the value was
+   *     computed from. So this attempt waits for cascades, and declines the rows that have changed.
    */
-  private Promise<Boolean> commitBatch(List<Assignment> batch, boolean awaitsCascades) {
+  private Promise<List<Assignment>> commitBatch(List<Assignment> batch, boolean parentWasMissing) {
     var batchState = new TransactionState(state.getResources(), IsolationLevel.READ_COMMITTED);
     batchState.getTransactionSchema().joinBlock(settings.minCatalogVersion());
     return new StatementRun<>(
             batchState,
             StatementKind.AUTOCOMMIT,
             settings,
-            rows -> updateBatch(batchState, rows, batch, awaitsCascades))
+            rows -> updateBatch(batchState, rows, batch, parentWasMissing))
         .execute()
         .andFinally(batchState::close)
         .handle(
-            _ -> {
+            declined -> {
               getSources().recordOwnCommit(batchState.getCommitTimestamp());
-              return Promise.of(true);
+              return Promise.of(declined);
             },
-            failure -> handleFailure(batch, awaitsCascades, failure));
+            failure -> handleFailure(batch, parentWasMissing, failure));
   }
 
-  private Promise<Boolean> handleFailure(
-      List<Assignment> batch, boolean awaitedCascades, RuntimeException failure) {
+  /**
+   * A batch whose outcome is unknown must end up written, or its values could be computed twice.
+   */
+  private Promise<List<Assignment>> handleFailure(
+      List<Assignment> batch, boolean parentWasMissing, RuntimeException failure) {
     if (!(failure instanceof SqlException error)) {
       return Promise.failed(failure);
     }
     return switch (error.getSqlState()) {
-      case STATEMENT_COMPLETION_UNKNOWN -> commitBatch(batch, awaitedCascades);
-      case FOREIGN_KEY_VIOLATION -> awaitedCascades ? Promise.of(false) : commitBatch(batch, true);
+      case STATEMENT_COMPLETION_UNKNOWN ->
+          commitBatch(batch, false)
+              .then(
+                  declined ->
+                      declined.isEmpty()
+                          ? Promise.of(declined)
+                          : Promise.failed(
+                              new RetryException(RetryException.Reason.WRITE_CONFLICT)
+                                  .toSqlException()));
+      case FOREIGN_KEY_VIOLATION ->
+          parentWasMissing
+              ? Promise.of(batch)
+              : awaitParentCascades(batch).then(_ -> commitBatch(batch, true));
       case NOT_NULL_VIOLATION, CHECK_VIOLATION, UNIQUE_VIOLATION, LOCK_NOT_AVAILABLE ->
-          Promise.of(false);
+          Promise.of(batch);
       default -> Promise.failed(failure);
     };
   }
 
-  private Promise<Unit> updateBatch(
-      TransactionState batchState, RowAccess rows, List<Assignment> batch, boolean awaitsCascades) {
+  private Promise<Unit> awaitParentCascades(List<Assignment> batch) {
+    var parentKeys = new TreeSet<byte[]>(Bytes.ORDER);
+    for (Edge edge : table.getParentEdges()) {
+      for (Assignment assignment :
+          edge.getForeignKey().referencesPrimaryKey() ? batch : List.<Assignment>of()) {
+        byte[] parentKey =
+            Edges.computeParentKey(
+                edge,
+                table.updateRow(assignment.row, assignment.values, assignment.row.keyStamp()));
+        if (parentKey != null) {
+          parentKeys.add(parentKey);
+        }
+      }
+    }
+    return new CascadeWait(state.getGateway(), settings).awaitCascades(List.copyOf(parentKeys));
+  }
+
+  private Promise<List<Assignment>> updateBatch(
+      TransactionState batchState,
+      RowAccess rows,
+      List<Assignment> batch,
+      boolean parentWasMissing) {
     TableSchema published = rows.getSchema().getTable(table.getId());
     KeyCodec keyCodec = table.getPrimaryKeyCodec();
     return rows.getRows(
@@ -155,55 +199,60 @@ final class StoredColumnFill implements ColumnFill {
                 .map(assignment -> keyCodec.extractValues(assignment.row.values()))
                 .toList())
         .then(
-            current -> {
+            found -> {
+              List<Row> current = found.stream().filter(Objects::nonNull).toList();
               Promise<Unit> live =
-                  awaitsCascades
+                  parentWasMissing
                       ? new DoomCheck(
                               batchState.createWriteScope(
                                   rows.getSchema(), settings.cancellation()))
-                          .requireNotDoomed(
-                              published, current.stream().filter(Objects::nonNull).toList())
+                          .requireNotDoomed(published, current)
                       : Promise.done();
-              return live.then(_ -> updateRows(rows, published, batch, current));
-            });
+              return live.then(_ -> lockIfRequired(rows, published, current));
+            })
+        .map(newest -> updateRows(rows, published, batch, newest, parentWasMissing));
   }
 
-  /** Updates the newest version of each row of {@code batch} that still exists. */
-  private Promise<Unit> updateRows(
+  /** Yields the newest versions of those of {@code current} that still exist. */
+  private static Promise<List<Row>> lockIfRequired(
+      RowAccess rows, TableSchema published, List<Row> current) {
+    if (!rows.locksWrites() || current.isEmpty()) {
+      return Promise.of(current);
+    }
+    return rows.lockRows(
+            current.stream().map(row -> new RowToLock(published, row, RowLockMode.UPDATE)).toList(),
+            WaitPolicy.WAIT)
+        .map(newest -> newest.stream().filter(Objects::nonNull).toList());
+  }
+
+  /** A row that has been deleted meanwhile counts as updated before that. */
+  private List<Assignment> updateRows(
       RowAccess rows,
-      TableSchema target,
+      TableSchema published,
       List<Assignment> batch,
-      List<? extends @Nullable Row> readRows) {
-    var assignments = new ArrayList<Assignment>();
-    var locks = new ArrayList<RowToLock>();
-    for (int index = 0; index < batch.size(); index++) {
-      Row row = readRows.get(index);
-      if (row != null) {
-        assignments.add(batch.get(index));
-        locks.add(new RowToLock(target, row, RowLockMode.UPDATE));
+      List<Row> newest,
+      boolean declinesChangedRows) {
+    var rowsByKey = new TreeMap<byte[], Row>(Bytes.ORDER);
+    newest.forEach(row -> rowsByKey.put(row.key(), row));
+    Consumer<@Nullable Object[]> validator =
+        state.getResources().node().getErrors().createRowValidator(published.getTable());
+    var declined = new ArrayList<Assignment>();
+    for (Assignment assignment : batch) {
+      Row row = rowsByKey.get(assignment.row.key());
+      if (row == null || row.creationStamp() != assignment.row.creationStamp()) {
+        continue;
+      }
+      if (declinesChangedRows && row.version() != assignment.row.version()) {
+        declined.add(assignment);
+      } else {
+        getSources().recordOverwrite(table.getId(), row.version());
+        @Nullable Object[] values = row.values().clone();
+        Arrays.stream(columnIds).forEach(id -> values[id] = assignment.values[id]);
+        validator.accept(values);
+        rows.updateRow(published, row, values);
       }
     }
-    Promise<List<@Nullable Row>> newestRows =
-        rows.locksWrites() && !locks.isEmpty()
-            ? rows.lockRows(locks, WaitPolicy.WAIT)
-            : Promise.of(locks.stream().<@Nullable Row>map(RowToLock::row).toList());
-    Consumer<@Nullable Object[]> validator =
-        state.getResources().node().getErrors().createRowValidator(target.getTable());
-    return newestRows.map(
-        newest -> {
-          for (int index = 0; index < newest.size(); index++) {
-            Row row = newest.get(index);
-            Assignment assignment = assignments.get(index);
-            if (row != null && row.creationStamp() == assignment.row.creationStamp()) {
-              getSources().recordOverwrite(table.getId(), row.version());
-              @Nullable Object[] values = row.values().clone();
-              Arrays.stream(columnIds).forEach(id -> values[id] = assignment.values[id]);
-              validator.accept(values);
-              rows.updateRow(target, row, values);
-            }
-          }
-          return Unit.VALUE;
-        });
+    return declined;
   }
 
   private CopySources getSources() {

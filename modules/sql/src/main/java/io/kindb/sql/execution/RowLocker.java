@@ -54,19 +54,14 @@ public record RowLocker(
     RowSource source = openInput(frame, input, mode, Operator.NO_LIMIT);
     Comparator<@Nullable Object[]> order =
         Comparator.comparing(row -> tables.getFirst().getHandle(row).key(), Keys.LOGICAL_ORDER);
-    return () -> {
-      var rows = new ArrayList<@Nullable Object[]>();
-      return Promise.repeatWhile(
-              () ->
-                  source
-                      .readBatch()
-                      .map(batch -> rows.addAll(batch) && rows.size() < MAX_ORDERED_ROW_COUNT))
-          .map(
-              _ -> {
-                rows.sort(order);
-                return rows;
-              });
-    };
+    RowSource runs = source.mergeBatches(MAX_ORDERED_ROW_COUNT);
+    return () ->
+        runs.readBatch()
+            .map(
+                rows -> {
+                  rows.sort(order);
+                  return rows;
+                });
   }
 
   /**

@@ -69,6 +69,16 @@ public interface RowSource {
     return flatMapBatches(batch -> ofBatch(mapper.apply(batch)));
   }
 
+  /** Joins consecutive batches, so that each but the last has at least {@code minRowCount} rows. */
+  default RowSource mergeBatches(int minRowCount) {
+    return () -> {
+      var rows = new ArrayList<@Nullable Object[]>();
+      return Promise.repeatWhile(
+              () -> readBatch().map(batch -> rows.addAll(batch) && rows.size() < minRowCount))
+          .map(_ -> rows);
+    };
+  }
+
   /** Replaces each batch with a source. */
   default RowSource flatMapBatches(Function<List<@Nullable Object[]>, RowSource> mapper) {
     return new ConcatenatedSource(

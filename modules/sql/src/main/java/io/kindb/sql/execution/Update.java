@@ -10,6 +10,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +28,10 @@ public record Update(
   public RowSource open(Frame frame, long rowLimit) {
     ColumnFill fill = frame.getRowAccess().beginFill(constraints.table(), this::isAssigned);
     if (fill != null) {
-      RowSource rows = input.open(frame, NO_LIMIT);
-      return () ->
-          rows.readBatch()
-              .then(
-                  batch ->
-                      batch.isEmpty()
-                          ? fill.finish().map(_ -> batch)
-                          : fillRows(frame, fill, batch));
+      return input
+          .open(frame, NO_LIMIT)
+          .mergeBatches(ColumnFill.ROUND_ROW_COUNT)
+          .mapBatches(batch -> fillRows(frame, fill, batch));
     }
     if (frame.getRowAccess().locksWrites()) {
       return locker
@@ -80,20 +77,35 @@ public record Update(
 
   private Promise<List<@Nullable Object[]>> fillRows(
       Frame frame, ColumnFill fill, List<@Nullable Object[]> batch) {
-    int columnCount = newValues.size();
+    List<Row> rows = batch.stream().map(row -> (Row) row[newValues.size()]).toList();
     return frame
         .<@Nullable Object[]>evaluateRows(batch, row -> computeValues(frame, row))
         .then(
-            values -> {
-              var output = new ArrayList<@Nullable Object[]>(batch.size());
-              for (int index = 0; index < batch.size(); index++) {
-                output.add(
-                    new ColumnRange(0, columnCount)
-                        .mergeRow(batch.get(index), values.get(index), 0));
-              }
-              return fill.addRows(
-                      batch.stream().map(row -> (Row) row[columnCount]).toList(), values)
-                  .map(_ -> output);
+            values ->
+                fill.writeRows(rows, values, batch.size() >= ColumnFill.ROUND_ROW_COUNT)
+                    .then(declined -> completeFill(frame, batch, values, declined)));
+  }
+
+  private Promise<List<@Nullable Object[]>> completeFill(
+      Frame frame,
+      List<@Nullable Object[]> batch,
+      List<@Nullable Object[]> values,
+      BitSet declined) {
+    var output = new ArrayList<@Nullable Object[]>(batch.size());
+    for (int index = declined.nextClearBit(0);
+        index < batch.size();
+        index = declined.nextClearBit(index + 1)) {
+      output.add(
+          new ColumnRange(0, newValues.size()).mergeRow(batch.get(index), values.get(index), 0));
+    }
+    if (declined.isEmpty()) {
+      return Promise.of(output);
+    }
+    return lockAndUpdate(frame, declined.stream().mapToObj(batch::get).toList())
+        .map(
+            updated -> {
+              output.addAll(updated);
+              return output;
             });
   }
 
