@@ -1,5 +1,7 @@
 # Checking a transaction block at its commit
 
+[Row locks](row-locks.md) have since replaced the checks of UNIQUE keys and of direct parents.
+
 ## Problem
 
 A block takes no locks before its commit. Each statement is checked against the rows of its own time, and the commit

@@ -1,5 +1,7 @@
 # Updates of a hot row in transaction blocks
 
+Block patches were removed when blocks got [row locks](row-locks.md).
+
 ## Problem
 
 In the tenant layout, a block sets a task's `updated_at` and inserts a comment. Under Zipf traffic about 2.5% of these blocks got

@@ -1,5 +1,7 @@
 # Finding leaders, and queueing for contended rows
 
+[Row locks](row-locks.md) have since replaced the intents and leases described here.
+
 ## Finding a new leader
 
 A paused or isolated leader closes no connection, and a healthy one may hold a request for seconds behind a lock. Service

@@ -151,6 +151,17 @@ class RowLockTest extends RowLockTestBase {
   }
 
   @Test
+  void insertOfAFreedValueDoesNotWaitForTheNextRowWithItsOldPrimaryKey() {
+    client.query("BEGIN; DELETE FROM projects WHERE id = 3");
+    startBlocked(otherClient, "BEGIN; INSERT INTO projects VALUES (3, 31)");
+    Promise<SqlResult> insert = startBlocked(thirdClient, "INSERT INTO projects VALUES (4, 30)");
+
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(insert))).isEqualTo("INSERT 0 1");
+  }
+
+  @Test
   void waitersAreServedInOrder() {
 
     client.query("BEGIN; " + LOCK_PROJECT + "UPDATE");

@@ -34,7 +34,7 @@ public enum RowLockMode {
   /** A new primary key or UNIQUE value. It blocks only other inserts, since no row is visible. */
   @Tag(10)
   INSERT(0, true),
-  /** Waits as {@link #INSERT} does, for the writer of a duplicate. It is never held. */
+  /** Waits for the writer of a stored row that is a duplicate. It is never held. */
   @Tag(11)
   DUPLICATE_CHECK(0, false);
 
@@ -54,7 +54,7 @@ public enum RowLockMode {
    */
   public boolean isBlockedBy(RowLockMode held) {
     if (locksKey()) {
-      return held.write;
+      return held.write && !(this == DUPLICATE_CHECK && held == INSERT);
     }
     if (this == ANCESTOR || held == ANCESTOR) {
       return this == DELETE || held == DELETE;

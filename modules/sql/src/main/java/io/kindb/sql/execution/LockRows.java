@@ -21,11 +21,6 @@ public record LockRows(
   /** A sort under a limit keeps this many more rows, and is repeated if they are all dropped. */
   private static final long SPARE_SORTED_ROW_COUNT = 1_024;
 
-  /**
-   * The workers of a queue hold its first rows, so the first page of a scan reaches beyond them.
-   */
-  private static final long EXPECTED_SKIPPED_ROW_COUNT = 32;
-
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     var run = new Run(frame, openInput(frame, rowLimit), rowLimit);
@@ -37,10 +32,7 @@ public record LockRows(
       return locker.openInKeyOrder(frame, input, mode);
     }
     if (!(input instanceof Sort) || rowLimit >= NO_LIMIT - SPARE_SORTED_ROW_COUNT) {
-      boolean skipsRows =
-          policy == WaitPolicy.SKIP_LOCKED && rowLimit < NO_LIMIT - EXPECTED_SKIPPED_ROW_COUNT;
-      return locker.openInput(
-          frame, input, mode, rowLimit + (skipsRows ? EXPECTED_SKIPPED_ROW_COUNT : 0));
+      return locker.openInput(frame, input, mode, rowLimit);
     }
     long keptCount = rowLimit + SPARE_SORTED_ROW_COUNT;
     long[] readCount = {0};
