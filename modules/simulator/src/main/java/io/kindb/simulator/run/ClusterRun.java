@@ -31,7 +31,11 @@ public final class ClusterRun {
 
   private static final int MIN_OPERATION_COUNT = 1_000;
   private static final int MIN_RACE_OPERATION_COUNT = 1_500;
-  private static final long MAX_FAULT_PHASE_MILLIS = 120_000;
+
+  /** A run's CPU time is proportional to its simulated time, and faults make clients wait. */
+  private static final long MAX_FAULT_PHASE_MILLIS = 40_000;
+
+  private static final long CLIENT_DEADLINE_MILLIS = 120_000;
   private static final long CASCADE_DEADLINE_MILLIS = 60_000;
   private static final long POLL_MILLIS = 100;
 
@@ -91,9 +95,10 @@ public final class ClusterRun {
     }
     pollUntil(this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
     faults.stop();
-    waitUntil("the clients make progress", this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
+    statistics.addCount("operation answered before the faults ended", statistics.getCount(RunStatistics.OPERATION));
+    waitUntil("the clients make progress", this::hasDoneEnough, CLIENT_DEADLINE_MILLIS);
     clientsStopped = true;
-    waitUntil("every statement is answered", Promise.all(clients)::isDone, MAX_FAULT_PHASE_MILLIS);
+    waitUntil("every statement is answered", Promise.all(clients)::isDone, CLIENT_DEADLINE_MILLIS);
   }
 
   private void startClients(Workload.ClientRole role, List<Promise<Unit>> clients) {
