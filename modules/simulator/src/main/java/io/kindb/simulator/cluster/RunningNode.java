@@ -7,9 +7,12 @@ import java.util.Set;
 
 /** One process on a simulated machine. */
 final class RunningNode {
+  /** A query that has no answer yet. {@code disconnect} fails it when the process stops. */
+  record OpenQuery(String sql, long startMillis, Runnable disconnect) {}
+
   final SimulatedProcess process;
   final Node node;
-  final Set<Runnable> stopListeners = new LinkedHashSet<>();
+  final Set<OpenQuery> openQueries = new LinkedHashSet<>();
   boolean ready;
 
   RunningNode(SimulatedProcess process, Node node) {

@@ -243,7 +243,7 @@ public final class SimulatedCluster {
   public void stopNode(int nodeIndex) {
     RunningNode running = requireNonNull(runningNodes.get(nodeIndex));
     running.ready = false;
-    simulation.runUntil(running.stopListeners::isEmpty);
+    simulation.runUntil(running.openQueries::isEmpty);
     simulation.await(running.node.handOverLeaderships());
     killNode(nodeIndex);
   }
@@ -261,6 +261,15 @@ public final class SimulatedCluster {
     var response = new Promise<AdminResponse>();
     adminLoop.execute(() -> callAdmin(request, 0, response));
     return response;
+  }
+
+  /** Describes the queries that running nodes have not answered yet, the oldest first. */
+  public List<String> describeOpenQueries() {
+    return runningNodes.values().stream()
+        .flatMap(running -> running.openQueries.stream())
+        .sorted(Comparator.comparingLong(RunningNode.OpenQuery::startMillis))
+        .map(query -> "since %d ms: %s".formatted(query.startMillis(), query.sql()))
+        .toList();
   }
 
   /** Returns the backlog of every loop of every running node. */
@@ -320,7 +329,7 @@ public final class SimulatedCluster {
   private void disconnectClients(int nodeIndex) {
     RunningNode stopped = runningNodes.remove(nodeIndex);
     if (stopped != null) {
-      stopped.stopListeners.forEach(Runnable::run);
+      stopped.openQueries.forEach(query -> query.disconnect().run());
     }
   }
 }

@@ -56,18 +56,18 @@ public final class SimulatedConnection {
                 result,
                 SqlResult.createFailure(
                     new SqlException(SqlState.CONNECTION_FAILURE, "the node stopped")));
+    var query = new RunningNode.OpenQuery(sql, simulation.getNowMillis(), disconnect);
+    node.openQueries.add(query);
     if (LOGGER.isDebugEnabled()) {
-      long startMillis = simulation.getNowMillis();
-      result.onValue(response -> logQuery(node, startMillis, sql, response));
+      result.onValue(response -> logQuery(node, query.startMillis(), sql, response));
     }
-    node.stopListeners.add(disconnect);
     EventLoop loop = node.process.getEventLoop(loopIndex);
     loop.execute(
         () ->
             Promise.start(() -> getSession(node, loop).executeQuery(sql))
                 .onComplete(
                     (_, failure) -> {
-                      node.stopListeners.remove(disconnect);
+                      node.openQueries.remove(query);
                       if (failure != null && !(failure instanceof SqlException)) {
                         throw new AssertionError("unexpected failure of: " + sql, failure);
                       }

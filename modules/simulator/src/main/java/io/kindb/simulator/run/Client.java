@@ -18,6 +18,7 @@ final class Client {
   /** The default of 1 s alone would let deadlocks take most of a run's time. */
   private static final List<String> DEADLOCK_TIMEOUTS = List.of("5ms", "20ms", "100ms", "1s");
 
+  private static final int MAX_STAGING_PAUSE_MILLIS = 200;
   private static final long RETRY_DELAY_MILLIS = 100;
 
   private final SimulatedCluster cluster;
@@ -47,6 +48,31 @@ final class Client {
                         .then(_ -> reconnect())
                         .then(_ -> executeUntilAnswered(sql))
                     : Promise.of(result));
+  }
+
+  /** Repeats idempotent DDL until it gets a definite answer. Some of it is staged in a block. */
+  Promise<SqlResult> changeSchema(String sql) {
+    if (random.nextInt(4) != 0) {
+      return executeUntilAnswered(sql);
+    }
+    return executeUntilAnswered("BEGIN; %s; COMMIT".formatted(sql))
+        .then(
+            result ->
+                result.error() == null ? Promise.of(result) : execute("ROLLBACK").map(_ -> result));
+  }
+
+  /** Stages DDL in a block that never commits, so no other client may see any effect of it. */
+  Promise<SqlResult> stageAndRollBack(String sql) {
+    return execute("BEGIN; " + sql)
+        .then(
+            result ->
+                pause(MAX_STAGING_PAUSE_MILLIS)
+                    .then(
+                        _ ->
+                            random.nextInt(4) == 0
+                                ? reconnect()
+                                : execute("ROLLBACK").map(_ -> Unit.VALUE))
+                    .map(_ -> result));
   }
 
   /**

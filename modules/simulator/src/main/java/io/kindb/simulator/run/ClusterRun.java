@@ -204,12 +204,16 @@ public final class ClusterRun {
   }
 
   private void waitUntil(String expectation, BooleanSupplier condition, long timeoutMillis) {
-    checkInvariant(
-        pollUntil(condition, timeoutMillis),
-        "expected that %s within %d ms; %s",
-        expectation,
-        timeoutMillis,
-        statistics.getCounts());
+    if (!pollUntil(condition, timeoutMillis)) {
+      throw new AssertionError(
+          "expected that %s within %d ms%nunanswered at %d ms:%n%s%n%s"
+              .formatted(
+                  expectation,
+                  timeoutMillis,
+                  simulation.getNowMillis(),
+                  String.join("\n", cluster.describeOpenQueries()),
+                  statistics.getCounts()));
+    }
   }
 
   /** Returns false on a timeout. */

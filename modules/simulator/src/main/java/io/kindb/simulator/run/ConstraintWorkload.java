@@ -238,9 +238,18 @@ final class ConstraintWorkload implements Workload {
         truncates
             ? "TRUNCATE %s CASCADE".formatted(tableName)
             : schema.drawChange(table, statements.hasWideRows());
+    if (choices.drawChance(12)) {
+      return client
+          .stageAndRollBack(sql)
+          .map(
+              result -> {
+                statistics.countRollback(checkResult(sql, result, SCHEMA_CHANGE_ERROR_CLASSES));
+                return Unit.VALUE;
+              });
+    }
     long startNanos = simulation.getNowNanos();
     return client
-        .executeUntilAnswered(sql)
+        .changeSchema(sql)
         .map(
             result -> {
               checkResult(sql, result, SCHEMA_CHANGE_ERROR_CLASSES);

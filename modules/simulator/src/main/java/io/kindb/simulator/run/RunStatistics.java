@@ -59,6 +59,10 @@ public final class RunStatistics {
         .forEach(kind -> countEvent(SCHEMA_CHANGE + ": " + kind));
   }
 
+  void countRollback(SqlResult stagedChange) {
+    addCount("schema change staged and rolled back", stagedChange.error() == null ? 1 : 0);
+  }
+
   void countOutcome(Operation operation, Outcome outcome) {
     countEvent(
         "outcome: "

@@ -33,16 +33,28 @@ final class SchemaChangeWorkload {
     if (random.nextInt(3) == 0) {
       String sql = drawNeutralChange();
       return client
-          .executeUntilAnswered(sql)
+          .changeSchema(sql)
           .map(result -> countChange(sql, result.requireSuccess()));
     }
     var change =
         new Operation.SetAction(
             random.nextInt(schema.initialActions().size()), profile.drawAction(random));
     String sql = schema.formatStatement(change, 0);
+    if (random.nextInt(8) == 0) {
+      return client
+          .stageAndRollBack(random.nextBoolean() ? sql : drawNeutralChange())
+          .map(
+              result -> {
+                if (!result.isTransientFailure()
+                    && result.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION) {
+                  statistics.countRollback(result.requireSuccess());
+                }
+                return Unit.VALUE;
+              });
+    }
     spaces.beginChange(change);
     return client
-        .executeUntilAnswered(sql)
+        .changeSchema(sql)
         .map(
             result -> {
               boolean applied = result.getSqlState() != SqlState.FOREIGN_KEY_VIOLATION;

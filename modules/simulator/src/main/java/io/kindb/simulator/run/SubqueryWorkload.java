@@ -167,7 +167,7 @@ final class SubqueryWorkload implements Workload {
   private Promise<Unit> changeSchema(Client client) {
     String sql = choices.drawElement(SCHEMA_CHANGES);
     return client
-        .executeUntilAnswered(sql)
+        .changeSchema(sql)
         .map(
             result -> {
               if (!result.getSqlState().getCode().startsWith(REPETITION_ERROR_CLASS)) {
