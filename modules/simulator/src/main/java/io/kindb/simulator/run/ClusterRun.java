@@ -95,7 +95,8 @@ public final class ClusterRun {
     }
     pollUntil(this::hasDoneEnough, MAX_FAULT_PHASE_MILLIS);
     faults.stop();
-    statistics.addCount("operation answered before the faults ended", statistics.getCount(RunStatistics.OPERATION));
+    statistics.addCount(
+        "operation answered before the faults ended", statistics.getCount(RunStatistics.OPERATION));
     waitUntil("the clients make progress", this::hasDoneEnough, CLIENT_DEADLINE_MILLIS);
     clientsStopped = true;
     waitUntil("every statement is answered", Promise.all(clients)::isDone, CLIENT_DEADLINE_MILLIS);

@@ -51,7 +51,8 @@ final class LockWorkload implements Workload {
   public List<ClientRole> listClientRoles() {
     return List.of(
         new ClientRole(CLIENT_COUNT, 600, this::runBlock),
-        new ClientRole(1, 1_000, this::runAutocommitIncrement));
+        new ClientRole(1, 1_000, this::runAutocommitIncrement),
+        new ClientRole(1, 12_000, this::changeSchema));
   }
 
   /** The query would time out if a lock had outlived its transaction. */
@@ -199,6 +200,22 @@ final class LockWorkload implements Workload {
                     List.of(new Grant(row, Strength.NO_KEY_UPDATE, simulation.getNowNanos(), true)),
                     startNanos,
                     result));
+  }
+
+  /** A rewrite gives the rows new keys in storage, which the earlier locks do not cover. */
+  private Promise<Unit> changeSchema(Client client) {
+    String sql =
+        choices.drawText(
+            "ALTER TABLE mutexes ALTER value TYPE bigint USING value + 0",
+            "ALTER TABLE mutexes ADD COLUMN IF NOT EXISTS note text",
+            "ALTER TABLE mutexes DROP COLUMN IF EXISTS note");
+    return client
+        .changeSchema(sql)
+        .map(
+            result -> {
+              statistics.countSchemaChange(sql, result.requireSuccess());
+              return Unit.VALUE;
+            });
   }
 
   private Unit recordOutcome(List<Grant> grants, long commitNanos, SqlResult result) {

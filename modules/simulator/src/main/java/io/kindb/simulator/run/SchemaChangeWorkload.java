@@ -32,9 +32,7 @@ final class SchemaChangeWorkload {
   Promise<Unit> runChange(Client client) {
     if (random.nextInt(3) == 0) {
       String sql = drawNeutralChange();
-      return client
-          .changeSchema(sql)
-          .map(result -> countChange(sql, result.requireSuccess()));
+      return client.changeSchema(sql).map(result -> countChange(sql, result.requireSuccess()));
     }
     var change =
         new Operation.SetAction(
