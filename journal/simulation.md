@@ -94,6 +94,7 @@ only that change.
 
 ## What the model still accepts
 
+[The statement generator](statement-generator.md) describes the later workloads and their oracles.
 A doomed row may appear among the children of any parent. A 40001 needs no cause. Once a block has changed a row, its
 errors are not checked against the state, only that the block has no effect.
 
