@@ -21,10 +21,12 @@ public final class TestConnection implements AutoCloseable {
   private static final String UNDEFINED_OBJECT = "42704";
 
   private final Connection connection;
+  private final String description;
 
   /** Connects, and has KinDB finish each cascade before it acknowledges the delete. */
   public TestConnection(Database database, int hostIndex) throws SQLException {
     connection = database.connect(hostIndex, READ_TIMEOUT);
+    description = database.toString();
     if (runStatement("SET cascade_wait = '60s'") instanceof Outcome.Failure failure
         && !failure.sqlState().equals(UNDEFINED_OBJECT)) {
       connection.close();
@@ -34,7 +36,7 @@ public final class TestConnection implements AutoCloseable {
 
   /** Returns the status that the server last reported: idle, in a transaction, or failed. */
   public TransactionState getTransactionState() throws SQLException {
-    return connection.unwrap(BaseConnection.class).getTransactionState();
+    return getOpenConnection().getTransactionState();
   }
 
   /** Runs a statement, and sorts any rows of its result. */
@@ -85,7 +87,15 @@ public final class TestConnection implements AutoCloseable {
 
   /** Cancels the statement that another thread is running. */
   public void cancelStatement() throws SQLException {
-    connection.unwrap(BaseConnection.class).cancelQuery();
+    getOpenConnection().cancelQuery();
+  }
+
+  private BaseConnection getOpenConnection() throws SQLException {
+    if (connection.isClosed()) {
+      throw new SQLException(
+          "a connection to " + description + " was lost, or had no response for " + READ_TIMEOUT);
+    }
+    return connection.unwrap(BaseConnection.class);
   }
 
   private static Outcome readRows(ResultSet result, boolean ordered) throws SQLException {

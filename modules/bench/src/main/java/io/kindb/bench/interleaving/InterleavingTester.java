@@ -57,8 +57,11 @@ public final class InterleavingTester {
       ParallelTasks.runTasks(
           workers.size(),
           settings.caseCount(),
-          (workerIndex, caseIndex) ->
-              runCase(workers.get(workerIndex), settings.firstSeed() + caseIndex));
+          (workerIndex, caseIndex) -> {
+            if (!runCase(workers.get(workerIndex), settings.firstSeed() + caseIndex)) {
+              workers.set(workerIndex, new InterleavingWorker(settings, workerIndex)).close();
+            }
+          });
     } finally {
       for (InterleavingWorker worker : workers) {
         worker.close();
@@ -89,12 +92,13 @@ public final class InterleavingTester {
     }
   }
 
-  private void runCase(InterleavingWorker worker, long seed) {
+  /** Returns false if the case could not be run, which may have broken the connections. */
+  private boolean runCase(InterleavingWorker worker, long seed) {
     try {
       Trace trace = worker.runCase(seed);
       recordTrace(trace);
       if (!trace.hasDifference()) {
-        return;
+        return true;
       }
       Optional<WaitExplanation> explanation = worker.findExplanation(trace);
       if (explanation.isPresent()) {
@@ -103,8 +107,10 @@ public final class InterleavingTester {
         Trace minimal = worker.minimizeTrace(trace);
         recordFinding(new Finding(seed, minimal.getSignature(), minimal.formatScript()));
       }
+      return true;
     } catch (SQLException e) {
       recordFinding(Finding.createFrom(seed, e));
+      return false;
     }
   }
 
@@ -112,7 +118,7 @@ public final class InterleavingTester {
     caseCount++;
     for (Trace.Entry entry : trace.entries()) {
       statementCount++;
-      waitCount += entry.reference().waitingSessions().contains(entry.step().session()) ? 1 : 0;
+      waitCount += entry.hasWaited() ? 1 : 0;
       for (Outcome outcome : entry.reference().responses().values()) {
         if (outcome instanceof Outcome.Failure failure) {
           errorCounts.merge(failure.sqlState(), 1, Integer::sum);

@@ -2,9 +2,8 @@ package io.kindb.bench.interleaving;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.OptionalInt;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.TransactionState;
 
@@ -42,6 +41,10 @@ final class LockstepRun {
     reference.sessions().startStatement(step.session(), step.sql());
     Observation expected =
         reference.sessions().takeObservation(reference.resolveDeadlocks(subject::waitForVictim));
+    if (step.sql().equals("COMMIT")
+        && expected.waitingSessions().stream().anyMatch(trace::isRepeatableRead)) {
+      subject.waitForStaleWaiters();
+    }
     Observation actual = subject.observeStep(expected.waitingSessions());
     trace.entries().add(new Trace.Entry(step, inTransaction, expected, actual));
     return true;
@@ -75,17 +78,12 @@ final class LockstepRun {
   }
 
   private StepFilter createFilter() throws SQLException {
-    var transactions = new TreeMap<Integer, List<Step>>();
-    var waitingSteps = new ArrayList<Step>();
+    var openSessions = new TreeSet<Integer>();
     for (int session = 0; session < SessionGroup.SIZE; session++) {
       if (isWaiting(session) || getTransactionState(session) != TransactionState.IDLE) {
-        List<Step> steps = trace.listTransaction(session, trace.entries().size() - 1);
-        transactions.put(session, steps);
-        if (isWaiting(session)) {
-          waitingSteps.add(steps.getLast());
-        }
+        openSessions.add(session);
       }
     }
-    return new StepFilter(trace, transactions, waitingSteps);
+    return new StepFilter(trace, openSessions);
   }
 }

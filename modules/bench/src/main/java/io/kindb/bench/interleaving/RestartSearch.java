@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -18,8 +17,7 @@ import java.util.stream.Stream;
  * trace. It goes breadth-first, since most traces need one.
  */
 record RestartSearch(ReferenceSystem reference, Trace trace) {
-  private static final int MAX_REPLAY_COUNT = 60;
-  private static final Pattern KEY_CHANGE = Pattern.compile("^DELETE| SET (id|code|parent_id) =");
+  private static final int MAX_REPLAY_COUNT = 100;
 
   /**
    * @param restarts as in {@link TraceReplay}
@@ -60,13 +58,7 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
   private Map<List<Integer>, WaitExplanation> listAllowedOrders(int index) {
     var orders = new LinkedHashMap<List<Integer>, WaitExplanation>();
     List<Integer> waiters = listWaitersByArrival(index);
-    // A canceled COMMIT cannot be sent again, so it continues before the restarted statements.
-    List<Integer> restartable =
-        waiters.stream()
-            .filter(
-                session ->
-                    getWaitingEntry(session, index).step().kind() != Step.Kind.CHECKED_COMMIT)
-            .toList();
+
     orders.put(
         waiters.stream()
             .filter(session -> !getWaitingEntry(session, index).inTransaction())
@@ -74,12 +66,12 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
         WaitExplanation.AUTOCOMMIT_RESTART);
     if (waiters.size() > 1 && hasWokenWaiter(index, waiters)) {
       for (List<Integer> order :
-          isStrictlyQueued(index) ? List.of(restartable) : listPermutations(restartable)) {
+          isStrictlyQueued(index) ? List.of(waiters) : listSelections(waiters)) {
         orders.putIfAbsent(order, WaitExplanation.WAKEUP_ORDER);
       }
     }
     if (commitsKeyChange(index)) {
-      orders.putIfAbsent(restartable, WaitExplanation.ROW_IDENTITY);
+      orders.putIfAbsent(waiters, WaitExplanation.ROW_IDENTITY);
     }
     orders.remove(List.of());
     return orders;
@@ -89,7 +81,7 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
     Step step = trace.entries().get(index).step();
     return step.sql().equals("COMMIT")
         && trace.listTransaction(step.session(), index).stream()
-            .anyMatch(earlier -> KEY_CHANGE.matcher(earlier.sql()).find());
+            .anyMatch(earlier -> earlier.step().freesKey());
   }
 
   /** Returns the sessions that wait before the step at {@code index}. */
@@ -131,17 +123,16 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
     return true;
   }
 
-  private static List<List<Integer>> listPermutations(List<Integer> sessions) {
-    if (sessions.size() <= 1) {
-      return List.of(sessions);
-    }
-    var permutations = new ArrayList<List<Integer>>();
+  /** Returns every subset of {@code sessions} in every order. The others continue as they are. */
+  private static List<List<Integer>> listSelections(List<Integer> sessions) {
+    var selections = new ArrayList<List<Integer>>();
     for (int first : sessions) {
       for (List<Integer> rest :
-          listPermutations(sessions.stream().filter(session -> session != first).toList())) {
-        permutations.add(Stream.concat(Stream.of(first), rest.stream()).toList());
+          listSelections(sessions.stream().filter(session -> session != first).toList())) {
+        selections.add(Stream.concat(Stream.of(first), rest.stream()).toList());
       }
     }
-    return permutations;
+    selections.add(List.of());
+    return selections;
   }
 }

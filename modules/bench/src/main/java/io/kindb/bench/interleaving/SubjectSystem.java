@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Runs steps on the system under test. A step that agrees with the reference ends at once; only a
@@ -42,6 +43,11 @@ record SubjectSystem(SessionGroup sessions) {
       }
       sessions.receiveResponses(LONG_POLL_INTERVAL);
     }
+  }
+
+  /** Gives a REPEATABLE READ waiter the time to notice that a commit has changed its row. */
+  void waitForStaleWaiters() {
+    LockSupport.parkNanos(UNREPORTED_WAIT_TIMEOUT.toNanos());
   }
 
   /** Waits until all but {@code expectedWaiters} have responded, and those wait or have too. */

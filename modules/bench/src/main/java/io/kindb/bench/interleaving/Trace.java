@@ -24,7 +24,11 @@ record Trace(
   /**
    * @param inTransaction whether the step's session had begun a transaction block
    */
-  record Entry(Step step, boolean inTransaction, Observation reference, Observation subject) {}
+  record Entry(Step step, boolean inTransaction, Observation reference, Observation subject) {
+    boolean hasWaited() {
+      return reference.waitingSessions().contains(step.session());
+    }
+  }
 
   boolean hasDifference() {
     return !entries.isEmpty()
@@ -49,17 +53,24 @@ record Trace(
    * Returns the last transaction of {@code session} up to {@code maxIndex}. It may be one
    * statement.
    */
-  List<Step> listTransaction(int session, int maxIndex) {
-    var steps = new ArrayList<Step>();
+  List<Entry> listTransaction(int session, int maxIndex) {
+    var transaction = new ArrayList<Entry>();
     for (Entry entry : entries.subList(0, maxIndex + 1)) {
       if (entry.step().session() == session) {
         if (!entry.inTransaction()) {
-          steps.clear();
+          transaction.clear();
         }
-        steps.add(entry.step());
+        transaction.add(entry);
       }
     }
-    return steps;
+    return transaction;
+  }
+
+  /** Returns whether the last transaction of {@code session} runs under REPEATABLE READ. */
+  boolean isRepeatableRead(int session) {
+    return listTransaction(session, entries.size() - 1).stream()
+        .limit(1)
+        .anyMatch(entry -> entry.step().sql().contains("REPEATABLE READ"));
   }
 
   /** Returns the index of the last step of {@code session} that is not after {@code maxIndex}. */

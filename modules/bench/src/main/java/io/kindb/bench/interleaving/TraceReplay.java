@@ -71,7 +71,12 @@ record TraceReplay(ReferenceSystem reference, Trace trace, Map<Integer, List<Int
     if (isRestartedLater && entry.inTransaction()) {
       reference.sessions().getSession(session).executeSql(SAVEPOINT);
     }
-    reference.sessions().startStatement(session, entry.step().sql());
+    // A canceled COMMIT cannot be sent again, so only its checks wait.
+    boolean runsOnlyChecks = isRestartedLater && entry.step().kind() == Step.Kind.CHECKED_COMMIT;
+    reference
+        .sessions()
+        .startStatement(
+            session, runsOnlyChecks ? "SET CONSTRAINTS ALL IMMEDIATE" : entry.step().sql());
   }
 
   /** Returns false if the statement has finished. */

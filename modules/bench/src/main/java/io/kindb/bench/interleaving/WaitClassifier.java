@@ -1,12 +1,11 @@
 package io.kindb.bench.interleaving;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.bench.comparison.Outcome;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Tests a trace against the rules of {@link WaitExplanation}, by replaying it on the reference. */
 record WaitClassifier(ReferenceSystem reference, Trace trace) {
@@ -24,95 +23,19 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     if (isReproducedByRace(FIRST_RACE_COUNT)) {
       return Optional.of(WaitExplanation.WAKEUP_RACE);
     }
-    if (isConflictOnOldVersion()) {
+    if (isCheckOfNewestRows()) {
       return Optional.of(WaitExplanation.CHECK_OF_NEWEST_ROWS);
     }
-    Optional<WaitExplanation> explanation = explainDelayedResponse();
-    if (explanation.isEmpty()) {
-      explanation = new RestartSearch(reference, trace).findExplanation();
+    if (isAutocommitWithoutEffect()) {
+      return Optional.of(WaitExplanation.AUTOCOMMIT_WITHOUT_EFFECT);
     }
+    if (waitsBeforeStop() || conflictsBeforeViolation() || stopsBeforeWait()) {
+      return Optional.of(WaitExplanation.ORDER_OF_CHECKS);
+    }
+    Optional<WaitExplanation> explanation = new RestartSearch(reference, trace).findExplanation();
     return explanation.isEmpty() && isReproducedByRace(MAX_RACE_COUNT)
         ? Optional.of(WaitExplanation.WAKEUP_RACE)
         : explanation;
-  }
-
-  private boolean isReproducedByRace(int replayCount) throws SQLException {
-    if (trace.entries().stream().allMatch(entry -> entry.subject().waitingSessions().size() < 2)) {
-      return false;
-    }
-    for (int count = 0; count < replayCount; count++) {
-      if (new TraceReplay(reference, trace, Map.of()).countMatchingSteps()
-          == trace.entries().size()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Covers a write without an effect, to which one system responds only after the others' rollback.
-   */
-  private Optional<WaitExplanation> explainDelayedResponse() {
-    Trace.DelayedResponse delayed = trace.delayedResponse();
-    if (delayed == null) {
-      return Optional.empty();
-    }
-    Trace.Entry last = trace.entries().getLast();
-    Trace.Entry statement =
-        trace.entries().get(trace.findLastStepIndex(delayed.session(), trace.entries().size() - 1));
-    boolean hasSubjectWaited = last.subject().waitingSessions().contains(delayed.session());
-    Outcome immediate =
-        requireNonNull(
-            (hasSubjectWaited ? last.reference() : last.subject())
-                .responses()
-                .get(delayed.session()));
-    if (!immediate.matchesOutcome(delayed.outcome())
-        || statement.step().sql().startsWith("SELECT")) {
-      return Optional.empty();
-    }
-    boolean isViolation = immediate.getStatus().startsWith("23");
-    boolean hasNoRow =
-        immediate.equals(new Outcome.RowCount(0))
-            || (immediate instanceof Outcome.Rows rows && rows.rows().isEmpty());
-    if (hasSubjectWaited) {
-      boolean skipsConflict = hasNoRow && statement.step().sql().contains("ON CONFLICT");
-      return isViolation || skipsConflict
-          ? Optional.of(WaitExplanation.ORDER_OF_CHECKS)
-          : Optional.empty();
-    }
-    if (isViolation
-        && statement.step().kind() == Step.Kind.CHECKED_COMMIT
-        && countWrites(delayed.session()) > 1) {
-      return Optional.of(WaitExplanation.ORDER_OF_CHECKS);
-    }
-    return !statement.inTransaction() && (isViolation || hasNoRow)
-        ? Optional.of(WaitExplanation.AUTOCOMMIT_WITHOUT_EFFECT)
-        : Optional.empty();
-  }
-
-  private boolean isConflictOnOldVersion() throws SQLException {
-    int lastIndex = trace.entries().size() - 1;
-    Trace.Entry last = trace.entries().get(lastIndex);
-    for (var response : last.subject().responses().entrySet()) {
-      int session = response.getKey();
-      List<Step> transaction = trace.listTransaction(session, lastIndex);
-      boolean isConstraintCheck =
-          response.getValue().getStatus().startsWith("23")
-              || transaction.getLast().kind() == Step.Kind.CHECKED_COMMIT;
-      if (isConstraintCheck && last.reference().getStatus(session).equals(SERIALIZATION_FAILURE)) {
-        Trace readCommitted =
-            trace.replaceStep(
-                transaction.getFirst(), new Step(session, Step.Kind.LOCK_FREE, "BEGIN"));
-        return new TraceReplay(reference, readCommitted, Map.of()).countMatchingSteps() > lastIndex;
-      }
-    }
-    return false;
-  }
-
-  private long countWrites(int session) {
-    return trace.listTransaction(session, trace.entries().size() - 1).stream()
-        .filter(step -> step.sql().matches("(INSERT|UPDATE|DELETE).*"))
-        .count();
   }
 
   private boolean isEarlyDeadlock() throws SQLException {
@@ -122,14 +45,13 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     if (victim.isEmpty()) {
       return false;
     }
-    SessionGroup sessions = reference.sessions();
-    try (var _ = new CaseRows(sessions, trace.tables(), trace.keys())) {
-      if (new TraceReplay(reference, trace, Map.of()).replaySteps() != trace.entries().size() - 1) {
+    try (var _ = new CaseRows(reference.sessions(), trace.tables(), trace.keys())) {
+      if (!replayToDifference()) {
         return false;
       }
       for (int session = 0; session < SessionGroup.SIZE; session++) {
-        if (!last.reference().waitingSessions().contains(session)) {
-          sessions.getSession(session).endTransaction();
+        if (!reference.sessions().getRunningSessions().contains(session)) {
+          reference.sessions().getSession(session).endTransaction();
           if (reference
               .waitUntilSettled()
               .findDeadlockedSessions()
@@ -140,5 +62,169 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
       }
       return false;
     }
+  }
+
+  private boolean isReproducedByRace(int replayCount) throws SQLException {
+    if (trace.entries().stream().allMatch(entry -> entry.subject().waitingSessions().size() < 2)) {
+      return false;
+    }
+    for (int count = 0; count < replayCount; count++) {
+      if (isReproduced(trace)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isCheckOfNewestRows() throws SQLException {
+    Trace.Entry last = trace.entries().getLast();
+    for (var response : last.subject().responses().entrySet()) {
+      int session = response.getKey();
+      if (last.reference().getStatus(session).equals(SERIALIZATION_FAILURE)
+          && !isConflict(response.getValue())
+          && (isViolation(response.getValue())
+              || canConflictOnlyInCheck(getLastEntry(session).step()))) {
+        Step begin = trace.listTransaction(session, trace.entries().size() - 1).getFirst().step();
+        Trace readCommitted =
+            trace.replaceStep(begin, new Step(session, Step.Kind.LOCK_FREE, "BEGIN"));
+        return isReproduced(readCommitted)
+            || new RestartSearch(reference, readCommitted).findExplanation().isPresent();
+      }
+    }
+    return false;
+  }
+
+  /** Excludes a statement that may meet another session's write to its own row: a lost update. */
+  private boolean canConflictOnlyInCheck(Step step) {
+    String children = trace.tables().getChildren();
+    boolean hasOtherWriter =
+        trace.listSteps().stream()
+            .filter(other -> other.session() != step.session())
+            .anyMatch(
+                other ->
+                    other.sql().matches("(DELETE FROM|INSERT INTO|UPDATE) " + children + ".*")
+                        ? other.mayNameSameRow(step)
+                        : (other.freesKey()
+                            && trace.tables().changesChildrenOnDelete()
+                            && other.sql().startsWith("DELETE")));
+    return step.kind() == Step.Kind.CHECKED_COMMIT
+        || (step.sql().startsWith("INSERT INTO " + children) && !step.sql().contains("ON CONFLICT"))
+        || (step.sql().contains("SET parent_id") && !hasOtherWriter);
+  }
+
+  private boolean isAutocommitWithoutEffect() {
+    Trace.DelayedResponse delayed = findConfirmedDelay(trace.entries().getLast().subject());
+    return delayed != null
+        && !getLastEntry(delayed.session()).inTransaction()
+        && !getLastEntry(delayed.session()).step().sql().startsWith("SELECT")
+        && (isViolation(delayed.outcome()) || hasNoRow(delayed.outcome()));
+  }
+
+  private boolean waitsBeforeStop() {
+    Trace.DelayedResponse delayed = findConfirmedDelay(trace.entries().getLast().reference());
+    if (delayed == null) {
+      return false;
+    }
+    Step step = getLastEntry(delayed.session()).step();
+    return isStoppedByKey(delayed)
+        || (isConflict(delayed.outcome()) && step.kind() == Step.Kind.UNORDERED);
+  }
+
+  /**
+   * A lock that the subject takes before its check can close a cycle, or meet a row that is newer
+   * than the snapshot.
+   */
+  private boolean conflictsBeforeViolation() {
+    Trace.Entry last = trace.entries().getLast();
+    int session = last.step().session();
+    Outcome expected = last.reference().responses().get(session);
+    int lastIndex = trace.entries().size() - 1;
+    boolean isPossible =
+        switch (last.subject().getStatus(session)) {
+          case ReferenceSystem.DEADLOCK_DETECTED ->
+              lastIndex > 0
+                  && !trace.entries().get(lastIndex - 1).subject().waitingSessions().isEmpty();
+          case SERIALIZATION_FAILURE ->
+              last.step().kind() == Step.Kind.UNORDERED && trace.isRepeatableRead(session);
+          default -> false;
+        };
+    if (expected == null || !isViolation(expected) || !isPossible) {
+      return false;
+    }
+    var responses = new TreeMap<>(last.subject().responses());
+    responses.put(session, expected);
+    return last.reference()
+        .matchesObservation(new Observation(responses, last.subject().waitingSessions(), false));
+  }
+
+  /**
+   * The reference must fail or skip the statement whether the other sessions roll back or commit.
+   */
+  private boolean stopsBeforeWait() throws SQLException {
+    Trace.DelayedResponse delayed = findConfirmedDelay(trace.entries().getLast().subject());
+    if (delayed == null || !(isStoppedByKey(delayed) || isConflict(delayed.outcome()))) {
+      return false;
+    }
+    SessionGroup sessions = reference.sessions();
+    try (var _ = new CaseRows(sessions, trace.tables(), trace.keys())) {
+      if (!replayToDifference()) {
+        return false;
+      }
+      for (int count = 0; count < SessionGroup.SIZE * SessionGroup.SIZE; count++) {
+        int session = count % SessionGroup.SIZE;
+        if (session != delayed.session() && !sessions.getRunningSessions().contains(session)) {
+          sessions.startStatement(session, "COMMIT");
+          reference.waitUntilSettled();
+        }
+      }
+
+      Outcome outcome = sessions.getResponses().get(delayed.session());
+      // A session that is deadlocked with this one cannot commit before it.
+      return outcome == null
+          ? reference.waitUntilSettled().findDeadlockedSessions().contains(delayed.session())
+          : (outcome.matchesOutcome(delayed.outcome()) || isConflict(outcome));
+    }
+  }
+
+  /** Returns the delayed response, if the other system gave the same one in {@code immediate}. */
+  private Trace.@Nullable DelayedResponse findConfirmedDelay(Observation immediate) {
+    Trace.DelayedResponse delayed = trace.delayedResponse();
+    Outcome outcome = delayed == null ? null : immediate.responses().get(delayed.session());
+    return delayed != null && outcome != null && outcome.matchesOutcome(delayed.outcome())
+        ? delayed
+        : null;
+  }
+
+  private boolean isReproduced(Trace expected) throws SQLException {
+    return new TraceReplay(reference, expected, Map.of()).countMatchingSteps()
+        == expected.entries().size();
+  }
+
+  private boolean replayToDifference() throws SQLException {
+    return new TraceReplay(reference, trace, Map.of()).replaySteps() == trace.entries().size() - 1;
+  }
+
+  private Trace.Entry getLastEntry(int session) {
+    return trace.entries().get(trace.findLastStepIndex(session, trace.entries().size() - 1));
+  }
+
+  /** Returns whether the statement violated a constraint, or ON CONFLICT skipped it. */
+  private boolean isStoppedByKey(Trace.DelayedResponse response) {
+    return isViolation(response.outcome())
+        || (hasNoRow(response.outcome())
+            && getLastEntry(response.session()).step().sql().contains("ON CONFLICT"));
+  }
+
+  private static boolean isConflict(Outcome outcome) {
+    return outcome.getStatus().equals(SERIALIZATION_FAILURE);
+  }
+
+  private static boolean isViolation(Outcome outcome) {
+    return outcome.getStatus().startsWith("23");
+  }
+
+  private static boolean hasNoRow(Outcome outcome) {
+    return outcome.equals(new Outcome.RowCount(0))
+        || (outcome instanceof Outcome.Rows rows && rows.rows().isEmpty());
   }
 }

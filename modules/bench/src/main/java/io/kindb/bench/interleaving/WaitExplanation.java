@@ -41,15 +41,17 @@ public enum WaitExplanation {
   AUTOCOMMIT_WITHOUT_EFFECT,
 
   /**
-   * The subject waits for a lock before it checks a key that makes PostgreSQL fail or skip the
-   * write at once. It gives the same response once the other sessions have rolled back. A COMMIT
-   * with the deferred checks of several writes may also differ the other way round.
+   * A statement that fails or is skipped in any case does so before a wait on one system, and after
+   * it on the other. The system that waits gives the same response once the other sessions have
+   * rolled back; PostgreSQL must also give it once they have committed. If the subject's wait
+   * closes a cycle, the statement fails with 40P01 instead, and with 40001 if it meets a row that
+   * is newer than its snapshot.
    */
   ORDER_OF_CHECKS,
 
   /**
    * Under REPEATABLE READ, PostgreSQL's constraint check gives 40001 at a row that has changed. The
-   * subject reports a violation, or passes a deferred check, as PostgreSQL does in READ COMMITTED.
+   * subject's check fails or passes as PostgreSQL's does in READ COMMITTED.
    */
   CHECK_OF_NEWEST_ROWS
 }

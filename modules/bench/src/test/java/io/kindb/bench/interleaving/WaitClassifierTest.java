@@ -100,15 +100,12 @@ class WaitClassifierTest {
 
   @Test
   void onlyAnAutocommitWriteWithoutEffectMaySkipItsWait() throws Exception {
-    String duplicate = "INSERT INTO %s VALUES (0, 9, 0)";
+    Step delete = createWrite(0, "DELETE FROM %s WHERE id = 2");
+    String duplicate = "INSERT INTO %s VALUES (2, 9, 0)";
 
-    assertThat(
-            classifyLastStep(
-                List.of(createUpdate(0, 0), createWrite(3, duplicate)), Map.of(3, DUPLICATE)))
+    assertThat(classifyLastStep(List.of(delete, createWrite(3, duplicate)), Map.of(3, DUPLICATE)))
         .contains(WaitExplanation.AUTOCOMMIT_WITHOUT_EFFECT);
-    assertThat(
-            classifyLastStep(
-                List.of(createUpdate(0, 0), createWrite(1, duplicate)), Map.of(1, DUPLICATE)))
+    assertThat(classifyLastStep(List.of(delete, createWrite(1, duplicate)), Map.of(1, DUPLICATE)))
         .isEmpty();
     assertThat(
             classifyLastStep(List.of(createUpdate(0, 0), createUpdate(3, 0)), Map.of(3, WRITTEN)))
@@ -124,6 +121,14 @@ class WaitClassifierTest {
                 List.of(lock, createWrite(1, "INSERT INTO %s VALUES (0, 9, 0)")), Map.of(), 1))
         .contains(WaitExplanation.ORDER_OF_CHECKS);
     assertThat(classifyLastStep(List.of(lock, createUpdate(1, 1)), Map.of(), 1)).isEmpty();
+  }
+
+  @Test
+  void duplicateMayFailBeforeItsWaitIfTheHolderKeepsTheKey() throws Exception {
+    var steps = List.of(createUpdate(0, 0), createWrite(1, "INSERT INTO %s VALUES (0, 9, 0)"));
+
+    assertThat(classifyLastStep(steps, Map.of(1, DUPLICATE)))
+        .contains(WaitExplanation.ORDER_OF_CHECKS);
   }
 
   @Test
