@@ -1,6 +1,6 @@
 # Checking a transaction block at its commit
 
-[Row locks](row-locks.md) have since replaced the checks of UNIQUE keys and of direct parents.
+[Row locks](row-locks.md) have since replaced the check of UNIQUE keys.
 
 ## Problem
 

@@ -97,6 +97,20 @@ class RowLockFaultTest extends RowLockTestBase {
     assertThat(format(client.awaitResult("COMMIT"))).isEqualTo("40001");
   }
 
+  /** The first statement took no lock on its parent, and the net effect is valid. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"UPDATE tasks SET state = NULL WHERE id = 11", "INSERT INTO projects VALUES (9)"})
+  void statementThatViolatesALaterForeignKeyFailsTheBlock(String laterStatement) {
+    client.query("UPDATE tasks SET state = NULL");
+    client.query("BEGIN; UPDATE tasks SET state = 9 WHERE id = 11");
+    otherClient.query("ALTER TABLE tasks ADD FOREIGN KEY (state) REFERENCES projects");
+
+    client.query(laterStatement);
+
+    assertThat(format(client.awaitResult("COMMIT"))).isEqualTo("40001");
+  }
+
   @Test
   void duplicateOfARowThatAlwaysHasAWriterIsReported() {
     startWriters(3, _ -> "BEGIN; UPDATE projects SET counter = counter + 1 WHERE id = 3; COMMIT");

@@ -162,6 +162,17 @@ class RowLockTest extends RowLockTestBase {
   }
 
   @Test
+  void insertOfAFreedValueDoesNotWaitForTheNextWriterOfItsOldRow() {
+    client.query("BEGIN; UPDATE projects SET code = 31 WHERE id = 3");
+    startBlocked(otherClient, "BEGIN; UPDATE projects SET counter = 1 WHERE id = 3");
+    Promise<SqlResult> insert = startBlocked(thirdClient, "INSERT INTO projects VALUES (4, 30)");
+
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(insert))).isEqualTo("INSERT 0 1");
+  }
+
+  @Test
   void waitersAreServedInOrder() {
 
     client.query("BEGIN; " + LOCK_PROJECT + "UPDATE");

@@ -21,10 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys and references that a transaction block's rows had after each of its statements.
  *
- * <p>The commit's checks see only the net effect. They need the order of the statements to judge a
- * key that has passed from one row to another. Row locks keep other transactions away from the keys
- * that a statement wrote or referenced, but not from their ancestors' references. So the commit
- * also checks the released references against the subtrees as they are then.
+ * <p>A block commits only if every foreign key would hold after each statement, were all of them
+ * run at the commit. The other commit checks see only the net effect. Row locks close most of that
+ * gap, but not for a constraint that was added after the statement, or an ancestor that was moved
+ * since.
  */
 final class BlockHistory {
   /** The history of one statement, which its net effect describes. */
@@ -38,6 +38,22 @@ final class BlockHistory {
     for (RowDelta delta : deltas) {
       deltasByTableId.computeIfAbsent(delta.table().getId(), _ -> new ArrayList<>()).add(delta);
     }
+  }
+
+  /** Throws if a written row referenced a key while the block's own rows show it to be absent. */
+  void checkOwnParents() {
+    forEachEdge(
+        (edge, children) -> {
+          Map<byte[], List<KeySpan>> holders = getHolders(edge);
+          for (RowDelta child : holders.isEmpty() ? List.<RowDelta>of() : children) {
+            for (KeySpan reference : listReferences(edge, child.change())) {
+              List<KeySpan> spans = holders.get(reference.key());
+              if (spans != null && isOrphaned(edge, reference, spans)) {
+                throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+              }
+            }
+          }
+        });
   }
 
   /**
@@ -76,6 +92,11 @@ final class BlockHistory {
                     }));
   }
 
+  /** Returns whether a row that the block wrote had {@code parentKey} at any time. */
+  boolean hasHolder(Edge edge, byte[] parentKey) {
+    return getHolders(edge).containsKey(parentKey);
+  }
+
   /**
    * Returns the first statement that left the key of the committed row {@code parent} without any
    * row, or {@link KeySpan#UNRELEASED}.
@@ -97,8 +118,39 @@ final class BlockHistory {
     return listHeldKeys(edge, change).getFirst().getEnd();
   }
 
+  /**
+   * A reference that is never released is judged by {@link RemovedKeyCheck}, since a cascade may
+   * excuse it. A stored reference may dangle until the key is first taken.
+   */
+  private static boolean isOrphaned(Edge edge, KeySpan reference, List<KeySpan> holders) {
+    if (isImmediate(edge, reference) && findGap(holders, reference.start()) == reference.start()) {
+      return true;
+    }
+    int gap = findGap(holders, Math.max(reference.start(), holders.getFirst().start()));
+    if (reference.release() == null || gap >= reference.getEnd()) {
+      return false;
+    }
+    if (reference.start() != KeySpan.STORED && edge.allowsTransientViolations()) {
+      return false;
+    }
+    DeleteBehavior behavior = findRemovalBehavior(edge, holders, gap);
+    return behavior != DeleteBehavior.IGNORE && !Edges.mayDeferRemoval(edge, behavior);
+  }
+
   private static boolean isImmediate(Edge edge, KeySpan reference) {
     return reference.start() != KeySpan.STORED && !edge.allowsTransientViolations();
+  }
+
+  private static DeleteBehavior findRemovalBehavior(Edge edge, List<KeySpan> holders, int gap) {
+    for (KeySpan holder : holders) {
+      if (holder.getEnd() == gap) {
+        RowChange release = requireNonNull(holder.release());
+        if (release.row() != null || release.rekeyed()) {
+          return Edges.getUpdateBehavior(edge);
+        }
+      }
+    }
+    return edge.getDeleteBehavior();
   }
 
   /** Returns the first statement from {@code start} on that none of {@code holders} contains. */

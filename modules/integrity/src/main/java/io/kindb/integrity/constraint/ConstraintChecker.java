@@ -56,6 +56,7 @@ public final class ConstraintChecker {
   /** Fails with a violation or a {@link RetryException}. Either way it may leave row locks held. */
   public Promise<Unit> checkConstraints() {
     deltas.forEach(ConstraintChecker::checkTableState);
+    history.checkOwnParents();
     if (!scope.locks().isLocking()) {
       return checkInParallel();
     }

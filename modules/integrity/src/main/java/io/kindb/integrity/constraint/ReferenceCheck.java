@@ -35,7 +35,7 @@ final class ReferenceCheck {
   private final CheckRequest request;
   private final CommitPlan plan;
   private final List<Reference> references = new ArrayList<>(0);
-
+  private final List<Node> transientParents = new ArrayList<>(0);
   private @Nullable AncestorGraph graph;
 
   ReferenceCheck(WriteScope scope, CheckRequest request, CommitPlan plan) {
@@ -51,10 +51,8 @@ final class ReferenceCheck {
         addDelta(delta);
       }
     }
-    // A released reference is in no written row, but its statement relied on a parent that is not
-    // doomed.
     history.forEachTransientReference(
-        (edge, parentKey) -> getGraph().addKey(edge, parentKey, true));
+        (edge, parentKey) -> addTransientReference(edge, parentKey, history));
     AncestorGraph neededGraph = graph;
     return neededGraph == null
         ? Promise.done()
@@ -67,7 +65,7 @@ final class ReferenceCheck {
                       return refuseReference(reference);
                     }
                   }
-
+                  transientParents.forEach(ReferenceCheck::verifyTransientParent);
                   return AncestorCheck.lockNodes(neededGraph, scope, plan);
                 });
   }
@@ -135,6 +133,20 @@ final class ReferenceCheck {
     }
     return insert.position() < change.position()
         && BlockHistory.findReferenceStart(edge, change) > insert.statementNumber();
+  }
+
+  /** A released reference is in no written row, but its statement relied on a live parent. */
+  private void addTransientReference(Edge edge, byte[] parentKey, BlockHistory history) {
+    Node parent = getGraph().addKey(edge, parentKey, true);
+    if (!history.hasHolder(edge, parentKey)) {
+      transientParents.add(parent);
+    }
+  }
+
+  private static void verifyTransientParent(Node parent) {
+    if (!parent.assumedLive && parent.getRow() == null) {
+      throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+    }
   }
 
   private void addOldReference(Edge edge, Row row) {

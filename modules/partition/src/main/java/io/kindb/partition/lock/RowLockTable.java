@@ -113,7 +113,9 @@ public final class RowLockTable {
     }
     holder.claimsByNumber.put(request.number(), claim);
     if (blocked) {
-      queue.waiting.add(urgent ? 0 : queue.waiting.size(), claim);
+      // A duplicate check holds nothing, and must not wait for the later writers of the row too.
+      boolean goesFirst = urgent || request.mode() == RowLockMode.DUPLICATE_CHECK;
+      queue.waiting.add(goesFirst ? 0 : queue.waiting.size(), claim);
     } else {
       countOvertaken(queue.waiting, claim);
       grantClaim(queue, claim);
