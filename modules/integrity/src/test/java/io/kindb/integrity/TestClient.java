@@ -63,11 +63,11 @@ final class TestClient {
   Transaction transaction;
   private final Simulation simulation;
 
-  TestClient(Simulation simulation, Gateway gateway, RequestGate gate, long writeMemoryBytes) {
+  TestClient(Simulation simulation, Gateway gateway, RequestGate gate) {
     this.simulation = simulation;
     this.gateway = gateway;
     this.gate = gate;
-    database = new ClusterDatabase(gateway, new NodeResources(EVALUATOR, writeMemoryBytes));
+    database = new ClusterDatabase(gateway, new NodeResources(EVALUATOR));
   }
 
   StatementSettings getSettings() {

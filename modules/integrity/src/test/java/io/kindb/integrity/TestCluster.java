@@ -108,11 +108,12 @@ final class TestCluster {
 
   /** Returns a gateway on a node of its own, which holds no replicas. */
   TestClient addClient() {
-    return addClient(1L << 30);
+    return addClient(3L << 30);
   }
 
-  TestClient addClient(long writeMemoryBytes) {
+  TestClient addClient(long memoryBudgetBytes) {
     SimulatedNode node = simulation.addNode(1);
+    node.setMemoryBudgetBytes(memoryBudgetBytes);
     SimulatedProcess process = startProcess(node, ++lastNodeId);
     // Gateways ask each other about lock waits.
     clientNodesById.put(lastNodeId, node);
@@ -126,8 +127,7 @@ final class TestCluster {
     return new TestClient(
         simulation,
         Gateway.create(gate.wrapLoop(process.getEventLoop(0)), process, view, new FollowedTerms()),
-        gate,
-        writeMemoryBytes);
+        gate);
   }
 
   /** Installs the next catalog version on the partitions and retires its predecessor. */

@@ -15,7 +15,7 @@ import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.TableSchema;
-import io.kindb.integrity.buffer.WriteQuota;
+import io.kindb.integrity.buffer.TransactionSize;
 import io.kindb.partition.protocol.RowLockMode;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -243,7 +243,8 @@ class TransactionBlockTest extends IntegrityTestBase {
     startTracker();
     client.expectError(
         PROGRAM_LIMIT_EXCEEDED,
-        insertRows("users", WriteQuota.MAX_ROW_COUNT + 1, number -> new Integer[] {10 + number}));
+        insertRows(
+            "users", TransactionSize.MAX_ROW_COUNT + 1, number -> new Integer[] {10 + number}));
     assertThat(selectAll("users")).hasSize(1);
   }
 

@@ -28,10 +28,8 @@ class WriteMemoryTest extends IntegrityTestBase {
   @Test
   void loadFailsInTheEndIfIdleTransactionsHoldTheMemory() {
     Database database = startWithSmallBudget();
-    Transaction idle = database.beginTransaction(IsolationLevel.READ_COMMITTED);
-    await(
-        idle.executeStatement(
-            client.getSettings(), insertRows("users", 3_800, number -> new Integer[] {-number})));
+    Transaction idle = beginIdleTransaction(database, -10_000);
+    beginIdleTransaction(database, -20_000);
     client.awaitError(
         SERIALIZATION_FAILURE, database.executeAutocommit(client.getSettings(), createLoad(0)));
     idle.rollback();
@@ -39,10 +37,19 @@ class WriteMemoryTest extends IntegrityTestBase {
     assertThat(selectAll("users")).hasSize(BATCH_COUNT * BATCH_SIZE);
   }
 
-  /** The budget holds about 4,000 rows. */
+  private Transaction beginIdleTransaction(Database database, int firstId) {
+    Transaction idle = database.beginTransaction(IsolationLevel.READ_COMMITTED);
+    await(
+        idle.executeStatement(
+            client.getSettings(),
+            insertRows("users", 3_800, number -> new Integer[] {firstId + number})));
+    return idle;
+  }
+
+  /** One transaction may hold about 4,000 rows, and the others as many together. */
   private Database startWithSmallBudget() {
     startCluster(new CatalogBuilder().addTable("users"));
-    client = cluster.addClient(2 << 20);
+    client = cluster.addClient(6 << 20);
     return client.database;
   }
 

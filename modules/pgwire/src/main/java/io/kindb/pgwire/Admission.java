@@ -1,5 +1,6 @@
 package io.kindb.pgwire;
 
+import io.kindb.runtime.MemoryBudget;
 import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 
@@ -8,4 +9,4 @@ record Admission(
     @Nullable ScramVerifier verifier,
     @Nullable SslContext sslContext,
     SessionSlots sessionSlots,
-    MessageMemory messageMemory) {}
+    MemoryBudget memoryBudget) {}

@@ -3,6 +3,9 @@ package io.kindb.pgwire;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.netty.KeepAlive;
 import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.session.ConnectionSettings;
@@ -28,7 +31,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   /** The COPY data whose rows reserve about that much, outside a transaction block too. */
   private static final long LARGE_COPY_BYTES = 128 << 10;
 
+  /** A buffer has up to twice the capacity of its content, and rows wait behind it. */
+  private static final int BYTES_PER_UNSENT_BYTE = 3;
+
   private final Channel channel;
+  private final MemoryReservation outputMemory;
   private final EventLoop loop;
   private final BackendWriter writer;
   private final InputQueue input;
@@ -41,17 +48,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   private ConnectionSettings settings;
   private boolean isMessageRunning;
   private boolean isInProcessingLoop;
+  private boolean exceedsOutputMemory;
   private boolean isDraining;
   private boolean isClosed;
 
   /** Opens the session, which writes its initial ParameterStatus messages. */
   ClientConnection(
       Channel channel,
+      MemoryBudget budget,
       EventLoop loop,
       BackendWriter writer,
       InputQueue input,
       Function<SessionClient, Session> openSession) {
     this.channel = channel;
+    outputMemory = budget.createReservation(MemoryClass.CLIENT_OUTPUT);
     this.loop = loop;
     this.writer = writer;
     this.input = input;
@@ -94,6 +104,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       // The event can fire inside a flush that the session itself caused.
       loop.executeNextTurn(this::resume);
     }
+    long byteCount = channel.isWritable() ? 0 : BYTES_PER_UNSENT_BYTE * timer.countUnsentBytes();
+    exceedsOutputMemory = !outputMemory.tryResize(byteCount);
+    outputMemory.forceResize(byteCount);
     updateTimeout();
   }
 
@@ -109,6 +122,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   public void channelInactive(ChannelHandlerContext context) {
     isClosed = true;
     timer.stop();
+    outputMemory.close();
     session.close();
     endpoint.interruptWait(
         new SqlException(SqlState.CONNECTION_FAILURE, "connection to client lost"));
@@ -191,7 +205,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   private ClientTimer.@Nullable Wait findWait() {
     if (!channel.isWritable()) {
-      return ClientTimer.Wait.OUTPUT;
+      return exceedsOutputMemory ? ClientTimer.Wait.OUTPUT_WITHOUT_MEMORY : ClientTimer.Wait.OUTPUT;
     }
     if (isMessageRunning) {
       return endpoint.isAwaitingCopyData()

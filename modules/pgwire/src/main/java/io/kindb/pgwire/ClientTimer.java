@@ -21,8 +21,16 @@ final class ClientTimer {
     /** The rest of a message, or COPY data for a transaction that has reserved memory. */
     INPUT,
     /** The client's reading of its results. */
-    OUTPUT
+    OUTPUT,
+    /** As {@link #OUTPUT}, while the unsent results exceed the memory budget. */
+    OUTPUT_WITHOUT_MEMORY;
+
+    boolean isOutput() {
+      return this == OUTPUT || this == OUTPUT_WITHOUT_MEMORY;
+    }
   }
+
+  private static final long EVICTION_TIMEOUT_MILLIS = 2_000;
 
   private final Channel channel;
   private final EventLoop loop;
@@ -50,7 +58,7 @@ final class ClientTimer {
 
   /** Ends a wait for input. A client that sends without reading still times out. */
   void recordInput() {
-    if (wait != Wait.OUTPUT) {
+    if (wait == null || !wait.isOutput()) {
       stop();
     }
   }
@@ -73,6 +81,7 @@ final class ClientTimer {
           case IDLE -> settings.idleTimeoutMillis();
           case IDLE_IN_TRANSACTION -> settings.idleInTransactionTimeoutMillis();
           case IDLE_WITH_MEMORY, INPUT, OUTPUT -> settings.stallTimeoutMillis();
+          case OUTPUT_WITHOUT_MEMORY -> EVICTION_TIMEOUT_MILLIS;
         };
     if (timeoutMillis > 0) {
       long unsentBytes = countUnsentBytes();
@@ -80,7 +89,7 @@ final class ClientTimer {
           loop.schedule(
               timeoutMillis,
               () -> {
-                if (started == Wait.OUTPUT && countUnsentBytes() < unsentBytes) {
+                if (started.isOutput() && countUnsentBytes() < unsentBytes) {
                   startTimeout(started, settings);
                 } else {
                   expiryListener.accept(createError(limitingWait, timeoutMillis));
@@ -96,7 +105,7 @@ final class ClientTimer {
   }
 
   /** The channel counts a buffer in full until its last byte is written. */
-  private long countUnsentBytes() {
+  long countUnsentBytes() {
     ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
     return buffer == null ? 0 : buffer.totalPendingWriteBytes() - buffer.currentProgress();
   }
@@ -120,6 +129,11 @@ final class ClientTimer {
               SqlState.CONNECTION_FAILURE, "did not continue its message or COPY", timeoutMillis);
       case OUTPUT ->
           createStallError(SqlState.CONNECTION_FAILURE, "did not read its results", timeoutMillis);
+      case OUTPUT_WITHOUT_MEMORY ->
+          new SqlException(
+              SqlState.CONNECTION_FAILURE,
+              "terminating connection because the client did not read its results for %d ms while the node is short of memory"
+                  .formatted(timeoutMillis));
     };
   }
 

@@ -1,7 +1,11 @@
 package io.kindb.pgwire;
 
+import io.kindb.catalog.MemoryRefusals;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -17,33 +21,38 @@ final class FrontendDecoder extends ByteToMessageDecoder {
   private static final int MAX_HANDSHAKE_MESSAGE_BYTES = 10_000;
   private static final String MESSAGE_TYPES = "QPBDECSHdcfXpF";
 
-  private final MessageMemory memory;
+  /** A parsed and planned query is many times larger than its text. */
+  private static final int QUERY_EXPANSION = 16;
+
+  private static final int DATA_EXPANSION = 2;
+
+  /** A shorter message is never refused. */
+  private static final int MIN_LARGE_MESSAGE_BYTES = 32 << 10;
+
+  /** That of the largest message since the connection was last idle. */
+  private final MemoryReservation memory;
+
   private boolean hasStarted;
   private int maxMessageBytes = MAX_HANDSHAKE_MESSAGE_BYTES;
   private long bytesToSkip;
   private long decodedByteCount;
 
-  /** That of the largest message since the connection was last idle. */
-  private long reservedBytes;
-
   private boolean receivingLargeMessage;
 
-  FrontendDecoder(MessageMemory memory) {
-    this.memory = memory;
+  FrontendDecoder(MemoryBudget budget) {
+    memory = budget.createReservation(MemoryClass.CLIENT_INPUT);
   }
 
   /** Called when all emitted messages have been processed. */
   void releaseMemory() {
-    if (reservedBytes > 0 && !receivingLargeMessage) {
-      memory.release(reservedBytes);
-      reservedBytes = 0;
+    if (!receivingLargeMessage) {
+      memory.forceResize(0);
     }
   }
 
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {
-    receivingLargeMessage = false;
-    releaseMemory();
+    memory.close();
   }
 
   /** Raises the size limit, which is low until the client has authenticated. */
@@ -53,7 +62,7 @@ final class FrontendDecoder extends ByteToMessageDecoder {
 
   /** Returns whether a message has arrived in part, or a large one has not been processed. */
   boolean isMessagePending() {
-    return bytesToSkip > 0 || reservedBytes > 0 || actualReadableBytes() > 0;
+    return bytesToSkip > 0 || memory.getSizeBytes() > 0 || actualReadableBytes() > 0;
   }
 
   /** Returns the total size of the messages emitted so far. */
@@ -143,16 +152,16 @@ final class FrontendDecoder extends ByteToMessageDecoder {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "message of " + length + " bytes exceeds the maximum of " + maxMessageBytes);
     }
-    long byteCount = memory.computeReservationBytes(type, length);
-    if (byteCount > reservedBytes) {
-      if (!memory.tryReserve(byteCount - reservedBytes)) {
-        return new SqlException(
-            SqlState.SERIALIZATION_FAILURE,
-            "other large messages hold the memory that a message of " + length + " bytes needs");
-      }
-      reservedBytes = byteCount;
+    // A message of any permitted size is admitted if few others hold memory.
+    int expansion = type == 'Q' || type == 'P' ? QUERY_EXPANSION : DATA_EXPANSION;
+    long byteCount =
+        length < MIN_LARGE_MESSAGE_BYTES
+            ? 0
+            : Math.min((long) length * expansion, memory.getLimitBytes());
+    if (byteCount > memory.getSizeBytes() && !memory.tryResize(byteCount)) {
+      return MemoryRefusals.createRefusal(MemoryClass.CLIENT_INPUT);
     }
-    receivingLargeMessage = byteCount > 0;
+    receivingLargeMessage = byteCount > MemoryReservation.UNRESERVED_BYTES;
     return null;
   }
 }

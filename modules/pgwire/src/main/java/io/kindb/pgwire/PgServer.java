@@ -51,7 +51,7 @@ public final class PgServer implements AutoCloseable {
             passwords == null ? null : new ScramVerifier(passwords),
             options.tlsContext(),
             new SessionSlots(options.maxConnections()),
-            new MessageMemory(options.messageMemoryBytes()));
+            options.memoryBudget());
     var initializer =
         new ChannelInitializer<>() {
           @Override

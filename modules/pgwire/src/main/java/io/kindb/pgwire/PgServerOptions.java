@@ -1,5 +1,6 @@
 package io.kindb.pgwire;
 
+import io.kindb.runtime.MemoryBudget;
 import io.netty.handler.ssl.SslContext;
 import java.util.List;
 import java.util.function.Supplier;
@@ -10,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param passwords consulted for each client, which must prove one of them with SCRAM-SHA-256. If
  *     absent, all clients are trusted, and the server listens only on loopback addresses
- * @param messageMemoryBytes the limit on the large messages of all clients together
+ * @param memoryBudget counts large messages and unsent results
  * @param tlsContext if present, clients that are not on a loopback address must use TLS
  */
 public record PgServerOptions(
     @Nullable Supplier<List<String>> passwords,
     int maxConnections,
-    long messageMemoryBytes,
+    MemoryBudget memoryBudget,
     @Nullable SslContext tlsContext) {}

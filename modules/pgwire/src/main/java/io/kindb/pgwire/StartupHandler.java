@@ -58,7 +58,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
     this.loop = loop;
     this.admission = admission;
     this.sessionFactory = sessionFactory;
-    decoder = new FrontendDecoder(admission.messageMemory());
+    decoder = new FrontendDecoder(admission.memoryBudget());
     tls = new ClientTls(channel, admission.sslContext());
     writer = new BackendWriter(new OutputBuffer(channel));
     timeout = loop.schedule(TIMEOUT_MILLIS, () -> Channels.close(channel));
@@ -204,6 +204,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
     var connection =
         new ClientConnection(
             channel,
+            admission.memoryBudget(),
             loop,
             writer,
             new InputQueue(channel, decoder),

@@ -3,6 +3,7 @@ package io.kindb.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.runtime.MemoryBudget;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -101,7 +102,10 @@ class PgServerTest {
             ChannelLoops::createLoop,
             _ -> sessions,
             new PgServerOptions(
-                password == null ? null : () -> List.of(password), 10, 1 << 20, null));
+                password == null ? null : () -> List.of(password),
+                10,
+                new MemoryBudget(64 << 20),
+                null));
     port = server.bind(InetAddress.ofLiteral("127.0.0.1"), 0).getPort();
   }
 

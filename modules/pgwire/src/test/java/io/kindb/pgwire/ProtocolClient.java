@@ -2,6 +2,7 @@ package io.kindb.pgwire;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.sql.session.SessionFactory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -23,7 +24,7 @@ final class ProtocolClient {
   boolean isNodeReady = true;
 
   ProtocolClient() {
-    this(new Admission(null, null, new SessionSlots(1), new MessageMemory(1 << 20)));
+    this(new Admission(null, null, new SessionSlots(1), new MemoryBudget(3 << 20)));
   }
 
   ProtocolClient(Admission admission) {

@@ -3,6 +3,7 @@ package io.kindb.pgwire;
 import static io.kindb.pgwire.ProtocolClient.encodeMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.sql.type.SqlType;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -71,7 +72,7 @@ class ProtocolFuzzTest {
   }
 
   private static List<Class<?>> decodeMessageTypes(byte[] input, int packetSize) {
-    var channel = new EmbeddedChannel(new FrontendDecoder(new MessageMemory(1 << 20)));
+    var channel = new EmbeddedChannel(new FrontendDecoder(new MemoryBudget(3 << 20)));
     for (int offset = 0; offset < input.length; offset += packetSize) {
       channel.writeInbound(
           Unpooled.copiedBuffer(input, offset, Math.min(packetSize, input.length - offset)));

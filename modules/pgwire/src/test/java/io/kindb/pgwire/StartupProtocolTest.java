@@ -5,6 +5,7 @@ import static io.kindb.pgwire.ProtocolClient.encodeMessage;
 import static io.kindb.pgwire.ProtocolClient.encodeUntyped;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.runtime.MemoryBudget;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ class StartupProtocolTest {
                 new ScramVerifier(() -> List.of("password")),
                 null,
                 new SessionSlots(1),
-                new MessageMemory(1 << 20)));
+                new MemoryBudget(3 << 20)));
     assertThat(unauthenticated.exchange(STARTUP, encodeMessage('Q', "select")))
         .isEqualTo("RE(08P01)");
     assertThat(unauthenticated.session).isNull();
@@ -74,14 +75,16 @@ class StartupProtocolTest {
   }
 
   @Test
-  void refusesLargeMessageWhileAnotherHoldsTheMemory() {
-    var admission = new Admission(null, null, new SessionSlots(3), new MessageMemory(1 << 20));
+  void refusesLargeMessageWhileTwoOthersHoldTheMemory() {
+    var admission = new Admission(null, null, new SessionSlots(4), new MemoryBudget(3 << 20));
     List<ProtocolClient> clients =
-        Stream.generate(() -> new ProtocolClient(admission)).limit(3).toList();
+        Stream.generate(() -> new ProtocolClient(admission)).limit(4).toList();
     clients.forEach(opened -> opened.exchange(STARTUP));
     byte[] query = encodeMessage('Q', "select" + " ".repeat(100_000));
 
     clients.get(0).send(Arrays.copyOf(query, 100));
+    assertThat(clients.get(1).exchange(query)).endsWith("CZ");
+    clients.get(3).send(Arrays.copyOf(query, 100));
     assertThat(clients.get(1).exchange(query)).isEqualTo("E(40001)Z");
     assertThat(clients.get(1).exchange(encodeMessage('Q', "select"))).endsWith("CZ");
 
@@ -92,7 +95,7 @@ class StartupProtocolTest {
 
   @Test
   void limitsSessionsAndFreesSlotOnClose() {
-    var admission = new Admission(null, null, new SessionSlots(1), new MessageMemory(1 << 20));
+    var admission = new Admission(null, null, new SessionSlots(1), new MemoryBudget(3 << 20));
     var first = new ProtocolClient(admission);
     first.send(STARTUP);
     assertThat(new ProtocolClient(admission).exchange(STARTUP)).isEqualTo("E(53300)");

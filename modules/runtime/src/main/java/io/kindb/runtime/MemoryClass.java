@@ -8,8 +8,8 @@ public enum MemoryClass {
   /** The messages of clients, while they are received, parsed and executed. */
   CLIENT_INPUT(0.375, false),
   /** Results that a client's socket has not accepted yet. */
-  CLIENT_OUTPUT(0.125, false),
-  /** The rows that scans and open portals hold, read-ahead included. */
+  CLIENT_OUTPUT(0.25, false),
+  /** The rows that scans, expressions and open portals hold, read-ahead included. */
   SCANS(1.0 / 3, false),
   /** The rows that statements sort, hash and buffer. */
   SORTS(0.125, false),
@@ -24,7 +24,7 @@ public enum MemoryClass {
   /** Cascade steps, from their evaluation until they are applied. */
   CASCADES(0.0625, true),
   /** Log entries, requests and responses that a peer's socket has not accepted yet. */
-  PEER_OUTPUT(0.125, true);
+  PEER_OUTPUT(0.25, true);
 
   private final double share;
   private final boolean guaranteed;

@@ -65,7 +65,7 @@ public final class Node implements AutoCloseable {
     controlLoop = runtime.getEventLoop(0);
     control = new ControlNode(runtime, options.control(), schemas);
     control.getRemoval().onValue(_ -> exit.complete(new Exit.Removed()));
-    sql = new SqlLayer(runtime, options, schemas, control);
+    sql = new SqlLayer(runtime, schemas, control);
     var followedTerms = new FollowedTerms();
     for (EventLoop loop : runtime.getEventLoops()) {
       Gateway gateway = Gateway.create(loop, runtime, control.getClusterView(), followedTerms);

@@ -20,16 +20,6 @@ public record NodeOptions(
     return new PartitionHost.MemoryLimits(heapBytes / 16 / loopCount, heapBytes / 10 / loopCount);
   }
 
-  /** Returns the limit on the uncommitted writes of all transactions. */
-  long getWriteBufferBytes() {
-    return heapBytes / 3;
-  }
-
-  /** Returns the limit on sorts, hash tables and results, summed over one statement per loop. */
-  long getStatementBytes() {
-    return heapBytes / 8;
-  }
-
   long getBackfillBytes() {
     return heapBytes / 16;
   }

@@ -10,11 +10,11 @@ import io.kindb.integrity.cascade.CascadeLister;
 import io.kindb.integrity.transaction.ClusterDatabase;
 import io.kindb.integrity.transaction.NodeResources;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.ddl.SqlRowEvaluator;
 import io.kindb.sql.execution.ExecutionServices;
-import io.kindb.sql.execution.MemoryPool;
 import io.kindb.sql.expression.BuiltinFunctions;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.plan.Planner;
@@ -37,15 +37,13 @@ final class SqlLayer {
   private final ControlNode control;
   private final RowEvaluator rowEvaluator;
   private final NodeResources resources;
-  private final long statementLimitBytes;
 
-  SqlLayer(NodeRuntime runtime, NodeOptions options, SchemaRegistry schemas, ControlNode control) {
+  SqlLayer(NodeRuntime runtime, SchemaRegistry schemas, ControlNode control) {
     this.runtime = runtime;
     this.schemas = schemas;
     this.control = control;
     this.rowEvaluator = new SqlRowEvaluator(FUNCTIONS, runtime::getWallClockMicros);
-    this.resources = new NodeResources(rowEvaluator, options.getWriteBufferBytes());
-    this.statementLimitBytes = options.getStatementBytes() / runtime.getEventLoops().size();
+    this.resources = new NodeResources(rowEvaluator);
   }
 
   RowEvaluator getRowEvaluator() {
@@ -56,10 +54,7 @@ final class SqlLayer {
     EventLoop loop = gateway.loop();
     var services =
         new ExecutionServices(
-            loop,
-            runtime::getWallClockMicros,
-            new ClusterDatabase(gateway, resources),
-            new MemoryPool(statementLimitBytes));
+            loop, runtime::getWallClockMicros, new ClusterDatabase(gateway, resources));
     AuditWorker.serveSlices(loop, new Auditor(gateway, rowEvaluator));
     var sources =
         new SystemSources(
@@ -74,7 +69,9 @@ final class SqlLayer {
         schemas,
         new Planner(FUNCTIONS, new SystemRelations(sources)),
         new DdlExecutor(control.getSchemaChanger(gateway, rowEvaluator), FUNCTIONS),
-        () -> control.getSettings().getCascadeWaitMillis());
+        () -> control.getSettings().getCascadeWaitMillis(),
+        runtime.getMemoryBudget().getShareBytes(MemoryClass.SORTS)
+            / runtime.getEventLoops().size());
   }
 
   private static FunctionRegistry createFunctions() {

@@ -2,6 +2,7 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.SqlState;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
 import io.kindb.runtime.MemoryBudget;
@@ -15,9 +16,12 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Work on more wide rows than a node's budget of 64 MiB holds gets its result, stays within the
@@ -34,7 +38,7 @@ class WideRowTest extends TwoClientTestBase {
     client.query("CREATE TABLE users (id bigint PRIMARY KEY)");
     client.query(
         "CREATE TABLE files (id bigint PRIMARY KEY, view_count int, body text,"
-            + " owner_id bigint REFERENCES users ON DELETE SET NULL)");
+            + " owner_id bigint REFERENCES users ON DELETE SET NULL ON UPDATE CASCADE)");
     client.query("INSERT INTO users VALUES (1)");
   }
 
@@ -89,6 +93,72 @@ class WideRowTest extends TwoClientTestBase {
 
     assertThat(client.query("SELECT view_count FROM files")).containsExactly(List.of(100L));
     assertThat(peakBytes.get(MemoryClass.COMMITS)).isBetween(1L, 6L << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, body FROM files",
+        "SELECT id, body FROM files ORDER BY id",
+        "SELECT id, body FROM files ORDER BY id DESC",
+        "SELECT id, body FROM files WHERE owner_id = 1",
+        "SELECT id, body FROM files WHERE view_count >= 0 ORDER BY view_count LIMIT 5000",
+        "SELECT f.id, body FROM users u JOIN files f ON f.owner_id = u.id",
+      })
+  void scanReturnsRowsOfAnyWidthInSmallRounds(String query) {
+    client.query("CREATE INDEX ON files (view_count)");
+    insertFiles(ROW_COUNT);
+    client.query("UPDATE files SET body = repeat('y', 3000000) WHERE id IN (7, 8)");
+    client.query("INSERT INTO files SELECT g, 0, 'z', 1 FROM generate_series(1001, 3000) g");
+
+    List<List<@Nullable Object>> rows = executeConcurrently(1, query).getFirst().rows();
+
+    List<Long> ids = rows.stream().map(row -> (Long) row.getFirst()).toList();
+    assertThat(ids).hasSize(ROW_COUNT + 2_000).doesNotHaveDuplicates();
+    assertThat(rows.stream().mapToLong(row -> ((String) row.getLast()).length()).sum())
+        .isEqualTo((ROW_COUNT - 2L) * ROW_BYTES + 6_000_000 + 2_000);
+    if (query.contains("ORDER BY id")) {
+      assertThat(query.endsWith("DESC") ? ids.reversed() : ids).isSorted();
+    }
+    assertThat(peakBytes.get(MemoryClass.READS)).isBetween(1L, 5L << 20);
+    assertThat(peakBytes.get(MemoryClass.SCANS)).isLessThan(8L << 20);
+  }
+
+  @Test
+  void concurrentReadsOfOneRowWaitForMemory() {
+    insertFiles(1);
+    client.query("UPDATE files SET body = repeat('y', 3000000)");
+
+    assertThat(executeConcurrently(60, "SELECT length(body) FROM files WHERE id = 1"))
+        .allMatch(result -> result.rows().equals(List.of(List.of(3_000_000L))));
+    assertThat(peakBytes.get(MemoryClass.READS)).isBetween(1L, 12L << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM files",
+        "UPDATE files SET body = ''",
+        "SELECT id FROM files ORDER BY body",
+        "UPDATE users SET id = 2",
+      })
+  void statementThatMustHoldAllRowsIsRefused(String sql) {
+    insertFiles(ROW_COUNT);
+
+    assertThat(client.awaitResult(sql).getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    assertThat(countRows("files WHERE owner_id = 1 AND body <> ''")).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void antiJoinReleasesTheRowsThatItAbandons() {
+    client.query("INSERT INTO users SELECT generate_series FROM generate_series(2, 1001)");
+    client.query("INSERT INTO files VALUES (1, 0, repeat('x', 50000), 1)");
+
+    assertThat(
+            countRows(
+                "users u WHERE NOT EXISTS (SELECT FROM files f"
+                    + " WHERE f.owner_id = u.id / u.id AND length(body) > u.id)"))
+        .isZero();
   }
 
   private void insertFiles(int rowCount) {

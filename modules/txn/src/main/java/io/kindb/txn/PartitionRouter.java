@@ -144,8 +144,8 @@ public final class PartitionRouter {
    * null for each key that got no answer and needs {@link #sendRead}.
    */
   public Promise<@Nullable StoredRow[]> readUnchangedRows(
-      long catalogVersion, long timestamp, List<byte[]> keys) {
-    var fetch = new RowFetch(catalogVersion, timestamp, keys.size());
+      long catalogVersion, long timestamp, List<byte[]> keys, int maxRowBytes) {
+    var fetch = new RowFetch(catalogVersion, timestamp, keys.size(), maxRowBytes);
     requestCount++;
     for (int position = 0; position < keys.size(); position++) {
       byte[] key = keys.get(position);

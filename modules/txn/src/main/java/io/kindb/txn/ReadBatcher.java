@@ -124,7 +124,11 @@ final class ReadBatcher {
     Batch batch = getOpenBatch(partitionId);
     batch.rowReads.add(
         new ReadBatch.RowRead(
-            followedTerms.getTerm(partitionId), fetch.catalogVersion, fetch.timestamp, key));
+            followedTerms.getTerm(partitionId),
+            fetch.catalogVersion,
+            fetch.timestamp,
+            key,
+            fetch.maxRowBytes));
     batch.rowTargets.add(new RowTarget(fetch, position));
   }
 

@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
 final class RowFetch {
   final long catalogVersion;
   final long timestamp;
+  final int maxRowBytes;
   final Promise<@Nullable StoredRow[]> result = new Promise<>();
 
   private final @Nullable StoredRow[] rows;
   private int pendingCount;
 
   /** {@code rowCount} must be positive. */
-  RowFetch(long catalogVersion, long timestamp, int rowCount) {
+  RowFetch(long catalogVersion, long timestamp, int rowCount, int maxRowBytes) {
+    this.maxRowBytes = maxRowBytes;
     this.catalogVersion = catalogVersion;
     this.timestamp = timestamp;
     rows = new StoredRow[rowCount];

@@ -61,7 +61,7 @@ class ReadBatcherTest {
           return answerAll(batch);
         };
     List<byte[]> keys = List.of(Keys.createRelationPrefix(1, 1), Keys.createRelationPrefix(2, 1));
-    Promise<StoredRow[]> rows = cluster.gateway.router().readUnchangedRows(1, 1, keys);
+    Promise<StoredRow[]> rows = cluster.gateway.router().readUnchangedRows(1, 1, keys, 1 << 10);
     assertThat(readPartitions(1, 2)).containsExactly(PartitionResponse.DONE, BATCHED);
     assertThat(cluster.simulation.await(rows)).containsExactly(null, ABSENT_ROW);
   }

@@ -113,7 +113,7 @@ final class TestNode {
               CascadeThresholds.DEFAULT));
     }
     gateway = gateways.getLast();
-    database = new ClusterDatabase(gateway, new NodeResources(EVALUATOR, 64 << 20));
+    database = new ClusterDatabase(gateway, new NodeResources(EVALUATOR));
     ready =
         control
             .joinCluster()

@@ -19,6 +19,9 @@ public final class KeyMatches {
   byte @Nullable [] tombstoneKey;
   @Nullable KeyRange remainder;
 
+  /** The size of the stored ones among {@code rows}. */
+  long rowBytes;
+
   /** Returns whether no row matches, not even one that a write of the transaction hides. */
   public boolean isAbsent() {
     return rows.isEmpty() && ownChanges.isEmpty() && entryKeys.size() == staleEntryKeys.size();

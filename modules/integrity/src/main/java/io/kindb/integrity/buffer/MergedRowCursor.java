@@ -6,6 +6,7 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.RowCursor;
 import io.kindb.integrity.ScanRange;
+import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.read.KeyCursor;
 import io.kindb.txn.read.KeyRange;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * before they are confirmed, so an ordered scan with a limit reads only the rows that it returns.
  */
 final class MergedRowCursor implements RowCursor {
+  /** A decoded row, apart from the contents of its values. */
+  private static final long ROW_OVERHEAD_BYTES = 200;
+
   private final KeyReader keys;
   private final WriteBuffer buffer;
   private final int visibleChangeCount;
@@ -33,7 +37,11 @@ final class MergedRowCursor implements RowCursor {
   /** The transaction's rows that have not been returned yet, in scan order. */
   private final NavigableMap<byte[], Row> ownRows;
 
+  /** The end of the last page, whose rows did not fit one fetch. */
+  private List<KeyValue> unreadItems = List.of();
+
   private int fetchSize;
+  private long rowBytes;
 
   MergedRowCursor(KeyReader keys, WriteBuffer buffer, ScanRange range) {
     this.keys = keys;
@@ -52,9 +60,18 @@ final class MergedRowCursor implements RowCursor {
   @Override
   public Promise<List<Row>> fetchRows() {
     var rows = new ArrayList<Row>();
+    rowBytes = 0;
     return Promise.repeatWhile(
-            () -> storedKeys.fetchKeys(fetchSize).then(page -> addPage(page, rows)))
+            () ->
+                unreadItems.isEmpty()
+                    ? storedKeys.fetchKeys(fetchSize).then(page -> addPage(page, rows))
+                    : addPage(unreadItems, rows))
         .map(_ -> rows);
+  }
+
+  @Override
+  public long getHeldBytes() {
+    return rowBytes + KeyValue.estimateBytes(unreadItems) + storedKeys.getBufferedBytes();
   }
 
   /** Yields whether another page is needed because this one had no visible row. */
@@ -64,24 +81,28 @@ final class MergedRowCursor implements RowCursor {
       moveRows(ownRows, rows);
       return Promise.of(false);
     }
-    if (index == null) {
-      for (KeyValue item : page) {
-        addRow(item.key(), RowReader.decodeRow(table, item.key(), item.rowValue()), rows);
-      }
-      return Promise.of(rows.isEmpty());
-    }
-    return RowReader.fetchEntryRows(keys, table, page)
+    return RowReader.fetchFirstRows(keys, page, this::getRowKey)
         .map(
             storedRows -> {
-              for (int position = 0; position < page.size(); position++) {
-                byte[] entryKey = page.get(position).key();
-                byte[] rowKey = Keys.getRowKey(entryKey, table.getId());
-                Row row = RowReader.decodeRow(table, rowKey, storedRows.get(position).value());
-                addRow(
-                    entryKey, row != null && index.confirmEntry(entryKey, row) ? row : null, rows);
+              for (int position = 0; position < storedRows.size(); position++) {
+                byte[] scanKey = page.get(position).key();
+                StoredRow stored = storedRows.get(position);
+                Row row = RowReader.decodeRow(table, getRowKey(scanKey), stored.value());
+                boolean confirmed =
+                    row != null && (index == null || index.confirmEntry(scanKey, row));
+                rowBytes += confirmed ? ROW_OVERHEAD_BYTES + stored.getSizeBytes() : 0;
+                addRow(scanKey, confirmed ? row : null, rows);
               }
+              unreadItems =
+                  storedRows.size() == page.size()
+                      ? List.of()
+                      : new ArrayList<>(page.subList(storedRows.size(), page.size()));
               return rows.isEmpty();
             });
+  }
+
+  private byte[] getRowKey(byte[] scanKey) {
+    return index == null ? scanKey : Keys.getRowKey(scanKey, table.getId());
   }
 
   private void addRow(byte[] scanKey, @Nullable Row row, List<Row> rows) {

@@ -17,11 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** An unordered scan of committed rows whose projection the partitions apply. */
 final class ProjectedCursor implements ValueCursor {
+  /** A larger round has a very wide row, which is not worth holding twice. */
+  private static final long MAX_PREFETCHED_BYTES = 4 << 20;
+
   private final RowProjection projection;
   private final KeyCursor pages;
   private final Deque<KeyValue> fetchedPages = new ArrayDeque<>();
   private @Nullable Promise<List<KeyValue>> prefetchedPages;
   private int fetchSize;
+  private long heldBytes;
 
   ProjectedCursor(KeyReader keys, ScanRange range, RowProjection projection) {
     this.projection = projection;
@@ -45,13 +49,22 @@ final class ProjectedCursor implements ValueCursor {
         .map(_ -> rows);
   }
 
+  @Override
+  public long getHeldBytes() {
+    return heldBytes;
+  }
+
   /** A scan of all rows reads its next pages while the caller works on these. */
   private Promise<Boolean> fetchPages() {
     Promise<List<KeyValue>> next = prefetchedPages != null ? prefetchedPages : requestPages();
     prefetchedPages = null;
     return next.map(
         items -> {
-          if (!items.isEmpty() && fetchSize == ScanRange.ALL_ROWS) {
+          heldBytes = KeyValue.estimateBytes(items);
+          if (!items.isEmpty()
+              && fetchSize == ScanRange.ALL_ROWS
+              && heldBytes <= MAX_PREFETCHED_BYTES) {
+            heldBytes *= 2;
             prefetchedPages = Promise.start(this::requestPages);
           }
           return fetchedPages.addAll(items);

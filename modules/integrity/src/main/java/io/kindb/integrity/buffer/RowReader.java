@@ -9,6 +9,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.RowCursor;
 import io.kindb.integrity.ScanRange;
 import io.kindb.integrity.ValueCursor;
+import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows as the transaction sees them: a key that it has written hides the committed row. */
@@ -123,7 +125,10 @@ public final class RowReader {
                 Promise.repeatWhile(
                         () -> {
                           KeyRange range = matches.remainder;
-                          WriteQuota.checkRowCount(matches.entryKeys.size());
+                          TransactionSize.checkRowCount(matches.entryKeys.size());
+                          if (range != null) {
+                            buffer.checkCapacity(0, 0, matches.rowBytes);
+                          }
                           return range == null
                               ? Promise.of(false)
                               : readPage(table, index, range, KeyCursor.MAX_PAGE_SIZE, matches)
@@ -157,28 +162,36 @@ public final class RowReader {
       return new ProjectedCursor(keys, range, projection);
     }
     RowCursor cursor = openCursor(range);
-    return () -> cursor.fetchRows().map(rows -> rows.stream().map(Row::values).toList());
+    return ValueCursor.of(
+        () -> cursor.fetchRows().map(rows -> rows.stream().map(Row::values).toList()),
+        cursor::getHeldBytes);
   }
 
-  /** Reads the row of each entry, except for those that came with the entry. */
-  static Promise<List<StoredRow>> fetchEntryRows(
-      KeyReader keys, TableSchema table, List<KeyValue> entries) {
-    var missingKeys = new ArrayList<byte[]>(entries.size());
-    for (KeyValue entry : entries) {
-      if (entry.rowValue() == null) {
-        missingKeys.add(Keys.getRowKey(entry.key(), table.getId()));
+  /**
+   * Yields the rows of the first {@code items}: of all unless they are large, and of at least one.
+   * Those that did not come with their item are read by {@code rowKeyFunction} of its key.
+   */
+  static Promise<List<StoredRow>> fetchFirstRows(
+      KeyReader keys, List<KeyValue> items, UnaryOperator<byte[]> rowKeyFunction) {
+    var missingKeys = new ArrayList<byte[]>();
+    for (KeyValue item : items) {
+      if (item.rowValue() == null) {
+        missingKeys.add(rowKeyFunction.apply(item.key()));
       }
     }
-    return keys.getRows(missingKeys)
+    return keys.getFirstRows(missingKeys)
         .map(
             fetchedRows -> {
               Iterator<StoredRow> fetched = fetchedRows.iterator();
-              var rows = new ArrayList<StoredRow>(entries.size());
-              for (KeyValue entry : entries) {
-                rows.add(
-                    entry.rowValue() == null
-                        ? fetched.next()
-                        : new StoredRow(entry.rowValue(), false));
+              var rows = new ArrayList<StoredRow>(items.size());
+              for (KeyValue item : items) {
+                if (item.rowValue() != null) {
+                  rows.add(new StoredRow(item.rowValue(), false));
+                } else if (fetched.hasNext()) {
+                  rows.add(fetched.next());
+                } else {
+                  break;
+                }
               }
               return rows;
             });
@@ -203,39 +216,45 @@ public final class RowReader {
     return keys.readPage(range, limit)
         .then(
             page -> {
-              matches.remainder = range.getRemainder(page);
-              matches.entryKeys.addAll(page.keys());
               List<KeyValue> entries =
-                  separateOwnRows(table, index, KeyValue.listPage(page), matches);
-              return fetchEntryRows(keys, table, entries)
-                  .map(
-                      rows -> {
-                        for (int position = 0; position < rows.size(); position++) {
-                          confirmEntry(
-                              table,
-                              index,
-                              entries.get(position).key(),
-                              rows.get(position),
-                              matches);
-                        }
-                        return matches;
-                      });
+                  KeyValue.listPage(page).stream()
+                      .filter(entry -> findOwnChange(table, entry.key()) == null)
+                      .toList();
+              return fetchFirstRows(keys, entries, key -> Keys.getRowKey(key, table.getId()))
+                  .map(rows -> addEntries(table, index, range, page, rows.iterator(), matches));
             });
   }
 
-  /** Returns the entries whose rows the transaction has not written. */
-  private List<KeyValue> separateOwnRows(
-      TableSchema table, IndexSchema index, List<KeyValue> entries, KeyMatches matches) {
-    var otherEntries = new ArrayList<KeyValue>(entries.size());
-    for (KeyValue entry : entries) {
-      RowChange change = buffer.findChange(Keys.getRowKey(entry.key(), table.getId()));
-      if (change == null) {
-        otherEntries.add(entry);
-      } else if (change.base() != null && index.confirmEntry(entry.key(), change.base())) {
+  /**
+   * Adds the entries of {@code page}, as far as {@code storedRows} has the rows that the
+   * transaction has not written. The others remain for the next page.
+   */
+  private KeyMatches addEntries(
+      TableSchema table,
+      IndexSchema index,
+      KeyRange range,
+      PartitionResponse.Page page,
+      Iterator<StoredRow> storedRows,
+      KeyMatches matches) {
+    for (int position = 0; position < page.keys().size(); position++) {
+      byte[] entryKey = page.keys().get(position);
+      RowChange change = findOwnChange(table, entryKey);
+      if (change == null && !storedRows.hasNext()) {
+        matches.remainder = range.getRemainder(page.getPrefix(position));
+        return matches;
+      } else if (change == null) {
+        confirmEntry(table, index, entryKey, storedRows.next(), matches);
+      } else if (change.base() != null && index.confirmEntry(entryKey, change.base())) {
         matches.ownChanges.add(change);
       }
+      matches.entryKeys.add(entryKey);
     }
-    return otherEntries;
+    matches.remainder = range.getRemainder(page);
+    return matches;
+  }
+
+  private @Nullable RowChange findOwnChange(TableSchema table, byte[] entryKey) {
+    return buffer.findChange(Keys.getRowKey(entryKey, table.getId()));
   }
 
   private static void confirmEntry(
@@ -244,6 +263,7 @@ public final class RowReader {
     Row row = decodeRow(table, rowKey, stored.value());
     if (row != null && index.confirmEntry(entryKey, row)) {
       matches.rows.add(row);
+      matches.rowBytes += stored.getSizeBytes();
       return;
     }
     matches.unconfirmedEntryKeys.add(entryKey);

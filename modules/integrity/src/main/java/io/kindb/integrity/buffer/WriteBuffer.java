@@ -10,6 +10,9 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange.Kind;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.txn.read.KeyRange;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -35,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * holds the entries of the live rows among them, for the indexes that have been searched so far.
  */
 public final class WriteBuffer {
-  private final WriteQuota quota;
+  private final TransactionSize transactionSize;
   private final List<RowChange> log = new ArrayList<>();
   private final NavigableMap<byte[], RowChange> latestChanges = new TreeMap<>(Keys.LOGICAL_ORDER);
   private final NavigableMap<byte[], Row> rowsByEntry = new TreeMap<>(Keys.LOGICAL_ORDER);
@@ -50,11 +53,12 @@ public final class WriteBuffer {
   private int liveRowCount;
   private long rowCount;
   private long byteCount;
+  private long oldRowBytes;
   private int statementCount;
   private int statementNumber;
 
-  public WriteBuffer(WriteQuota quota) {
-    this.quota = quota;
+  public WriteBuffer(EventLoop loop) {
+    transactionSize = new TransactionSize(loop);
   }
 
   public int getSize() {
@@ -149,15 +153,22 @@ public final class WriteBuffer {
 
   /** Throws unless the transaction may grow by this much. */
   public void checkCapacity(long extraRowCount, long extraByteCount) {
-    quota.reserve(rowCount + extraRowCount, byteCount + extraByteCount);
+    checkCapacity(extraRowCount, extraByteCount, 0);
   }
 
-  public boolean isMemoryScarce() {
-    return quota.isMemoryScarce();
+  /** Also counts {@code extraOldRowBytes}, the heap of stored rows that the transaction holds. */
+  public void checkCapacity(long extraRowCount, long extraByteCount, long extraOldRowBytes) {
+    transactionSize.reserve(
+        rowCount + extraRowCount, byteCount + extraByteCount, oldRowBytes + extraOldRowBytes);
+  }
+
+  /** See {@link TransactionSize#awaitBatchMemory}. */
+  public Promise<Unit> awaitBatchMemory(Runnable cancellationCheck) {
+    return transactionSize.awaitBatchMemory(cancellationCheck);
   }
 
   public long getReservedBytes() {
-    return quota.getReservedBytes();
+    return transactionSize.getReservedBytes();
   }
 
   public @Nullable RowChange findChange(byte[] key) {
@@ -267,7 +278,7 @@ public final class WriteBuffer {
 
   /** Returns the memory reservation to the node. The buffer is not used afterwards. */
   public void close() {
-    quota.release();
+    transactionSize.release();
   }
 
   /**
@@ -365,5 +376,8 @@ public final class WriteBuffer {
     byte[] payload = change.payload();
     rowCount += change.kind() == Kind.REMOVE && change.rekeyed() ? 0 : sign;
     byteCount += (long) sign * (change.key().length + (payload == null ? 0 : payload.length));
+    if (change.previous() == null) {
+      oldRowBytes += sign * TransactionSize.estimateOldRowBytes(change.base(), payload);
+    }
   }
 }

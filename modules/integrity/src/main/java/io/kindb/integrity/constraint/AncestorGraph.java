@@ -8,7 +8,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.KeyMatches;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowReader;
-import io.kindb.integrity.buffer.WriteQuota;
+import io.kindb.integrity.buffer.TransactionSize;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
@@ -149,7 +149,7 @@ final class AncestorGraph {
   Promise<Unit> load() {
     return Promise.repeatWhile(
         () -> {
-          WriteQuota.checkRowCount(nodes.size());
+          TransactionSize.checkRowCount(nodes.size());
           return readLevel().map(_ -> expandLevel());
         });
   }

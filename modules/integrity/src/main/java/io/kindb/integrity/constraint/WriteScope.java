@@ -4,8 +4,6 @@ import io.kindb.catalog.Schema;
 import io.kindb.integrity.Cancellation;
 import io.kindb.integrity.buffer.RowReader;
 import io.kindb.integrity.buffer.WriteBuffer;
-import io.kindb.integrity.buffer.WriteMemory;
-import io.kindb.integrity.buffer.WriteQuota;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.txn.Gateway;
 import io.kindb.txn.lock.LockContext;
@@ -29,16 +27,18 @@ public record WriteScope(
     @Nullable RepeatableView repeatableView,
     ConstraintErrors errors,
     RandomGenerator random) {
-  /** Returns a scope with an empty buffer, for checks of stored rows. */
+  /** Returns a scope with an empty buffer that reserves no memory, for checks of stored rows. */
   public static WriteScope createReadOnly(
       Gateway gateway,
       Schema schema,
       @Nullable Snapshot snapshot,
       ConstraintErrors errors,
       Cancellation cancellation) {
+    var buffer = new WriteBuffer(gateway.loop());
+    buffer.close();
     return new WriteScope(
         schema,
-        new WriteBuffer(new WriteQuota(new WriteMemory(0))),
+        buffer,
         new KeyReader(gateway, schema, snapshot, cancellation::throwIfCancelled),
         new AttemptLocks(
             () -> {

@@ -41,8 +41,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a statement's body: its reads at one snapshot, and the writes that it asks for. */
 final class BodyAttempt implements RowAccess {
-  private static final long MEMORY_POLL_MILLIS = 5;
-  private static final long MAX_MEMORY_WAIT_MILLIS = 30_000;
 
   private final TransactionState state;
   private final Schema schema;
@@ -58,7 +56,6 @@ final class BodyAttempt implements RowAccess {
   private boolean patchAccepted;
   private boolean schemaUsed;
   private boolean retryDisabled;
-  private long memoryWaitMillis;
 
   BodyAttempt(
       TransactionState state,
@@ -95,15 +92,15 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public RowCursor scanRows(ScanRange range) {
-    Promise<RowCursor> cursor = prepareRead(range.table()).map(_ -> reader.openCursor(range));
-    return cursor.isDone() ? cursor.getValue() : () -> cursor.then(RowCursor::fetchRows);
+    return RowCursor.defer(prepareRead(range.table()).map(_ -> reader.openCursor(range)));
   }
 
   @Override
   public ValueCursor scanValues(ScanRange range, RowProjection projection) {
     Promise<ValueCursor> cursor =
         prepareRead(range.table()).map(_ -> reader.openValueCursor(range, projection));
-    return () -> cursor.then(ValueCursor::fetchValues);
+    return ValueCursor.of(
+        () -> cursor.then(ValueCursor::fetchValues), () -> cursor.getValue().getHeldBytes());
   }
 
   @Override
@@ -264,15 +261,7 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<Unit> awaitWriteMemory() {
-    return Promise.repeatWhile(
-        () -> {
-          cancellation.throwIfCancelled();
-          if (memoryWaitMillis >= MAX_MEMORY_WAIT_MILLIS || !state.getBuffer().isMemoryScarce()) {
-            return Promise.of(false);
-          }
-          memoryWaitMillis += MEMORY_POLL_MILLIS;
-          return state.getGateway().loop().sleep(MEMORY_POLL_MILLIS).map(_ -> true);
-        });
+    return state.getBuffer().awaitBatchMemory(cancellation::throwIfCancelled);
   }
 
   @Override

@@ -1,9 +1,6 @@
 package io.kindb.integrity.transaction;
 
 import io.kindb.integrity.RowEvaluator;
-import io.kindb.integrity.buffer.WriteBuffer;
-import io.kindb.integrity.buffer.WriteMemory;
-import io.kindb.integrity.buffer.WriteQuota;
 import io.kindb.integrity.constraint.ConstraintErrors;
 import io.kindb.txn.sequence.SequenceCache;
 
@@ -11,12 +8,9 @@ import io.kindb.txn.sequence.SequenceCache;
 public final class NodeResources {
   private final ConstraintErrors errors;
   private final SequenceCache sequenceCache = new SequenceCache();
-  private final WriteMemory writeMemory;
 
-  /** {@code writeBufferBudgetBytes} limits the heap that all large transactions use together. */
-  public NodeResources(RowEvaluator evaluator, long writeBufferBudgetBytes) {
+  public NodeResources(RowEvaluator evaluator) {
     this.errors = new ConstraintErrors(evaluator);
-    writeMemory = new WriteMemory(writeBufferBudgetBytes);
   }
 
   ConstraintErrors getErrors() {
@@ -25,9 +19,5 @@ public final class NodeResources {
 
   SequenceCache getSequenceCache() {
     return sequenceCache;
-  }
-
-  WriteBuffer createWriteBuffer() {
-    return new WriteBuffer(new WriteQuota(writeMemory));
   }
 }

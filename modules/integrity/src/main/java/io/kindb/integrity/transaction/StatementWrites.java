@@ -4,6 +4,7 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowWrite;
+import io.kindb.integrity.buffer.TransactionSize;
 import io.kindb.integrity.buffer.WriteBuffer;
 import io.kindb.integrity.constraint.Edges;
 import io.kindb.integrity.constraint.InsertPlan;
@@ -35,6 +36,7 @@ final class StatementWrites {
   private int writeCount;
   private int indexedWriteCount;
   private long byteCount;
+  private long oldRowBytes;
   private int insertCount;
   private int blindDeleteCount;
 
@@ -58,12 +60,15 @@ final class StatementWrites {
       byteCount += put.row().key().length + put.payload().length;
       insertCount += put.oldRow() == null ? 1 : 0;
     }
+    oldRowBytes +=
+        TransactionSize.estimateOldRowBytes(
+            write.getOldRow(), write instanceof RowWrite.Put put ? put.payload() : null);
     blindDeleteCount += write instanceof RowWrite.BlindDelete ? 1 : 0;
 
     if (!addToInsertPlan(write)) {
       getWrites().add(write);
     }
-    buffer.checkCapacity(++writeCount, byteCount);
+    buffer.checkCapacity(++writeCount, byteCount, oldRowBytes);
   }
 
   boolean isEmpty() {

@@ -60,7 +60,7 @@ final class TransactionState {
   TransactionState(LoopResources resources, IsolationLevel isolationLevel) {
     this.resources = resources;
     gateway = resources.gateway();
-    buffer = resources.node().createWriteBuffer();
+    buffer = new WriteBuffer(gateway.loop());
     expander = new CascadeExpander(this, buffer);
     repeatableSnapshot =
         isolationLevel == IsolationLevel.REPEATABLE_READ ? new Snapshot(gateway, true) : null;

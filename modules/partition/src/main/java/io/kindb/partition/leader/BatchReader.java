@@ -63,9 +63,10 @@ public final class BatchReader {
         leader == null || responseBytes >= MAX_RESPONSE_BYTES
             ? null
             : leader.readUnchangedRow(read);
-    answers.rows().add(row);
-    if (leader != null && row != null) {
-      responseBytes += row.value() == null ? 0 : row.value().length;
+    int sizeBytes = row == null ? 0 : row.getSizeBytes();
+    responseBytes += sizeBytes;
+    answers.rows().add(sizeBytes <= read.maxBytes() ? row : null);
+    if (leader != null && answers.rows().getLast() != null) {
       confirmLastResult(answers.rows(), leader, read.followedTerm());
     }
   }
@@ -98,7 +99,8 @@ public final class BatchReader {
   private static long computeSizeBytes(PartitionResponse response) {
     return switch (response) {
       case PartitionResponse.Rows rows -> sumLengths(rows.values());
-      case PartitionResponse.Page page -> sumLengths(page.keys()) + sumLengths(page.values());
+      case PartitionResponse.Page page -> page.computeSizeBytes();
+      case PartitionResponse.TooLarge(int requiredBytes) -> requiredBytes;
       default -> 0;
     };
   }

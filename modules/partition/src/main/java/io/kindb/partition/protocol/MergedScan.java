@@ -8,6 +8,7 @@ import io.kindb.runtime.Service;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ public record MergedScan(
     var values = new ArrayList<byte @Nullable []>();
     boolean hasMore = false;
     for (PartitionResponse response : responses) {
-      if (!(response instanceof Page page)) {
+      if (!(response instanceof Page page) || page.values().stream().anyMatch(Objects::isNull)) {
         return null;
       }
       keys.addAll(page.keys());

@@ -22,8 +22,16 @@ public sealed interface PartitionRequest {
   /** A request with its destination. */
   record Envelope(int partitionId, PartitionRequest request) {}
 
-  /** A read of rows or entries. */
+  /**
+   * A read of rows or entries. Its {@code maxBytes} bounds the values of the response, so that the
+   * sender can reserve their memory first.
+   */
   sealed interface Read extends PartitionRequest {
+    /**
+     * The {@code maxBytes} for a sender that accepts every row. A page still ends at about 1 MB.
+     */
+    int ANY_SIZE = Integer.MAX_VALUE;
+
     FenceTag tag();
 
     ReadTime time();
@@ -40,9 +48,16 @@ public sealed interface PartitionRequest {
     Scan withPartition(int partitionId);
   }
 
-  /** Reads rows by key. With no keys, it only confirms the catalog version. Yields {@code Rows}. */
+  /**
+   * Reads rows by key. With no keys, it only confirms the catalog version. Yields {@code Rows} for
+   * the first keys whose rows fit, or {@code TooLarge}.
+   */
   @Tag(1)
-  record GetRows(FenceTag tag, ReadTime time, List<byte[]> keys) implements Read {
+  record GetRows(FenceTag tag, ReadTime time, List<byte[]> keys, int maxBytes) implements Read {
+    public GetRows(FenceTag tag, ReadTime time, List<byte[]> keys) {
+      this(tag, time, keys, ANY_SIZE);
+    }
+
     @Override
     public int limit() {
       return keys.size();
@@ -50,13 +65,29 @@ public sealed interface PartitionRequest {
   }
 
   /**
-   * Reads up to {@code limit} rows, and about 1 MB, of {@code [startKey, endKey)}. Yields {@code
-   * Page}.
+   * Reads up to {@code limit} rows of {@code [startKey, endKey)}. Yields {@code Page}, which has
+   * only keys if the first row does not fit.
    */
   @Tag(2)
   record ScanRows(
-      FenceTag tag, ReadTime time, byte[] startKey, byte[] endKey, boolean descending, int limit)
+      FenceTag tag,
+      ReadTime time,
+      byte[] startKey,
+      byte[] endKey,
+      boolean descending,
+      int limit,
+      int maxBytes)
       implements Scan {
+    public ScanRows(
+        FenceTag tag,
+        ReadTime time,
+        byte[] startKey,
+        byte[] endKey,
+        boolean descending,
+        int limit) {
+      this(tag, time, startKey, endKey, descending, limit, ANY_SIZE);
+    }
+
     @Override
     public Scan withPartition(int partitionId) {
       return new ScanRows(
@@ -65,13 +96,15 @@ public sealed interface PartitionRequest {
           Keys.replacePartition(startKey, partitionId),
           Keys.replacePartition(endKey, partitionId),
           descending,
-          limit);
+          limit,
+          maxBytes);
     }
   }
 
   /**
    * Reads the rows that {@code scan} does. Yields a {@code Page} of at most one item: the last key
-   * that was read, with the result of {@code projection} for all the rows.
+   * that was read, with the result of {@code projection} for all the rows. Its {@code maxBytes}
+   * bounds that result; if one row exceeds it, the response is {@code TooLarge}.
    */
   @Tag(30)
   record ProjectRows(ScanRows scan, RowProjection projection) implements Read {
@@ -105,8 +138,20 @@ public sealed interface PartitionRequest {
       byte[] endKey,
       boolean descending,
       int limit,
-      int rowTableId)
+      int rowTableId,
+      int maxBytes)
       implements Scan {
+    public ScanEntries(
+        FenceTag tag,
+        ReadTime time,
+        byte[] startKey,
+        byte[] endKey,
+        boolean descending,
+        int limit,
+        int rowTableId) {
+      this(tag, time, startKey, endKey, descending, limit, rowTableId, ANY_SIZE);
+    }
+
     @Override
     public Scan withPartition(int partitionId) {
       return new ScanEntries(
@@ -116,7 +161,8 @@ public sealed interface PartitionRequest {
           Keys.replacePartition(endKey, partitionId),
           descending,
           limit,
-          rowTableId);
+          rowTableId,
+          maxBytes);
     }
   }
 

@@ -35,7 +35,8 @@ public sealed interface PartitionResponse {
   record SnapshotUnavailable() implements PartitionResponse {}
 
   /**
-   * Stored values in the order of the keys, null for an absent row.
+   * Stored values in the order of the keys, null for an absent row. They end before the first row
+   * that exceeds the request's {@code maxBytes}.
    *
    * @param tombstoneIndexes the indexes of the absent rows that now have a tombstone
    */
@@ -44,10 +45,15 @@ public sealed interface PartitionResponse {
       long timestamp, long observedClock, List<byte @Nullable []> values, int[] tombstoneIndexes)
       implements PartitionResponse {}
 
+  /** The first result of a read needs a {@code maxBytes} of at least {@code requiredBytes}. */
+  @Tag(70)
+  record TooLarge(int requiredBytes) implements PartitionResponse {}
+
   /**
    * Keys in scan order. For {@code ScanRows}, {@code values} are their stored values. For {@code
    * ScanEntries} they are the rows of the entries, null if the row is absent or in another
-   * partition; without {@code rowTableId} the list is empty.
+   * partition; without {@code rowTableId} the list is empty. A row that exceeds the request's
+   * {@code maxBytes} is null too.
    *
    * @param hasMore whether the range may have keys after the last one returned
    */
@@ -59,6 +65,21 @@ public sealed interface PartitionResponse {
       List<byte @Nullable []> values,
       boolean hasMore)
       implements PartitionResponse {
+    public long computeSizeBytes() {
+      long byteCount = 0;
+      for (int index = 0; index < keys.size(); index++) {
+        byte[] value = index < values.size() ? values.get(index) : null;
+        byteCount += keys.get(index).length + (value == null ? 0 : value.length);
+      }
+      return byteCount;
+    }
+
+    /** Returns the first {@code keyCount} items, which must not be all. */
+    public Page getPrefix(int keyCount) {
+      return new Page(
+          timestamp, observedClock, keys.subList(0, keyCount), values.subList(0, keyCount), true);
+    }
+
     /** Returns a page of at most one item: the last key, with the result for all the rows. */
     public Page projectRows(RowProjection projection) {
       if (keys.isEmpty()) {

@@ -29,8 +29,10 @@ public record ReadBatch(List<Item> items, List<RowRead> rowReads) {
    * never uncertain and needs no observed clock.
    *
    * @param followedTerm as in {@link Item}
+   * @param maxBytes a larger row gets no answer
    */
-  public record RowRead(long followedTerm, long catalogVersion, long timestamp, byte[] key) {}
+  public record RowRead(
+      long followedTerm, long catalogVersion, long timestamp, byte[] key, int maxBytes) {}
 
   /**
    * The results in the order of the items and of the row reads, with null for no answer.

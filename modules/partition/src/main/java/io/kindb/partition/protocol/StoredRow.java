@@ -8,4 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param value the stored value, or null if there is no row
  * @param tombstone whether there is no row and the key now has a tombstone
  */
-public record StoredRow(byte @Nullable [] value, boolean tombstone) {}
+public record StoredRow(byte @Nullable [] value, boolean tombstone) {
+  public int getSizeBytes() {
+    return value == null ? 0 : value.length;
+  }
+}

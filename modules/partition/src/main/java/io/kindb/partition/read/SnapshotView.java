@@ -32,18 +32,33 @@ public final class SnapshotView {
 
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
-  /** Keys with their values, in scan order. */
+  /**
+   * Keys with their values, in scan order. It ends with the value that reaches {@code maxBytes}. If
+   * the first one exceeds that, only the keys are of use, and it ends at {@link #MAX_PAGE_BYTES}.
+   */
   private static final class Batch {
     final List<byte[]> keys = new ArrayList<>();
     final List<byte @Nullable []> values = new ArrayList<>();
+    final int limit;
+    final int maxBytes;
     int sizeBytes;
     boolean hasMore;
+    boolean isFirstValueTooLarge;
 
-    boolean add(byte[] key, byte[] value, int limit) {
+    Batch(int limit, int maxBytes) {
+      this.limit = limit;
+      this.maxBytes = maxBytes;
+    }
+
+    boolean add(byte[] key, byte[] value) {
+      sizeBytes += key.length + value.length;
+      isFirstValueTooLarge |= keys.isEmpty() && value.length > maxBytes;
       keys.add(key);
       values.add(value);
-      sizeBytes += key.length + value.length;
-      hasMore = keys.size() >= limit || sizeBytes >= MAX_PAGE_BYTES;
+      hasMore =
+          keys.size() >= limit
+              || sizeBytes >= MAX_PAGE_BYTES
+              || (sizeBytes >= maxBytes && !isFirstValueTooLarge);
       return !hasMore;
     }
   }
@@ -113,19 +128,28 @@ public final class SnapshotView {
   public PartitionResponse answerRead(
       PartitionRequest.Read request, Predicate<byte[]> hasTombstone) {
     return switch (request) {
-      case PartitionRequest.GetRows get -> getRows(get.keys(), hasTombstone);
-      case PartitionRequest.ScanRows scan -> scanRows(scan);
-      case PartitionRequest.ProjectRows scan ->
-          scanRows(scan.scan()).projectRows(scan.projection());
+      case PartitionRequest.GetRows get -> getRows(get, hasTombstone);
+      case PartitionRequest.ScanRows scan ->
+          limitPage(scanRows(scan, scan.maxBytes()), scan.maxBytes());
+      case PartitionRequest.ProjectRows scan -> projectRows(scan);
       case PartitionRequest.ScanEntries scan -> scanEntries(scan);
     };
   }
 
-  private PartitionResponse.Rows getRows(List<byte[]> keys, Predicate<byte[]> hasTombstone) {
-    var values = new ArrayList<byte @Nullable []>(keys.size());
+  private PartitionResponse getRows(
+      PartitionRequest.GetRows request, Predicate<byte[]> hasTombstone) {
+    var values = new ArrayList<byte @Nullable []>(request.keys().size());
     var tombstoneIndexes = new IntArrayList();
-    for (byte[] key : keys) {
+    long byteCount = 0;
+    for (byte[] key : request.keys()) {
       byte[] value = getValue(key);
+      byteCount += value == null ? 0 : value.length;
+      if (byteCount > request.maxBytes()) {
+        if (values.isEmpty()) {
+          return new PartitionResponse.TooLarge((int) byteCount);
+        }
+        break;
+      }
       if (value == null && hasTombstone.test(key)) {
         tombstoneIndexes.add(values.size());
       }
@@ -135,30 +159,65 @@ public final class SnapshotView {
         timestamp, observedClock, values, tombstoneIndexes.toIntArray());
   }
 
-  private PartitionResponse.Page scanRows(PartitionRequest.ScanRows request) {
+  private PartitionResponse.Page scanRows(PartitionRequest.ScanRows request, int maxBytes) {
     Batch batch =
-        scanRange(request.startKey(), request.endKey(), request.descending(), request.limit());
+        scanRange(
+            request.startKey(), request.endKey(), request.descending(), request.limit(), maxBytes);
     return new PartitionResponse.Page(
         timestamp, observedClock, batch.keys, batch.values, batch.hasMore);
   }
 
+  private PartitionResponse projectRows(PartitionRequest.ProjectRows request) {
+    int maxBytes = request.scan().maxBytes();
+    for (PartitionResponse.Page rows = scanRows(request.scan(), MAX_PAGE_BYTES); ; ) {
+      PartitionResponse.Page result = rows.projectRows(request.projection());
+      int sizeBytes = rows.keys().isEmpty() ? 0 : requireNonNull(result.values().getFirst()).length;
+      if (sizeBytes <= maxBytes) {
+        return result;
+      }
+      if (rows.keys().size() == 1) {
+        return new PartitionResponse.TooLarge(sizeBytes);
+      }
+      rows = rows.getPrefix((int) Math.max(1, (long) rows.keys().size() * maxBytes / sizeBytes));
+    }
+  }
+
   private PartitionResponse.Page scanEntries(PartitionRequest.ScanEntries request) {
+    int maxBytes = request.maxBytes();
     Batch batch =
-        scanRange(request.startKey(), request.endKey(), request.descending(), request.limit());
-    var page = new Batch();
-    for (int index = 0; request.rowTableId() != 0 && index < batch.keys.size(); index++) {
-      byte[] entryKey = batch.keys.get(index);
-      boolean local = Keys.getRowPartitionId(entryKey) == Keys.getPartitionId(entryKey);
-      byte[] row = local ? getValue(Keys.getRowKey(entryKey, request.rowTableId())) : null;
-      page.values.add(row);
-      page.sizeBytes += row == null ? 0 : row.length;
-      if (page.sizeBytes >= MAX_PAGE_BYTES) {
-        return new PartitionResponse.Page(
-            timestamp, observedClock, batch.keys.subList(0, index + 1), page.values, true);
+        scanRange(
+            request.startKey(), request.endKey(), request.descending(), request.limit(), maxBytes);
+    var rows = new ArrayList<byte @Nullable []>();
+    var page =
+        new PartitionResponse.Page(timestamp, observedClock, batch.keys, rows, batch.hasMore);
+    if (request.rowTableId() == 0) {
+      return page;
+    }
+    long byteCount = 0;
+    for (byte[] entryKey : batch.keys) {
+      boolean isRead =
+          byteCount < Math.min(maxBytes, MAX_PAGE_BYTES)
+              && Keys.getRowPartitionId(entryKey) == Keys.getPartitionId(entryKey);
+      byte[] row = isRead ? getValue(Keys.getRowKey(entryKey, request.rowTableId())) : null;
+      byteCount += row == null ? 0 : row.length;
+      rows.add(byteCount <= maxBytes ? row : null);
+    }
+    return page;
+  }
+
+  /** Returns the first rows of {@code page} that fit or, if none does, all its keys. */
+  private static PartitionResponse.Page limitPage(PartitionResponse.Page page, int maxBytes) {
+    long byteCount = 0;
+    for (int index = 0; index < page.values().size(); index++) {
+      byteCount += requireNonNull(page.values().get(index)).length;
+      if (byteCount > maxBytes && index > 0) {
+        return page.getPrefix(index);
+      } else if (byteCount > maxBytes) {
+        Collections.fill(page.values(), null);
+        break;
       }
     }
-    return new PartitionResponse.Page(
-        timestamp, observedClock, batch.keys, page.values, batch.hasMore);
+    return page;
   }
 
   /** Notes the pending writers of {@code [startKey, endKey)} that this read depends on. */
@@ -190,13 +249,14 @@ public final class SnapshotView {
   }
 
   /** Returns a batch that is empty only if the whole range is. */
-  private Batch scanRange(byte[] startKey, byte[] endKey, boolean descending, int limit) {
+  private Batch scanRange(
+      byte[] startKey, byte[] endKey, boolean descending, int limit, int maxBytes) {
     checkReadable(startKey, endKey);
     byte[] start = startKey;
     byte[] end = endKey;
     while (Bytes.ORDER.compare(start, end) < 0) {
-      var stored = new Batch();
-      storage.scan(start, end, descending, (key, value) -> stored.add(key, value, limit));
+      var stored = new Batch(limit, maxBytes);
+      storage.scan(start, end, descending, stored::add);
       byte[] coveredStart = stored.hasMore && descending ? stored.keys.getLast() : start;
       byte[] coveredEnd =
           stored.hasMore && !descending ? Bytes.computeSuccessor(stored.keys.getLast()) : end;
@@ -204,18 +264,17 @@ public final class SnapshotView {
       Batch visible =
           changes.isEmpty()
               ? removeLaterInserts(stored)
-              : undoChanges(stored, coveredStart, coveredEnd, descending, limit);
+              : undoChanges(stored, coveredStart, coveredEnd, descending);
       if (!visible.keys.isEmpty() || !stored.hasMore) {
         return visible;
       }
       start = descending ? start : coveredEnd;
       end = descending ? coveredStart : end;
     }
-    return new Batch();
+    return new Batch(limit, maxBytes);
   }
 
-  private Batch undoChanges(
-      Batch stored, byte[] startKey, byte[] endKey, boolean descending, int limit) {
+  private Batch undoChanges(Batch stored, byte[] startKey, byte[] endKey, boolean descending) {
     var merged =
         new TreeMap<byte[], byte @Nullable []>(descending ? Bytes.ORDER.reversed() : Bytes.ORDER);
     for (Change newest : changes.subMap(startKey, endKey).values()) {
@@ -231,10 +290,10 @@ public final class SnapshotView {
         merged.put(stored.keys.get(index), stored.values.get(index));
       }
     }
-    var visible = new Batch();
+    var visible = new Batch(stored.limit, stored.maxBytes);
     for (var entry : merged.entrySet()) {
       byte[] value = entry.getValue();
-      if (value != null && !isInsertedLater(value) && !visible.add(entry.getKey(), value, limit)) {
+      if (value != null && !isInsertedLater(value) && !visible.add(entry.getKey(), value)) {
         break;
       }
     }

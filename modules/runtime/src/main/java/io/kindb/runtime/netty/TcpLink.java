@@ -2,12 +2,16 @@ package io.kindb.runtime.netty;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.core.Connection;
 import io.kindb.runtime.core.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +30,16 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
   /** A ping waits behind the sender's queue, so a long one-way transfer is answered unasked. */
   private static final int MAX_UNANSWERED_BYTES = 256 << 10;
 
+  /** A link with a shorter backlog accepts messages, however long the other links' backlogs are. */
+  private static final int GUARANTEED_BACKLOG_BYTES = 2 << 20;
+
+  private static final long BACKLOG_UPDATE_MILLIS = 10;
+
   protected final TcpTransport transport;
   protected final Handshake handshake;
   private final FrameDecoder decoder = new FrameDecoder();
+  private final MemoryReservation backlogMemory;
+  private boolean isBacklogUpdateScheduled;
   private @Nullable Channel channel;
   private volatile @Nullable Connection establishedConnection;
   private @Nullable StallDetector stallDetector;
@@ -36,6 +47,7 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
 
   TcpLink(TcpTransport transport) {
     this.transport = transport;
+    backlogMemory = transport.getMemoryBudget().createReservation(MemoryClass.PEER_OUTPUT);
     this.handshake = new Handshake(transport.getSecurity().clusterSecrets().get());
   }
 
@@ -96,6 +108,23 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
       stallDetector.recordOutput();
     }
     writeFrame(frame, length);
+    updateBacklogMemory();
+  }
+
+  /** Counts what the socket has not accepted, and repeats that for as long as it is much. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void updateBacklogMemory() {
+    ChannelOutboundBuffer buffer = getChannel().unsafe().outboundBuffer();
+    backlogMemory.forceResize(buffer == null ? 0 : buffer.totalPendingWriteBytes());
+    if (backlogMemory.getSizeBytes() > 0 && !isBacklogUpdateScheduled) {
+      isBacklogUpdateScheduled = true;
+      Runnable update =
+          () -> {
+            isBacklogUpdateScheduled = false;
+            updateBacklogMemory();
+          };
+      getChannel().eventLoop().schedule(update, BACKLOG_UPDATE_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void recordInput(int byteCount) {
@@ -118,7 +147,11 @@ abstract class TcpLink extends ChannelInboundHandlerAdapter implements Transport
 
   @Override
   public boolean hasCapacity(int byteCount) {
-    return byteCount < getChannel().bytesBeforeUnwritable();
+    MemoryBudget budget = transport.getMemoryBudget();
+    return byteCount < getChannel().bytesBeforeUnwritable()
+        && (backlogMemory.getSizeBytes() < GUARANTEED_BACKLOG_BYTES
+            || budget.getUsage(MemoryClass.PEER_OUTPUT).reservedBytes() / 2
+                < budget.getShareBytes(MemoryClass.PEER_OUTPUT));
   }
 
   protected final Channel getChannel() {

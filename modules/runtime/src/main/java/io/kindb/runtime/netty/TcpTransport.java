@@ -1,6 +1,7 @@
 package io.kindb.runtime.netty;
 
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.core.Connection;
 import io.kindb.runtime.core.Hello;
@@ -92,6 +93,10 @@ final class TcpTransport implements Transport {
           logWarning(
               "closed the connection with " + channel.remoteAddress() + ": " + cause.getMessage());
     }
+  }
+
+  MemoryBudget getMemoryBudget() {
+    return runtime.getMemoryBudget();
   }
 
   PeerSecurity getSecurity() {

@@ -2,6 +2,8 @@ package io.kindb.server.admin;
 
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
+import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.MemoryClass;
 import io.kindb.server.ClusterState;
 import io.kindb.server.StatusCollector.LoopStatistics;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -16,6 +18,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.ToLongFunction;
 
 /** One scrape. A metric whose source does not answer is left out, and never reported as 0. */
@@ -32,6 +35,7 @@ final class Metrics {
     metrics.addGauge(
         "kindb_sql_connections", "Open client connections.", source.getConnectionCount());
     metrics.addJvmMetrics();
+    metrics.addMemoryMetrics(source.getMemoryBudget());
     source.collectStatistics().ifPresent(metrics::addLoopMetrics);
     source
         .collectClusterState()
@@ -52,6 +56,35 @@ final class Metrics {
                 ManagementFactory.getGarbageCollectorMXBeans(),
                 GarbageCollectorMXBean::getCollectionTime)
             / 1000);
+  }
+
+  private void addMemoryMetrics(MemoryBudget budget) {
+    addGauge(
+        "kindb_memory_budget_bytes",
+        "Capacity of the memory budget.",
+        (double) budget.getCapacityBytes());
+    GaugeSnapshot.Builder reserved =
+        GaugeSnapshot.builder().name("kindb_memory_reserved_bytes").help("Reserved memory.");
+    GaugeSnapshot.Builder waiters =
+        GaugeSnapshot.builder().name("kindb_memory_waiters").help("Reservations that wait.");
+    CounterSnapshot.Builder refusals =
+        CounterSnapshot.builder()
+            .name("kindb_memory_refusals")
+            .help("Reservations that were not granted at once.");
+    for (MemoryClass memoryClass : MemoryClass.values()) {
+      MemoryBudget.Usage usage = budget.getUsage(memoryClass);
+      Labels labels = Labels.of("class", memoryClass.name().toLowerCase(Locale.ROOT));
+      reserved.dataPoint(createPoint(labels, (double) usage.reservedBytes()));
+      waiters.dataPoint(createPoint(labels, usage.waiterCount()));
+      refusals.dataPoint(
+          CounterSnapshot.CounterDataPointSnapshot.builder()
+              .labels(labels)
+              .value((double) usage.refusalCount())
+              .build());
+    }
+    snapshots.metricSnapshot(reserved.build());
+    snapshots.metricSnapshot(waiters.build());
+    snapshots.metricSnapshot(refusals.build());
   }
 
   private void addLoopMetrics(List<LoopStatistics> loops) {

@@ -2,6 +2,7 @@ package io.kindb.server.admin;
 
 import io.kindb.integrity.cascade.RunningCascade;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -125,5 +126,9 @@ public final class StatusSource {
       }
       return result;
     }
+  }
+
+  MemoryBudget getMemoryBudget() {
+    return runtime.getMemoryBudget();
   }
 }

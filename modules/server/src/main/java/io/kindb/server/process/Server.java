@@ -129,10 +129,7 @@ final class Server implements AutoCloseable {
   private PgServer listenForClients() {
     var sqlOptions =
         new PgServerOptions(
-            getPasswords(),
-            MAX_CLIENT_COUNT,
-            options.budget().getBufferHeapBytes() / 2,
-            options.tlsContext());
+            getPasswords(), MAX_CLIENT_COUNT, runtime.getMemoryBudget(), options.tlsContext());
     sqlServer =
         new PgServer(
             runtime.getEventLoopGroup(),

@@ -6,13 +6,8 @@ import java.util.function.LongSupplier;
 
 /** What all statements of one event loop share. */
 public record ExecutionServices(
-    EventLoop loop,
-    LongSupplier wallClockMicros,
-    Database database,
-    MemoryPool memoryPool,
-    LongCallQueue longCalls) {
-  public ExecutionServices(
-      EventLoop loop, LongSupplier wallClockMicros, Database database, MemoryPool memoryPool) {
-    this(loop, wallClockMicros, database, memoryPool, new LongCallQueue(loop));
+    EventLoop loop, LongSupplier wallClockMicros, Database database, LongCallQueue longCalls) {
+  public ExecutionServices(EventLoop loop, LongSupplier wallClockMicros, Database database) {
+    this(loop, wallClockMicros, database, new LongCallQueue(loop));
   }
 }

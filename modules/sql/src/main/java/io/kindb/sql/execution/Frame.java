@@ -3,6 +3,7 @@ package io.kindb.sql.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.integrity.RowAccess;
@@ -50,10 +51,13 @@ public final class Frame extends SessionEvaluation {
   private final @Nullable Object[] arguments;
   private final int depth;
   private @Nullable RowEvaluation evaluation;
+  private @Nullable HeldBatches heldBatches;
   private long reservedBytes;
 
   /** The size of the values that were computed for the current batch. */
   private long computedBytes;
+
+  private long heldComputedBytes;
 
   /** The work of the row function that is in progress, or {@link #NO_ROW}. */
   private long rowWork = NO_ROW;
@@ -70,6 +74,7 @@ public final class Frame extends SessionEvaluation {
   }
 
   void close() {
+    releaseBatches(null);
     execution.releaseMemory(reservedBytes);
     reservedBytes = 0;
   }
@@ -85,7 +90,7 @@ public final class Frame extends SessionEvaluation {
 
   /** Applies {@code function} to each row, and yields the non-null results in order. */
   <T> Promise<List<T>> evaluateRows(List<@Nullable Object[]> rows, RowFunction<T> function) {
-    computedBytes = 0;
+    resetComputedBytes();
     var results = new ArrayList<T>(rows.size());
     if (execution.getSlots().isEmpty()) {
       return evaluateInOrder(rows, function, results);
@@ -156,7 +161,7 @@ public final class Frame extends SessionEvaluation {
 
   /** Applies {@code function}, whose result is not null, to the row that has no columns. */
   <T> Promise<T> evaluateOnce(RowFunction<T> function) {
-    computedBytes = 0;
+    resetComputedBytes();
     var results = new ArrayList<T>(1);
     return execution.getSlots().isEmpty() && tryEvaluateRow(EMPTY_ROW, function, results)
         ? Promise.of(results.getFirst())
@@ -171,8 +176,11 @@ public final class Frame extends SessionEvaluation {
       if (!(expression instanceof BoundColumn
           || expression instanceof BoundParameter
           || expression instanceof BoundConstant)) {
-        computedBytes += MemoryPool.estimateValueBytes(values[index]);
-        execution.getServices().memoryPool().checkStatementLimit(computedBytes);
+        computedBytes += HeapSizes.estimateValueBytes(values[index]);
+        if (computedBytes >= heldComputedBytes + HeldBatches.MIN_COUNTED_BYTES) {
+          holdBatch(this, null, computedBytes);
+          heldComputedBytes = computedBytes;
+        }
       }
     }
     return values;
@@ -249,6 +257,32 @@ public final class Frame extends SessionEvaluation {
     return execution.recordProgress(batch.size()).map(_ -> batch);
   }
 
+  /**
+   * Reserves memory for the batch that {@code holder} works on, until it has another or this frame
+   * closes. {@code scan} is the operator whose cursor it is, if it is one.
+   */
+  public void holdBatch(Object holder, @Nullable Operator scan, long sizeBytes) {
+    if (heldBatches == null && sizeBytes >= HeldBatches.MIN_COUNTED_BYTES) {
+      heldBatches = new HeldBatches(execution.getScanMemory());
+    }
+    if (heldBatches != null) {
+      heldBatches.replaceBatch(holder, scan, sizeBytes);
+    }
+  }
+
+  /** Releases what the cursors of {@code scan} hold, or everything if it is null. */
+  void releaseBatches(@Nullable Operator scan) {
+    if (heldBatches != null) {
+      heldBatches.releaseBatches(scan);
+    }
+  }
+
+  private void resetComputedBytes() {
+    computedBytes = 0;
+    heldComputedBytes = 0;
+    holdBatch(this, null, 0);
+  }
+
   void reserveMemory(long byteCount) {
     execution.reserveMemory(byteCount);
     reservedBytes += byteCount;
@@ -256,12 +290,12 @@ public final class Frame extends SessionEvaluation {
 
   /** Reserves memory for {@code row} until this frame closes, and returns the row. */
   public @Nullable Object[] reserveRow(@Nullable Object[] row) {
-    reserveMemory(MemoryPool.estimateRowBytes(row));
+    reserveMemory(HeapSizes.estimateRowBytes(row));
     return row;
   }
 
   void releaseRow(@Nullable Object[] row) {
-    long byteCount = MemoryPool.estimateRowBytes(row);
+    long byteCount = HeapSizes.estimateRowBytes(row);
     execution.releaseMemory(byteCount);
     reservedBytes -= byteCount;
   }

@@ -68,6 +68,8 @@ public record IndexScan(
 
   @Override
   public Promise<List<RowSource>> openForRows(Frame frame, List<@Nullable Object[]> outerRows) {
+    // An anti join abandons the cursors of its previous rows.
+    frame.releaseBatches(this);
     return frame.evaluateRows(outerRows, row -> openForRow(frame, row, NO_LIMIT).prefetch());
   }
 
@@ -148,7 +150,14 @@ public record IndexScan(
 
   private RowSource openRange(Frame frame, ScanRange range) {
     RowCursor cursor = frame.getRowAccess().scanRows(range);
-    return () -> cursor.fetchRows().then(rows -> frame.emitBatch(source.convertRows(rows)));
+    return () ->
+        cursor
+            .fetchRows()
+            .then(
+                rows -> {
+                  frame.holdBatch(cursor, this, cursor.getHeldBytes());
+                  return frame.emitBatch(source.convertRows(rows));
+                });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
@@ -93,11 +94,18 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
   private static RowSource coalesceBatches(RowSource source) {
     return () -> {
       var rows = new ArrayList<@Nullable Object[]>();
+      long[] byteCount = {0};
       return Promise.repeatWhile(
               () ->
                   source
                       .readBatch()
-                      .map(batch -> rows.addAll(batch) && rows.size() < RowWindow.MAX_ROW_COUNT))
+                      .map(
+                          batch -> {
+                            byteCount[0] += HeapSizes.estimateBatchBytes(batch);
+                            return rows.addAll(batch)
+                                && rows.size() < RowWindow.MAX_ROW_COUNT
+                                && byteCount[0] < RowWindow.TARGET_BYTES;
+                          }))
           .map(_ -> rows);
     };
   }

@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.Table;
 import io.kindb.runtime.Promise;
 import java.util.ArrayList;
@@ -25,7 +26,15 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
           chunk -> openKeys(frame, source, chunk));
     }
     return RowSource.ofBatch(
-        frame.getRowAccess().getRows(source.table(), keys).map(source::convertRows));
+        frame
+            .getRowAccess()
+            .getRows(source.table(), keys)
+            .map(
+                storedRows -> {
+                  List<@Nullable Object[]> rows = source.convertRows(storedRows);
+                  frame.holdBatch(source, null, HeapSizes.estimateBatchBytes(rows));
+                  return rows;
+                }));
   }
 
   @Override
@@ -48,6 +57,12 @@ public record KeyLookup(TableSource source, KeyPrefix key) implements AccessPath
         .getRows(source.table(), keys)
         .map(
             storedRows -> {
+              frame.holdBatch(
+                  source,
+                  null,
+                  storedRows.stream()
+                      .mapToLong(row -> row == null ? 0 : HeapSizes.estimateRowBytes(row.values()))
+                      .sum());
               var sources = new ArrayList<RowSource>();
               int start = 0;
               for (List<@Nullable Object[]> keyList : keyLists) {

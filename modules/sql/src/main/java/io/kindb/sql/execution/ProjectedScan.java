@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ProjectedScan(IndexScan scan, int[] columnIds, List<IndexScan.Bound> conditions)
     implements Operator {
+  /** Every request to every partition carries the conditions, so it omits those beyond this. */
+  private static final int MAX_CONDITION_BYTES = 1 << 10;
+
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     return RowSource.defer(
@@ -27,16 +30,25 @@ public record ProjectedScan(IndexScan scan, int[] columnIds, List<IndexScan.Boun
                   rowLimit,
                   range -> {
                     ValueCursor cursor = frame.getRowAccess().scanValues(range, projection);
-                    return () -> cursor.fetchValues().then(frame::emitBatch);
+                    return () ->
+                        cursor
+                            .fetchValues()
+                            .then(
+                                rows -> {
+                                  frame.holdBatch(cursor, this, cursor.getHeldBytes());
+                                  return frame.emitBatch(rows);
+                                });
                   });
             }));
   }
 
   private RowProjection createProjection(Frame frame, @Nullable Object[] row) {
     var encoded = new ArrayList<RowProjection.Condition>();
+    long remainingBytes = MAX_CONDITION_BYTES;
     for (IndexScan.Bound condition : conditions) {
       RowProjection.Condition encodedCondition = condition.encodeCondition(frame, row);
-      if (encodedCondition != null) {
+      if (encodedCondition != null && encodedCondition.key().length < remainingBytes) {
+        remainingBytes -= encodedCondition.key().length + 1;
         encoded.add(encodedCondition);
       }
     }

@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.runtime.Promise;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class RowWindow {
   static final int MAX_ROW_COUNT = 1024;
 
-  private static final long TARGET_BYTES = 1 << 20;
+  static final long TARGET_BYTES = 1 << 20;
 
   private final boolean adaptive;
   private int rowCount;
@@ -44,7 +45,7 @@ final class RowWindow {
   }
 
   private @Nullable Object[] measureRow(@Nullable Object[] row) {
-    yieldedBytes += MemoryPool.estimateRowBytes(row);
+    yieldedBytes += HeapSizes.estimateRowBytes(row);
     return row;
   }
 

@@ -2,6 +2,7 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.IdentityHashMap;
@@ -21,7 +22,8 @@ public final class StatementExecution {
   private final List<Slot> slots;
   private final Frame rootFrame;
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
-  private long reservedBytes;
+  private @Nullable StatementMemory sortMemory;
+  private @Nullable StatementMemory scanMemory;
   private long turnWork;
   private @Nullable Promise<Unit> nextTurn;
   private boolean closed;
@@ -38,14 +40,19 @@ public final class StatementExecution {
   }
 
   public long getReservedBytes() {
-    return reservedBytes;
+    return (sortMemory == null ? 0 : sortMemory.getReservedBytes())
+        + (scanMemory == null ? 0 : scanMemory.getReservedBytes());
   }
 
   /** Releases all memory. Work that is still in progress fails at its next step. */
   public void close() {
     closed = true;
-    services.memoryPool().release(reservedBytes);
-    reservedBytes = 0;
+    if (sortMemory != null) {
+      sortMemory.close();
+    }
+    if (scanMemory != null) {
+      scanMemory.close();
+    }
   }
 
   ExecutionServices getServices() {
@@ -114,15 +121,24 @@ public final class StatementExecution {
 
   void reserveMemory(long byteCount) {
     checkRunning();
-    services.memoryPool().reserve(byteCount, reservedBytes);
-    reservedBytes += byteCount;
+    if (sortMemory == null) {
+      sortMemory = new StatementMemory(services.loop().getMemoryBudget(), MemoryClass.SORTS);
+    }
+    sortMemory.addBytes(byteCount);
   }
 
   void releaseMemory(long byteCount) {
-    if (!closed) {
-      services.memoryPool().release(byteCount);
-      reservedBytes -= byteCount;
+    if (sortMemory != null) {
+      sortMemory.addBytes(-byteCount);
     }
+  }
+
+  StatementMemory getScanMemory() {
+    if (scanMemory == null) {
+      checkRunning();
+      scanMemory = new StatementMemory(services.loop().getMemoryBudget(), MemoryClass.SCANS);
+    }
+    return scanMemory;
   }
 
   void checkRunning() {

@@ -15,19 +15,17 @@ final class LargeQueryParser {
   /** Enough for one statement with the protocol's 65,535 parameters in VALUES. */
   private static final int MIN_TOKEN_LIMIT = 100_000;
 
-  private static final int STATEMENT_MEMORY_BYTES_PER_TOKEN = 64;
+  private static final int MEMORY_BYTES_PER_TOKEN = 64;
 
   private final EventLoop loop;
   private final int maxTokenCount;
   private Promise<Unit> lastTurn = Promise.done();
 
-  LargeQueryParser(EventLoop loop, long statementLimitBytes) {
+  LargeQueryParser(EventLoop loop, long memoryBytes) {
     this.loop = loop;
     maxTokenCount =
         Math.clamp(
-            statementLimitBytes / STATEMENT_MEMORY_BYTES_PER_TOKEN,
-            MIN_TOKEN_LIMIT,
-            SqlParser.MAX_QUERY_TOKEN_COUNT);
+            memoryBytes / MEMORY_BYTES_PER_TOKEN, MIN_TOKEN_LIMIT, SqlParser.MAX_QUERY_TOKEN_COUNT);
   }
 
   Promise<List<Statement>> parseStatements(String sql) {

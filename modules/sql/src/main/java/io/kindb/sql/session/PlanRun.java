@@ -2,15 +2,17 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.Schema;
 import io.kindb.integrity.RowAccess;
 import io.kindb.integrity.StatementBody;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.execution.CopyInput;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.execution.Invocation;
-import io.kindb.sql.execution.MemoryPool;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowSource;
 import io.kindb.sql.execution.StatementExecution;
@@ -45,6 +47,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   private @Nullable CachedPlan cachedPlan;
   private List<@Nullable Object[]> buffer = List.of();
   private long bufferedBytes;
+  private @Nullable MemoryReservation resultMemory;
   private long rowCount;
   private @Nullable Promise<Unit> bufferDrained;
   private @Nullable Promise<Unit> bufferFilled;
@@ -113,13 +116,13 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
       return Promise.done();
     }
     buffer.addAll(batch);
+    bufferedBytes += HeapSizes.estimateBatchBytes(batch);
     if (plan.command().isWrite()) {
       batch.forEach(execution.getRootFrame()::reserveRow);
       return Promise.done();
     }
-    for (int index = 0; index < batch.size(); index++) {
-      bufferedBytes += MemoryPool.estimateRowBytes(batch.get(index));
-    }
+    // The producer of the last batch holds its memory, however large it is.
+    execution.getRootFrame().holdBatch(this, null, Math.min(bufferedBytes, BUFFER_BYTES));
     if (bufferedBytes < BUFFER_BYTES) {
       return Promise.done();
     }
@@ -155,7 +158,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   @Override
   public Promise<List<@Nullable Object[]>> readBatch() {
     if (finished.isDone()) {
-      return finished.map(_ -> takeBuffer());
+      return finished.map(_ -> takeLastRows());
     }
     Promise<Unit> drained = bufferDrained;
     if (drained != null && !buffer.isEmpty()) {
@@ -170,6 +173,21 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
       services.loop().executeNextTurn(() -> drained.complete(Unit.VALUE));
     }
     return filled.then(_ -> readBatch());
+  }
+
+  /** The statement's own memory is released, and its rows count until the client has them all. */
+  private List<@Nullable Object[]> takeLastRows() {
+    if (resultMemory != null) {
+      resultMemory.close();
+    } else if (bufferedBytes > MemoryReservation.UNRESERVED_BYTES
+        && !interruption.getCancellation().isCancelled()) {
+      MemoryReservation memory =
+          services.loop().getMemoryBudget().createReservation(MemoryClass.SCANS);
+      memory.forceResize(bufferedBytes);
+      interruption.createSignal().andFinally(memory::close);
+      resultMemory = memory;
+    }
+    return takeBuffer();
   }
 
   private List<@Nullable Object[]> takeBuffer() {

@@ -15,6 +15,7 @@ final class ResultSender {
   private int position;
   private long sentRowCount;
   private boolean ended;
+  private boolean waitInterrupted;
 
   ResultSender(SessionState state, StatementResult result) {
     this.state = state;
@@ -47,26 +48,39 @@ final class ResultSender {
     state.getClient().completeCommand(result.tagFormatter().apply(sentRowCount));
   }
 
+  /** The next batch is requested only once the client has taken this one. */
   private Promise<Unit> sendBatches(long rowLimit, Consumer<@Nullable Object[]> rowConsumer) {
     return Promise.repeatWhile(
         () -> {
-          SessionClient client = state.getClient();
-          for (; position < batch.size() && sentRowCount < rowLimit; sentRowCount++) {
+          while (position < batch.size() && sentRowCount < rowLimit) {
             rowConsumer.accept(batch.get(position++));
+            sentRowCount++;
+            Promise<Unit> writable =
+                waitInterrupted || state.isClosed()
+                    ? Promise.done()
+                    : state.getClient().awaitWritable();
+            if (!writable.isDone()) {
+              return writable.handle(_ -> Promise.of(true), _ -> continueWithoutWaiting());
+            }
           }
           if (ended || sentRowCount == rowLimit) {
             return Promise.of(false);
           }
-          return result.rows().readBatch().then(rows -> acceptBatch(client, rows));
+          batch = List.of();
+          return result.rows().readBatch().map(this::acceptBatch);
         });
   }
 
-  private Promise<Boolean> acceptBatch(SessionClient client, List<@Nullable Object[]> rows) {
+  /** A write may have committed, so only a statement that is still running fails, by itself. */
+  private Promise<Boolean> continueWithoutWaiting() {
+    waitInterrupted = true;
+    return Promise.of(true);
+  }
+
+  private boolean acceptBatch(List<@Nullable Object[]> rows) {
     batch = rows;
     position = 0;
     ended = rows.isEmpty();
-    return ended || sentRowCount == 0 || state.isClosed()
-        ? Promise.of(!ended)
-        : client.awaitWritable().map(_ -> true);
+    return !ended;
   }
 }

@@ -37,16 +37,14 @@ public final class SqlEngine implements SessionFactory {
       SchemaRegistry schemas,
       Planner planner,
       DdlExecutor ddlExecutor,
-      IntSupplier clusterCascadeWaitMillis) {
+      IntSupplier clusterCascadeWaitMillis,
+      long parserMemoryBytes) {
     this.clusterCascadeWaitMillis = clusterCascadeWaitMillis;
     this.services = services;
     this.directory = directory;
     this.schemas = schemas;
     this.ddlExecutor = ddlExecutor;
-    cache =
-        new StatementCache(
-            planner,
-            new LargeQueryParser(services.loop(), services.memoryPool().getStatementLimitBytes()));
+    cache = new StatementCache(planner, new LargeQueryParser(services.loop(), parserMemoryBytes));
   }
 
   public static List<String> listSettingNames() {

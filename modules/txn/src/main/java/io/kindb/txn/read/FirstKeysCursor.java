@@ -44,4 +44,9 @@ final class FirstKeysCursor implements KeyCursor {
               return Promise.of(KeyValue.listPage(page.get()));
             });
   }
+
+  @Override
+  public long getBufferedBytes() {
+    return successor == null ? 0 : successor.getBufferedBytes();
+  }
 }

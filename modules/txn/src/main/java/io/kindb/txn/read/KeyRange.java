@@ -70,18 +70,18 @@ public record KeyRange(
     return descending ? Keys.LOGICAL_ORDER.reversed() : Keys.LOGICAL_ORDER;
   }
 
-  PartitionRequest.Read createRequest(FenceTag tag, ReadTime time, int limit) {
-    PartitionRequest.Scan scan = createScan(tag, time, limit);
+  PartitionRequest.Read createRequest(FenceTag tag, ReadTime time, int limit, int maxBytes) {
+    PartitionRequest.Scan scan = createScan(tag, time, limit, maxBytes);
     return projection != null && scan instanceof PartitionRequest.ScanRows rows
         ? new PartitionRequest.ProjectRows(rows, projection)
         : scan;
   }
 
   /** Returns the request without the projection. */
-  PartitionRequest.Scan createScan(FenceTag tag, ReadTime time, int limit) {
+  PartitionRequest.Scan createScan(FenceTag tag, ReadTime time, int limit, int maxBytes) {
     return rowTableId != 0
         ? new PartitionRequest.ScanEntries(
-            tag, time, startKey, endKey, descending, limit, rowTableId)
-        : new PartitionRequest.ScanRows(tag, time, startKey, endKey, descending, limit);
+            tag, time, startKey, endKey, descending, limit, rowTableId, maxBytes)
+        : new PartitionRequest.ScanRows(tag, time, startKey, endKey, descending, limit, maxBytes);
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.txn.read;
 
+import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ public final class KeyReader {
   private final @Nullable Snapshot snapshot;
   private final Runnable cancellationCheck;
   private @Nullable List<Integer> scannedPartitionIds;
+  private @Nullable ReadWindow window;
   private boolean versionConfirmed;
   private boolean restarted;
   private boolean uncertainScansAllowed;
@@ -178,25 +181,62 @@ public final class KeyReader {
         .then(_ -> requireNonNull(requireNonNull(snapshot).getPin()).acquire());
   }
 
-  /** Reads row keys of any partitions. The result has the order of {@code keys}. */
+  /**
+   * Reads row keys of any partitions. The result has the order of {@code keys}. Fails with SQLSTATE
+   * 54000 or 40001 if the rows do not fit the memory together.
+   */
   public Promise<List<StoredRow>> getRows(List<byte[]> keys) {
+    return readRows(keys, ReadWindow::readAllRows);
+  }
+
+  /** As {@link #getRows}, but yields only the rows of the first keys if they are large. */
+  public Promise<List<StoredRow>> getFirstRows(List<byte[]> keys) {
+    return readRows(keys, ReadWindow::readFirstRows);
+  }
+
+  /** A few keys are tried without a reservation, until a row has proved too large for that. */
+  private Promise<List<StoredRow>> readRows(
+      List<byte[]> keys, BiFunction<ReadWindow, List<byte[]>, Promise<List<StoredRow>>> largeRead) {
     if (keys.isEmpty()) {
       return Promise.of(List.of());
     }
+    if (window != null || keys.size() > UNRESERVED_BYTES / ReadWindow.INITIAL_ROW_BYTES) {
+      return largeRead.apply(getWindow(), keys);
+    }
+    var rows = new StoredRow[keys.size()];
+    List<StoredRow> rowList = Arrays.asList(rows);
+    return fillRows(keys, rows, UNRESERVED_BYTES)
+        .then(
+            _ -> rowList.contains(null) ? largeRead.apply(getWindow(), keys) : Promise.of(rowList));
+  }
+
+  ReadWindow getWindow() {
+    if (window == null) {
+      window = new ReadWindow(this, gateway.loop());
+    }
+    return window;
+  }
+
+  /** Reads {@code keys} into {@code rows}, and leaves null where they exceed {@code maxBytes}. */
+  Promise<?> fillRows(List<byte[]> keys, @Nullable StoredRow[] rows, int maxBytes) {
     if (snapshot == null || restarted) {
-      return getRowsByPartition(keys);
+      return fillRowsByPartition(keys, rows, maxBytes);
     }
     if (snapshot.isTimestampOpen() && spansPartitions(keys)) {
       snapshot.useLocalClock();
     }
     if (!snapshot.hasTimestamp()) {
-      return getRowsByPartition(keys);
+      return fillRowsByPartition(keys, rows, maxBytes);
     }
     cancellationCheck.run();
     return gateway
         .router()
-        .readUnchangedRows(tag.version(), snapshot.getTimestamp(), keys)
-        .then(rows -> getMissingRows(keys, rows));
+        .readUnchangedRows(tag.version(), snapshot.getTimestamp(), keys, maxBytes / keys.size())
+        .then(
+            unchangedRows -> {
+              System.arraycopy(unchangedRows, 0, rows, 0, rows.length);
+              return fillMissingRows(keys, rows, maxBytes);
+            });
   }
 
   private static boolean spansPartitions(List<byte[]> keys) {
@@ -208,45 +248,62 @@ public final class KeyReader {
     return false;
   }
 
-  /** Reads the {@code keys} whose element of {@code rows} is null, and yields all rows. */
-  private Promise<List<StoredRow>> getMissingRows(List<byte[]> keys, @Nullable StoredRow[] rows) {
+  /** Reads the {@code keys} whose element of {@code rows} is null, in the bytes that remain. */
+  private Promise<Unit> fillMissingRows(
+      List<byte[]> keys, @Nullable StoredRow[] rows, int maxBytes) {
     var missingKeys = new ArrayList<byte[]>();
+    int remainingBytes = maxBytes;
     for (int index = 0; index < rows.length; index++) {
-      if (rows[index] == null) {
+      StoredRow row = rows[index];
+      if (row == null) {
         missingKeys.add(keys.get(index));
+      } else {
+        remainingBytes -= row.getSizeBytes();
       }
     }
     versionConfirmed |= missingKeys.size() < keys.size();
     if (missingKeys.isEmpty()) {
-      return Promise.of(Arrays.asList(rows));
+      return Promise.done();
     }
-    return getRowsByPartition(missingKeys)
+    @Nullable StoredRow[] missingRows = new StoredRow[missingKeys.size()];
+    return fillRowsByPartition(missingKeys, missingRows, remainingBytes)
         .map(
-            missingRows -> {
-              Iterator<StoredRow> remaining = missingRows.iterator();
-              return Arrays.stream(rows).map(row -> row != null ? row : remaining.next()).toList();
+            _ -> {
+              Iterator<@Nullable StoredRow> remaining = Arrays.asList(missingRows).iterator();
+              Arrays.asList(rows).replaceAll(row -> row != null ? row : remaining.next());
+              return Unit.VALUE;
             });
   }
 
-  private Promise<List<StoredRow>> getRowsByPartition(List<byte[]> keys) {
-    var rows = new StoredRow[keys.size()];
+  private Promise<?> fillRowsByPartition(
+      List<byte[]> keys, @Nullable StoredRow[] rows, int maxBytes) {
     List<KeyBatch> batches = KeyBatch.groupByPartition(keys, MAX_KEYS_PER_REQUEST);
     boolean alone = batches.size() == 1;
+    int rowBytes = maxBytes / keys.size();
     return Parallel.map(
-            batches,
-            batch ->
-                read(
-                        batch.partitionId(),
-                        alone,
-                        time -> new PartitionRequest.GetRows(tag, time, batch.keys()))
-                    .map(response -> storeRows(batch, (PartitionResponse.Rows) response, rows)))
-        .map(_ -> Arrays.asList(rows));
+        batches,
+        batch ->
+            read(
+                    batch.partitionId(),
+                    alone,
+                    time ->
+                        new PartitionRequest.GetRows(
+                            tag, time, batch.keys(), rowBytes * batch.keys().size()))
+                .map(response -> storeRows(batch, response, rows)));
   }
 
-  /** Reads the first {@code limit} keys of a range that lies in one partition. */
+  /**
+   * Reads up to {@code limit} first keys of a range that lies in one partition, and has no
+   * projection. The page is small enough to need no reservation.
+   */
   public Promise<PartitionResponse.Page> readPage(KeyRange range, int limit) {
-    return read(range.getPartitionId(), true, time -> range.createRequest(tag, time, limit))
-        .map(PartitionResponse.Page.class::cast);
+    return readPage(range, limit, UNRESERVED_BYTES).map(PartitionResponse.Page.class::cast);
+  }
+
+  /** Yields a {@code Page} or, if {@code range} has a projection, possibly {@code TooLarge}. */
+  Promise<PartitionResponse> readPage(KeyRange range, int limit, int maxBytes) {
+    return read(
+        range.getPartitionId(), true, time -> range.createRequest(tag, time, limit, maxBytes));
   }
 
   /**
@@ -267,7 +324,7 @@ public final class KeyReader {
     return gateway
         .router()
         .sendMergedScan(
-            range.createScan(tag, snapshot.getUnobservedReadTime(), pageSize),
+            range.createScan(tag, snapshot.getUnobservedReadTime(), pageSize, UNRESERVED_BYTES),
             limit,
             range.projection(),
             partitionCount)
@@ -289,8 +346,13 @@ public final class KeyReader {
         : IntStream.rangeClosed(1, partitionCount).boxed().toList();
   }
 
-  private static Unit storeRows(KeyBatch batch, PartitionResponse.Rows response, StoredRow[] rows) {
-    for (int index = 0; index < batch.keys().size(); index++) {
+  private Unit storeRows(KeyBatch batch, PartitionResponse answer, @Nullable StoredRow[] rows) {
+    if (answer instanceof PartitionResponse.TooLarge(int requiredBytes)) {
+      getWindow().recordLargeRow(requiredBytes);
+      return Unit.VALUE;
+    }
+    var response = (PartitionResponse.Rows) answer;
+    for (int index = 0; index < response.values().size(); index++) {
       rows[batch.positions().get(index)] = new StoredRow(response.values().get(index), false);
     }
     for (int index : response.tombstoneIndexes()) {

@@ -12,26 +12,33 @@ import java.util.PriorityQueue;
 
 /**
  * Scans all partitions in key order. A key is returned only while every unfinished partition has a
- * buffered key. When one has none, all that are running low are refilled in the same round.
+ * buffered key. When one has none, all that are running low are refilled in the same round. Each
+ * partition has an equal part of the round, and a row that exceeds it is merged by its key.
  */
 final class MergingCursor implements KeyCursor {
   private static final int MAX_BUFFERED_KEYS = 65_536;
   private static final int MIN_PAGE_SIZE = 3;
 
-  private record Source(PartitionCursor cursor, Deque<KeyValue> buffer) {}
+  private static final class Source {
+    final PartitionCursor cursor;
+    final Deque<KeyValue> buffer = new ArrayDeque<>(0);
+    long bufferedBytes;
+
+    Source(PartitionCursor cursor) {
+      this.cursor = cursor;
+    }
+  }
 
   private final KeyReader reader;
   private final List<Source> sources;
   private final PriorityQueue<Source> nonEmptySources;
+  private long bufferedBytes;
   private boolean refillNeeded = true;
 
   MergingCursor(KeyReader reader, KeyRange range) {
     Comparator<byte[]> order = range.getScanOrder();
     this.reader = reader;
-    sources =
-        PartitionCursor.openAll(reader, range).stream()
-            .map(cursor -> new Source(cursor, new ArrayDeque<>(0)))
-            .toList();
+    sources = PartitionCursor.openAll(reader, range).stream().map(Source::new).toList();
     nonEmptySources =
         new PriorityQueue<>(Comparator.comparing(source -> source.buffer.getFirst().key(), order));
   }
@@ -57,20 +64,42 @@ final class MergingCursor implements KeyCursor {
     return filled.map(_ -> takeKeys(keyCount));
   }
 
+  @Override
+  public long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
   private Promise<Unit> refill(int keyCount) {
     int pageSize = computePageSize(keyCount, sources.size());
+    ReadWindow window = reader.getWindow();
+    int pageBytes =
+        window.computeRoundBytes((long) sources.size() * pageSize * ReadWindow.INITIAL_ROW_BYTES)
+            / sources.size();
     List<Source> lowSources =
         sources.stream()
-            .filter(source -> source.cursor.hasMore() && source.buffer.size() < pageSize)
+            .filter(
+                source ->
+                    source.cursor.hasMore()
+                        && source.buffer.size() < pageSize
+                        && source.bufferedBytes <= pageBytes / 2)
             .toList();
     refillNeeded = false;
-    return Parallel.forEach(
-        lowSources, source -> source.cursor.fetchKeys(pageSize).map(keys -> append(source, keys)));
+    return window.runRound(
+        (long) pageBytes * lowSources.size(),
+        () ->
+            Parallel.forEach(
+                lowSources,
+                source ->
+                    source
+                        .cursor
+                        .fetchPage(pageSize, pageBytes)
+                        .map(keys -> append(source, keys))));
   }
 
   private Unit append(Source source, List<KeyValue> keys) {
     boolean wasEmpty = source.buffer.isEmpty();
     source.buffer.addAll(keys);
+    addBufferedBytes(source, KeyValue.estimateBytes(keys));
     if (wasEmpty && !keys.isEmpty()) {
       nonEmptySources.add(source);
     }
@@ -82,6 +111,7 @@ final class MergingCursor implements KeyCursor {
     while (keys.size() < keyCount && !refillNeeded && !nonEmptySources.isEmpty()) {
       Source source = nonEmptySources.remove();
       keys.add(source.buffer.removeFirst());
+      addBufferedBytes(source, -keys.getLast().estimateBytes());
       if (source.buffer.isEmpty()) {
         refillNeeded = source.cursor.hasMore();
       } else {
@@ -89,5 +119,10 @@ final class MergingCursor implements KeyCursor {
       }
     }
     return keys;
+  }
+
+  private void addBufferedBytes(Source source, long byteCount) {
+    source.bufferedBytes += byteCount;
+    bufferedBytes += byteCount;
   }
 }

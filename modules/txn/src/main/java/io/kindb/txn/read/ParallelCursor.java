@@ -8,7 +8,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 
-/** Scans all partitions in no particular order, one page from each of several per round. */
+/**
+ * Scans all partitions in no particular order, one page from each of several per round. The larger
+ * the pages prove to be, the fewer partitions a round reads.
+ */
 final class ParallelCursor implements KeyCursor {
   private static final int PARTITIONS_PER_ROUND = 128;
   private static final int MAX_KEYS_PER_ROUND = 16_384;
@@ -18,16 +21,23 @@ final class ParallelCursor implements KeyCursor {
 
   static final int SMALL_RANGE_KEY_COUNT = 8_192;
   private static final int MIN_PAGE_SIZE = 8;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
 
   private final KeyReader reader;
+  private final boolean readsRows;
   private final int maxKeysPerRound;
   private final Deque<PartitionCursor> unfinishedCursors;
   private int roundCount;
 
-  ParallelCursor(KeyReader reader, List<PartitionCursor> cursors, boolean projected) {
+  /** The size that pages need, as the last round suggests. */
+  private int minPageBytes = 1;
+
+  ParallelCursor(KeyReader reader, KeyRange range) {
+    readsRows = range.rowTableId() == 0;
     this.reader = reader;
-    maxKeysPerRound = projected ? MAX_PROJECTED_KEYS_PER_ROUND : MAX_KEYS_PER_ROUND;
-    unfinishedCursors = new ArrayDeque<>(cursors);
+    maxKeysPerRound =
+        range.projection() != null ? MAX_PROJECTED_KEYS_PER_ROUND : MAX_KEYS_PER_ROUND;
+    unfinishedCursors = new ArrayDeque<>(PartitionCursor.openAll(reader, range));
   }
 
   @Override
@@ -62,19 +72,49 @@ final class ParallelCursor implements KeyCursor {
   }
 
   private Promise<Unit> readRound(int partitionCount, int keyCount, List<KeyValue> keys) {
+    int cursorCount = Math.min(partitionCount, unfinishedCursors.size());
+    int pageSize = Math.max(MIN_PAGE_SIZE, keyCount / cursorCount);
+    ReadWindow window = reader.getWindow();
+    int roundBytes =
+        window.computeRoundBytes(
+            cursorCount * Math.max(minPageBytes, (long) pageSize * ReadWindow.INITIAL_ROW_BYTES));
+    int pageBytes = Math.max(roundBytes / cursorCount, Math.min(minPageBytes, roundBytes));
     var cursors = new ArrayList<PartitionCursor>();
-    while (cursors.size() < partitionCount && !unfinishedCursors.isEmpty()) {
+    long byteCount = 0;
+    while (cursors.size() < cursorCount) {
+      int nextBytes = Math.max(pageBytes, unfinishedCursors.getFirst().getRequiredBytes());
+      if (!cursors.isEmpty() && byteCount + nextBytes > roundBytes) {
+        break;
+      }
+      byteCount += nextBytes;
       cursors.add(unfinishedCursors.removeFirst());
     }
-    return Parallel.map(
-            cursors, cursor -> cursor.fetchKeys(Math.max(MIN_PAGE_SIZE, keyCount / cursors.size())))
+    return window
+        .runRound(
+            byteCount,
+            () ->
+                Parallel.map(
+                    cursors,
+                    cursor ->
+                        cursor.fetchPage(pageSize, Math.max(pageBytes, cursor.getRequiredBytes()))))
         .map(
             pages -> {
               pages.forEach(keys::addAll);
+              adjustPageBytes(pages, pageBytes);
               cursors.reversed().stream()
                   .filter(PartitionCursor::hasMore)
                   .forEach(unfinishedCursors::addFirst);
               return Unit.VALUE;
             });
+  }
+
+  /** A page without values has a row that exceeds {@code pageBytes}, and is read a second time. */
+  private void adjustPageBytes(List<List<KeyValue>> pages, int pageBytes) {
+    long largestBytes = 0;
+    for (List<KeyValue> page : pages) {
+      boolean lacksValues = readsRows && !page.isEmpty() && page.getFirst().rowValue() == null;
+      largestBytes = Math.max(largestBytes, lacksValues ? pageBytes : KeyValue.estimateBytes(page));
+    }
+    minPageBytes = Math.clamp(2 * largestBytes, 1, MAX_PAGE_BYTES);
   }
 }

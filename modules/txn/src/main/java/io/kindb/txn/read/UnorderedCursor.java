@@ -48,9 +48,7 @@ final class UnorderedCursor implements KeyCursor {
 
   private Promise<List<KeyValue>> fetchFromSuccessor(int expectedCount) {
     if (successor == null) {
-      successor =
-          new ParallelCursor(
-              reader, PartitionCursor.openAll(reader, range), range.projection() != null);
+      successor = new ParallelCursor(reader, range);
     }
     return successor.fetchKeys(expectedCount);
   }
