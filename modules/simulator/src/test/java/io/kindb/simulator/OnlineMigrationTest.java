@@ -192,6 +192,18 @@ class OnlineMigrationTest {
   }
 
   @Test
+  void deleteThatWaitsForTheBlockHoldsNoLock() {
+    migration.query(
+        "BEGIN; ALTER TABLE tasks ADD origin_id int REFERENCES projects; UPDATE tasks SET origin_id = 1 WHERE id = 2");
+    Promise<SqlResult> delete = other.execute("BEGIN; DELETE FROM projects WHERE id = 1");
+    simulation.runFor(1_000);
+    migration.query("SET lock_timeout = '1s'; UPDATE tasks SET origin_id = 1 WHERE id = 3; COMMIT");
+
+    assertThat(simulation.await(delete).getSqlState()).isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+    other.query("ROLLBACK");
+  }
+
+  @Test
   void blockThatHoldsTheAwaitedRowGivesUpItsWaitForTheTurn() {
     migration.query("BEGIN; CREATE TABLE first (id int)");
     other.query("BEGIN; UPDATE tasks SET points = 2 WHERE id = 1");

@@ -93,13 +93,13 @@ record AttemptMode(Access access, boolean verifies) {
       // The client of a block relies on the locks that its earlier statements took.
       case LOCKS_LOST, DEADLOCK -> autocommit ? preferBody(failure) : Repetition.NONE;
       case ROW_LOCKED -> isLocking() ? preferChecks(failure) : preferBody(failure);
-      case CASCADE_RUNNING -> preferBody(failure);
+      // The cascade or the schema change may need the body's locks.
+      case CASCADE_RUNNING, SCHEMA_CHANGING -> preferBody(failure);
       case CHECK_CONFLICT,
           VOTE_OVERDUE,
           STALE_CATALOG,
           CATALOG_SUPERSEDED,
           PARTITION_BEHIND,
-          SCHEMA_CHANGING,
           OVERLOADED ->
           preferChecks(failure);
     };
