@@ -46,3 +46,9 @@ Without it, all nine crash schedules of `TableRewriteTest` end with extra rows.
 | The type of the referencing column, which is validated again | 4.8, 4.0, 4.5 |
 | A new serial primary key, through the scratch relation | 6.5, 5.9, 9.0 |
 | Back to the old primary key | 5.5, 4.6, 6.1 |
+
+## CHECK constraints
+
+The catalog stores a CHECK as text, so a new column type changed its meaning: `price / 2 > 0` became an integer division. A widening without a rewrite did not
+bind it at all, and after `ALTER days TYPE bigint` under `CHECK (start + days < ...)` every write failed with 42883. PostgreSQL also parses the text again, but
+prints it with its implicit casts first. A type change now does the same. Storing the casts from the start would have changed every definition that users see.

@@ -69,7 +69,7 @@ class ContentionTest extends IntegrityTestBase {
   @Test
   void nodesDrawDistinctSequenceValuesUpToMaximum() {
     startTracker();
-    var sequence = new Sequence(99, "numbers", DataType.BIGINT, 10, 2, 10, 1_000, 1);
+    var sequence = new Sequence(99, "numbers", DataType.BIGINT, 10, 2, 10, 1_000, 1, 0);
     assertThat(
             IntStream.range(0, 4).mapToObj(_ -> await(client.database.getNextValue(sequence, 1))))
         .containsExactly(10L, 12L, 14L, 16L);

@@ -18,6 +18,9 @@ public record SequenceCounter(long value, boolean isCalled, long generation) {
   /** Returns how many values remain, up to {@code maxCount}. */
   public long countRemaining(Sequence sequence, long maxCount) {
     long limit = sequence.increment() > 0 ? sequence.maximum() : sequence.minimum();
+    if (sequence.increment() > 0 ? value > limit : value < limit) {
+      return 0; // A narrower type has moved the limit past the counter.
+    }
     BigInteger stepCount =
         BigInteger.valueOf(limit)
             .subtract(BigInteger.valueOf(value))

@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.CheckConstraint;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
@@ -62,12 +63,17 @@ final class ConversionBuilder {
   }
 
   /**
-   * Checks the constraints on the converted columns against their new types, and adds the
+   * Checks the table's constraints against the new types of its columns, and adds the
    * conversion to the draft.
    *
    * @throws SqlException if a constraint does not fit the new type
    */
   void completeConversion() {
+    Table table = draft.getTable(source.id());
+    for (CheckConstraint check : table.checks()) {
+      // A widened column has no assignment, but its operators may not exist for the new type.
+      StoredExpressions.bindCheck(functions, table, SqlParser.parseExpression(check.expression()));
+    }
     if (assignments.isEmpty()) {
       return;
     }
@@ -81,13 +87,6 @@ final class ConversionBuilder {
                 context.getStatementStartMicros(),
                 context.getUserName(),
                 context.getDatabaseName()));
-    Table table = draft.getTable(source.id());
-    table.checks().stream()
-        .filter(check -> conversion.assignsAny(check.columnIds()))
-        .forEach(
-            check ->
-                StoredExpressions.bindCheck(
-                    functions, table, SqlParser.parseExpression(check.expression())));
     draft.getForeignKeys().stream()
         .filter(key -> key.childTableId() == table.id() || key.parentTableId() == table.id())
         .forEach(

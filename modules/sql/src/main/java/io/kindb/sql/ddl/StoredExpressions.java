@@ -67,12 +67,20 @@ final class StoredExpressions {
 
   private static BoundExpression bindCheck(
       FunctionRegistry functions, Table table, Expression condition, ParameterTypes parameters) {
-    BindingScope scope =
-        node ->
-            node instanceof ColumnReference reference
-                ? bindColumn(table.name(), table.columns(), reference)
-                : null;
-    return new ExpressionBinder(functions, parameters, scope).bindCondition(condition, "CHECK");
+    return new ExpressionBinder(functions, parameters, createRowScope(table))
+        .bindCondition(condition, "CHECK");
+  }
+
+  private static BindingScope createRowScope(Table table) {
+    return node ->
+        node instanceof ColumnReference reference
+            ? bindColumn(table.name(), table.columns(), reference)
+            : null;
+  }
+
+  /** Returns the text of {@code condition} with the casts that it has under {@code table}. */
+  String formatCheckWithCasts(Table table, Expression condition) {
+    return ImplicitCasts.formatWithCasts(functions, createRowScope(table), condition);
   }
 
   String formatCheck(Table table, Expression condition) {

@@ -1,5 +1,10 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.sql.ast.Expression.FunctionCall;
+import io.kindb.sql.ast.Expression.BinaryOperation;
+import io.kindb.catalog.CheckConstraint;
+import java.util.Set;
+import java.util.List;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.SqlException;
@@ -16,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds ALTER COLUMN ... TYPE. It rewrites the table unless every stored value stays as it is. */
 final class TypeChangeCommand {
+  /** Their result for one integer depends on the width of its type. */
+  private static final Set<String> WIDTH_DEPENDENT_CALLS = Set.of("<<", ">>", "to_hex", "pg_typeof");
+
   private final CatalogDraft draft;
   private final StoredExpressions expressions;
   private final ConversionBuilder conversion;
@@ -42,18 +50,47 @@ final class TypeChangeCommand {
       new SequenceCommands(draft).changeSequenceType(column.sequenceId(), newType.dataType());
     }
     draft.editColumn(tableId, column.id(), builder -> builder.type = newType);
+    List<CheckConstraint> checks =
+        draft.getTable(tableId).checks().stream()
+            .filter(
+                check ->
+                    newType.dataType() != column.type().dataType()
+                        && check.columnIds().contains(column.id()))
+            .toList();
+    checks.forEach(this::addImplicitCasts);
     var reference = new ColumnReference(null, column.name());
     Expression using = Objects.requireNonNullElse(action.using(), reference);
     boolean keepsValues =
         (using.equals(reference) || using.equals(new Cast(reference, action.type())))
             && ColumnTypes.keepsValues(column.type(), newType);
-    if (!keepsValues) {
+    if (!keepsValues || checks.stream().anyMatch(TypeChangeCommand::dependsOnWidth)) {
       // The rewrite stores a value in every row.
       draft.editColumn(tableId, column.id(), builder -> builder.missingValue = null);
       conversion.assignColumn(draft.getTable(tableId).columns().get(column.id()), using);
       String defaultText = convertDefault(column, newType);
       draft.editColumn(tableId, column.id(), builder -> builder.defaultExpression = defaultText);
     }
+  }
+
+  private void addImplicitCasts(CheckConstraint check) {
+    String text =
+        expressions.formatCheckWithCasts(
+            conversion.getSource(), SqlParser.parseExpression(check.expression()));
+    draft.editTable(
+        tableId, builder -> builder.replaceCheck(check, check.name(), text, check.validated()));
+  }
+
+  /** Only a rewrite validates such a CHECK again. */
+  private static boolean dependsOnWidth(CheckConstraint check) {
+    return StoredExpressions.streamNodes(SqlParser.parseExpression(check.expression()))
+        .anyMatch(
+            node ->
+                switch (node) {
+                  case BinaryOperation operation ->
+                      WIDTH_DEPENDENT_CALLS.contains(operation.operator());
+                  case FunctionCall call -> WIDTH_DEPENDENT_CALLS.contains(call.name().name());
+                  default -> false;
+                });
   }
 
   /** As in PostgreSQL, USING does not apply to the default, and a literal has the previous type. */

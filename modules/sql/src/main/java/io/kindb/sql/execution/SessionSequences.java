@@ -7,7 +7,7 @@ import io.kindb.catalog.SqlState;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The values that {@code currval} and {@code lastval} return in one session. */
+/** The values that {@code currval} and {@code lastval} return in one session. They outlast a restart of their sequence. */
 public final class SessionSequences {
   private final Map<Integer, Long> valuesBySequenceId = new HashMap<>();
 
@@ -20,17 +20,17 @@ public final class SessionSequences {
   }
 
   long recordNextValue(Sequence sequence, long value) {
-    lastSequenceId = sequence.id();
+    lastSequenceId = sequence.originalId();
     return recordCurrentValue(sequence, value);
   }
 
   long recordCurrentValue(Sequence sequence, long value) {
-    valuesBySequenceId.put(sequence.id(), value);
+    valuesBySequenceId.put(sequence.originalId(), value);
     return value;
   }
 
   long getCurrentValue(Sequence sequence) {
-    Long value = valuesBySequenceId.get(sequence.id());
+    Long value = valuesBySequenceId.get(sequence.originalId());
     if (value == null) {
       throw createUndefinedError("currval of sequence \"" + sequence.name() + "\"");
     }
@@ -39,7 +39,7 @@ public final class SessionSequences {
 
   long getLastValue(Catalog catalog) {
     return catalog.sequences().stream()
-        .filter(sequence -> sequence.id() == lastSequenceId)
+        .filter(sequence -> sequence.originalId() == lastSequenceId)
         .findFirst()
         .map(this::getCurrentValue)
         .orElseThrow(() -> createUndefinedError("lastval"));
