@@ -71,3 +71,16 @@ Reading the code found three: NOT NULL was shown while it was still being valida
 newer of two keys on one column, which does not act.
 
 Beside a client that ran about 20 CREATE TABLE and DROP TABLE statements a second, three dumps of 501,000 rows took 1.8, 1.9 and 2.1 s. One took a second snapshot.
+
+## NOT VALID keys
+
+A row without a parent under a NOT VALID key may be an old dangling row or a pending cascade step, and the dump kept both. That brought deleted rows back,
+and the restore failed if such a row also had a validated NO ACTION reference to a row that the cascade had removed.
+
+| Option | Verdict |
+|---|---|
+| Read the tombstones at the snapshot | Exact, but tombstones have no versions, and a pin would have to copy them |
+| After the cascades, drop the orphans that no longer exist | A client may have given one a new parent meanwhile, and the dump would lose a live row |
+| Survey the orphans, wait for the running cascades, and dump a later snapshot | Chosen. The key accepts no new dangling row, so each new orphan is a step |
+
+The second snapshot is taken only if the survey finds an orphan. A doomed row is still kept if its parent's key was also absent at the survey, and was inserted and deleted again in between.

@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import java.io.Writer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -210,6 +211,48 @@ class BackupTest {
 
     loadDumpWithPsql(postgres);
     assertThat(runSql(postgres, "TABLE notes; TABLE replies; TABLE links")).isEqualTo("1|\n1\n");
+  }
+
+  /**
+   * Note 1 is doomed through a NOT VALID key, and its other reference is excused by that. Note 2
+   * never had a parent. A second cascade starts just before the snapshot that is dumped.
+   */
+  @Test
+  void dumpDuringACascadeKeepsOnlyTheDanglingRowsOfANotValidKey() throws Exception {
+    runSql(
+        kindb,
+        """
+        CREATE TABLE links (id integer PRIMARY KEY, parent_id integer);
+        CREATE TABLE notes (id integer PRIMARY KEY, link_id integer, root_id integer REFERENCES links);
+        INSERT INTO links SELECT i, nullif(nullif(i - 1, 0), 1500) FROM generate_series(1, 3000) i;
+        INSERT INTO links VALUES (-1, -2);
+        INSERT INTO notes VALUES (1, 1500, 1), (2, 9999, NULL), (3, 3000, 1501);
+        ALTER TABLE links ADD FOREIGN KEY (parent_id) REFERENCES links ON DELETE CASCADE NOT VALID;
+        ALTER TABLE notes ADD FOREIGN KEY (link_id) REFERENCES links ON DELETE CASCADE NOT VALID;
+        SET cascade_wait = 0;
+        DELETE FROM links WHERE id = 1;
+        """);
+    Consumer<String> log =
+        line -> {
+          if (line.startsWith("Waiting for the running cascades")) {
+            assertThatNoException()
+                .isThrownBy(
+                    () ->
+                        runSql(
+                            kindb,
+                            """
+                            INSERT INTO links VALUES (1); DELETE FROM links WHERE id = 1;
+                            SET cascade_wait = 0; DELETE FROM links WHERE id = 1501;
+                            """));
+          }
+        };
+
+    try (Writer output = Files.newBufferedWriter(dumpFile)) {
+      Dump.writeDump(() -> cluster.connect(0), output, log);
+    }
+
+    loadDumpWithPsql(postgres);
+    assertThat(runSql(postgres, "TABLE links; TABLE notes")).isEqualTo("-1|-2\n2|9999|\n");
   }
 
   @Test

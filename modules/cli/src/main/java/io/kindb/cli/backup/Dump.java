@@ -31,27 +31,30 @@ public final class Dump {
   private long doomedRowCount;
 
   /** Takes the snapshot and searches its cascades. Nothing is written yet, so it can be retried. */
-  private Dump(ConnectionSource source, Connection connection, Progress progress)
+  private Dump(ConnectionSource source, Connection connection, DanglingReferences dangling, Progress progress)
       throws SQLException, IOException {
     this.progress = progress;
     snapshot = new SnapshotReader(connection);
     sequenceStatements = SequenceValues.listStatements(snapshot, source);
     schema = new SchemaReader(snapshot);
-    pendingDeletes = PendingDeletes.findDeletes(snapshot, schema.listReferences(), progress);
+    pendingDeletes = PendingDeletes.findDeletes(snapshot, schema.listReferences(), dangling, progress);
   }
 
   public static void writeDump(ConnectionSource source, Writer output, Consumer<String> log)
       throws SQLException, IOException, InterruptedException {
+    var progress = new Progress(log);
+    var dangling = new DanglingReferences(source, progress);
     try (Connection connection = source.openConnection()) {
-      Retries.runWithRetries(() -> startDump(source, connection, new Progress(log)))
+      Retries.runWithRetries(() -> startDump(source, connection, dangling, progress))
           .writeScript(output);
     }
   }
 
-  private static Dump startDump(ConnectionSource source, Connection connection, Progress progress)
-      throws SQLException, IOException {
+  private static Dump startDump(ConnectionSource source, Connection connection, DanglingReferences dangling, Progress progress)
+      throws SQLException, IOException, InterruptedException {
+    dangling.awaitEarlierCascades();
     try {
-      return new Dump(source, connection, progress);
+      return new Dump(source, connection, dangling, progress);
     } catch (SQLException exception) {
       progress.printStep("Abandoning this snapshot: %s", String.valueOf(exception.getMessage()));
       throw exception;

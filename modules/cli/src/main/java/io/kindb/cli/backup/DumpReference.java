@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
  * @param validated false under NOT VALID, when a row may reference a parent that never existed
  */
 record DumpReference(
+    long oid,
     DumpTable child,
     List<Integer> childColumns,
     DumpTable parent,

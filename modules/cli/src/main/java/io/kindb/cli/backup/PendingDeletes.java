@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Completes, in a dump, the cascades that were running at its snapshot.
  *
- * <p>A reference without a parent under a validated foreign key can only be an unfinished cascade
- * step. The search starts at those references and follows the CASCADE edges, all at the snapshot.
+ * <p>A reference without a parent is an unfinished cascade step, unless it is one of the {@link
+ * DanglingReferences}. The search starts at those references and follows the CASCADE edges, all at the snapshot.
  * It holds the keys of the doomed parents in memory.
  */
 final class PendingDeletes {
@@ -52,14 +52,22 @@ final class PendingDeletes {
   }
 
   static PendingDeletes findDeletes(
-      SnapshotReader snapshot, List<DumpReference> references, Progress progress)
+      SnapshotReader snapshot,
+      List<DumpReference> references,
+      DanglingReferences dangling,
+      Progress progress)
       throws SQLException, IOException {
     var deletes = new PendingDeletes(snapshot, references, progress);
     var finder = new OrphanFinder(snapshot, progress);
+    dangling.surveyReferences(references, finder);
     for (RemovedKeys foreignKey : deletes.foreignKeys) {
-      if (foreignKey.reference().validated()) {
-        finder.findOrphans(foreignKey.reference(), foreignKey::addKey);
-      }
+      finder.findOrphans(
+          foreignKey.reference(),
+          key -> {
+            if (!dangling.containsKey(foreignKey.reference(), key)) {
+              foreignKey.addKey(key);
+            }
+          });
     }
     while (deletes.foreignKeys.stream().anyMatch(key -> !key.unvisited().isEmpty())) {
       for (RemovedKeys foreignKey : deletes.foreignKeys) {

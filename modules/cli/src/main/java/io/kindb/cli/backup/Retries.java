@@ -6,7 +6,7 @@ import java.sql.SQLException;
 /** Repeats work that failed with 40001, which guarantees that it changed nothing. */
 final class Retries {
   interface Attempt<T> {
-    T runAttempt() throws SQLException, IOException;
+    T runAttempt() throws SQLException, IOException, InterruptedException;
   }
 
   private static final int MAX_ATTEMPT_COUNT = 60;

@@ -85,7 +85,7 @@ final class SchemaReader {
    */
   private static final String REFERENCES_QUERY =
       """
-      SELECT conrelid, conkey, confrelid, confkey, confdeltype, confdelsetcols, validated
+      SELECT oid, conrelid, conkey, confrelid, confkey, confdeltype, confdelsetcols, validated
       FROM (SELECT *, row_number() OVER (PARTITION BY conrelid, conkey::text, confrelid, confkey::text ORDER BY oid) AS position,
           bool_or(convalidated) OVER (PARTITION BY conrelid, conkey::text, confrelid, confkey::text) AS validated
         FROM pg_catalog.pg_constraint WHERE contype = 'f') k
@@ -161,6 +161,7 @@ final class SchemaReader {
     DumpTable parent = getTable(row.getLong("confrelid"));
     String nulledLabel = row.getString("confdelsetcols") == null ? "conkey" : "confdelsetcols";
     return new DumpReference(
+        row.getLong("oid"),
         child,
         readColumnIndexes(row, "conkey", child),
         parent,
