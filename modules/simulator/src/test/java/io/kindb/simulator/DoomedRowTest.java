@@ -63,4 +63,33 @@ class DoomedRowTest extends TwoClientTestBase {
     assertThat(client.query("SELECT id, project_id FROM tasks"))
         .containsExactly(List.of(400L, 21L));
   }
+
+  @Test
+  void upsertThatPrecedesItsParentUnderADeferredKeySurvives() {
+    client.query(
+        """
+        CREATE TABLE labels (id int PRIMARY KEY,
+          task_id int REFERENCES tasks ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED)""");
+    client.query("INSERT INTO labels VALUES (1, 400)");
+    client.query("DELETE FROM workspaces WHERE id = 1");
+
+    client.query("BEGIN; INSERT INTO labels VALUES (1, 400) ON CONFLICT DO NOTHING");
+    client.query("INSERT INTO tasks VALUES (400, 21); COMMIT");
+
+    assertThat(countRows("labels")).isEqualTo(1);
+  }
+
+  /** The statement sleeps between its snapshot and its commit, until the cascade has ended. */
+  @Test
+  void upsertOfASubtreeWithItsDeletedRootKeepsEveryRow() {
+    client.query("DELETE FROM tasks WHERE id = 1");
+
+    client.query(
+        """
+        INSERT INTO tasks SELECT n, NULL, nullif(n - 1, 0) FROM generate_series(1, 400) n
+        WHERE (SELECT pg_sleep(10) IS NOT NULL FROM (SELECT count(*) FROM projects) p)
+        ON CONFLICT DO NOTHING""");
+
+    assertThat(countRows("tasks")).isEqualTo(400);
+  }
 }

@@ -46,16 +46,25 @@ public final class DoomCheck {
     this.scope = scope;
   }
 
-  /** Returns whether every cascade that reaches {@code row} would reach a row of {@code values}. */
+  /**
+   * Returns whether every cascade that reaches {@code row} would reach a row of {@code values}.
+   * That is unknown if the parent's key may be inserted again before the reference is checked.
+   */
   public static boolean hasAllParentsOf(TableSchema table, Row row, @Nullable Object[] values) {
     for (Edge edge : table.getParentEdges()) {
       KeyCodec codec = edge.getReverseIndex().getKeyCodec();
       byte[] reference = mayCarryCascade(edge) ? Edges.computeUniqueKey(codec, row.values()) : null;
-      if (reference != null && !Arrays.equals(reference, Edges.computeUniqueKey(codec, values))) {
+      if (reference != null
+          && (mayPrecedeParent(edge)
+              || !Arrays.equals(reference, Edges.computeUniqueKey(codec, values)))) {
         return false;
       }
     }
     return true;
+  }
+
+  private static boolean mayPrecedeParent(Edge edge) {
+    return edge.getForeignKey().isDeferrable() || edge.getParent().getId() == edge.getChild().getId();
   }
 
   /**

@@ -104,7 +104,7 @@ final class ConflictFinder {
   }
 
   /**
-   * A holder with the parents of its proposed row needs no check: if it is doomed, so is that row.
+   * A holder with the parents of its proposed row usually needs no check: if it is doomed, so is that row.
    * So an upsert that keeps its parents reads no ancestor.
    */
   private Promise<Unit> checkHolders(
