@@ -34,7 +34,9 @@ changed table. The rollout of n now waits for the prepared transactions below n,
 4. **Writers still see the doomed rows.** The ancestor check (I10) walks from a doomed row up to a tombstone along edges whose child table is reached. A
    change of one of them, or a new edge below a reached table, is a change of that table, and waits as before. So I15 and I16 hold as they did.
 5. **The root's own table may change.** Its row is gone, and its tombstone refuses every new reference, also under a new key. A change of its
-   storage changes the keys that reference it, and one of them is a range of the tombstone, so that waits.
+   storage must wait. I first relied on the version that switches the storage, since it changes the keys that reference the table. That was wrong: a version
+   is in use *while* its predecessor drains. Under it the parent was absent instead of tombstoned, and random seeds showed a doomed row moving to another parent.
+   So the earlier version that makes the table read-only waits for the cascades that start in it.
 6. **Steps of a completed cascade may now be retagged**, by a deposed leader or after a failover, and then run under other rules. They change nothing: the row no longer holds
    that reference id, and ids are never reused (I8). A step whose key no longer exists is answered as done. A tombstone with such a key counts as affected by every version.
 

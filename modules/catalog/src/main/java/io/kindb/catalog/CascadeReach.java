@@ -15,6 +15,9 @@ import java.util.stream.Stream;
  * follows every edge if it deletes rows. A table is <em>changed</em> if its definition, or a
  * foreign key at either end of it, differs. A cascade that reaches no changed table has the same
  * steps under both catalogs.
+ *
+ * <p>A table's storage holds the tombstones of its roots. It becomes read-only before that storage
+ * is replaced, so a change of its state also waits for the cascades that start in it.
  */
 public final class CascadeReach {
   private static final Codec<Table> TABLE_CODEC = RecordCodec.create(Table.class);
@@ -29,6 +32,12 @@ public final class CascadeReach {
       table.getParentEdges().forEach(edge -> unaffectedKeyIds.add(edge.getForeignKey().id()));
       if (changedTableIds.contains(table.getId())) {
         queue.addAll(table.getParentEdges());
+      }
+    }
+    for (Table table : next.tables()) {
+      TableSchema previousTable = previous.findTable(table.id());
+      if (previousTable != null && previousTable.getTable().state() != table.state()) {
+        queue.addAll(previousTable.getChildEdges());
       }
     }
     while (!queue.isEmpty()) {

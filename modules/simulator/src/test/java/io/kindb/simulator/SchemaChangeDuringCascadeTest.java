@@ -157,6 +157,36 @@ class SchemaChangeDuringCascadeTest {
     assertCompletion();
   }
 
+  /**
+   * With some delays, the delete commits after the statement's wait for cascades and before its
+   * first version. The new storage lacks the tombstone, which keeps the locked pin from moving.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 8})
+  void doomedRowDoesNotEscapeWhileTheTableOfItsRootIsRewritten(int delayMillis) {
+    client.query("CREATE TABLE pins (id int PRIMARY KEY, workspace_id int)");
+    client.query("INSERT INTO pins VALUES (1, 1)");
+    client.query(
+        "ALTER TABLE pins ADD FOREIGN KEY (workspace_id) REFERENCES workspaces ON DELETE CASCADE NOT VALID");
+    SimulatedConnection holder = cluster.connect(2);
+    holder.query("BEGIN; SELECT id FROM pins FOR KEY SHARE");
+    Promise<SqlResult> change =
+        cluster
+            .connect(1)
+            .execute("ALTER TABLE workspaces ADD COLUMN token uuid DEFAULT gen_random_uuid()");
+    simulation.runFor(delayMillis);
+    startCascade();
+    simulation.runFor(500);
+
+    SqlResult move = holder.awaitResult("UPDATE pins SET workspace_id = 2; COMMIT");
+
+    assertThat(move.getSqlState()).isEqualTo(SqlState.DEADLOCK_DETECTED);
+    holder.query("ROLLBACK");
+    simulation.await(change).requireSuccess();
+    assertCompletion();
+    assertThat(client.query("SELECT id FROM pins")).isEmpty();
+  }
+
   @Test
   void newLeadersResumeACascadeWhoseVersionIsRetired() {
     startCascade();
