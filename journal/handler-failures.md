@@ -20,7 +20,8 @@ A callback that discards the failure of a bare call needs none, since the destin
 
 The log shows a repeating defect once in 10 s for each loop, because cascade steps and recoveries retry for ever.
 
-An exception that a *write* handler throws before its first continuation still stops the node: it may hold locks or have half changed the leader's state.
+An exception in the evaluation of a commit, which decodes rows and computes patches, is a no vote, and the client gets XX000. An evaluation changes only its own
+pending mutation, as a refusal shows. Any other exception that a *write* handler throws before its first continuation still stops the node: it may have half changed the leader's state.
 Reads change nothing, so both of their paths now fail only the request. Requests to the metadata group are still repeated after a handler's failure, until their
 timeout, but the failure is logged.
 

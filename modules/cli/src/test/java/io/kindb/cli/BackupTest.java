@@ -1,6 +1,5 @@
 package io.kindb.cli;
 
-import java.io.Writer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -8,6 +7,7 @@ import io.kindb.cli.backup.Dump;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.testing.PostgresServer;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

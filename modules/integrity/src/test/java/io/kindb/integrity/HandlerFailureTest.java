@@ -10,19 +10,26 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.Promise;
+import io.kindb.txn.CommitOutcome;
+import io.kindb.txn.CommitRequest;
+import io.kindb.txn.Committer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A read whose projection names a column that does not exist, so that its leader throws. */
+/** Requests that make their leader throw, such as a read of a column that does not exist. */
 class HandlerFailureTest extends IntegrityTestBase {
   private final List<RuntimeException> defects = new ArrayList<>();
 
@@ -71,6 +78,24 @@ class HandlerFailureTest extends IntegrityTestBase {
 
     assertThatThrownBy(() -> await(response)).isInstanceOf(HandlerException.class);
     assertThat(defects).singleElement().isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
+  @Test
+  void exceptionInTheEvaluationOfACommitAbortsOnlyThatCommit() {
+    cluster.simulation.setDefectListener((_, defect) -> defects.add(defect));
+    Schema schema = client.gateway.getLatestSchema();
+    var request = new CommitRequest(FenceTag.forTransaction(schema.getVersion()));
+    byte[] key = schema.findTable("projects").getPrimaryKeyCodec().encodePrefix(new Object[] {12L});
+    request.addCondition(new Condition.RowAbsent(key, LockMode.EXCLUSIVE));
+    request.addWrite(new Write.DeleteRow(key));
+    Committer committer = client.gateway.committer();
+
+    CommitOutcome outcome = await(committer.commit(request, committer.createTransactionId()));
+
+    assertThat(outcome).isEqualTo(new CommitOutcome.Aborted(AbortReason.INTERNAL_ERROR, null));
+    assertThat(defects).isNotEmpty().hasOnlyElementsOfType(NullPointerException.class);
+    client.execute(insertRow("projects", 12, 1));
+    assertThat(selectAll("projects")).hasSize(3);
   }
 
   private Promise<PartitionResponse> sendDefectiveRead(long projectId) {

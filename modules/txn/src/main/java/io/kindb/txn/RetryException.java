@@ -83,7 +83,11 @@ public final class RetryException extends RuntimeException implements ExpectedFa
     return new RetryException(Reason.ROW_LOCKED, target.key(), target.mode());
   }
 
-  /** Returns the retry for a refusal that no particular row read explains. */
+  /**
+   * Returns the retry for a refusal that no particular row read explains.
+   *
+   * @throws SqlException if no retry can succeed
+   */
   public static RetryException forAbort(AbortReason abortReason, byte @Nullable [] key) {
     Reason reason =
         switch (abortReason) {
@@ -96,6 +100,10 @@ public final class RetryException extends RuntimeException implements ExpectedFa
           case PARTITION_BEHIND -> Reason.PARTITION_BEHIND;
           case SENDER_BEHIND -> Reason.STALE_CATALOG;
           case OVERLOADED -> Reason.OVERLOADED;
+          case INTERNAL_ERROR ->
+              throw new SqlException(
+                  SqlState.INTERNAL_ERROR,
+                  "a partition failed to evaluate the transaction; its leader has logged the cause");
         };
     return new RetryException(reason, key);
   }

@@ -17,9 +17,9 @@ import java.util.Set;
 /**
  * The references without a parent that NOT VALID foreign keys allow, and that no cascade removes.
  *
- * <p>One snapshot cannot tell them from unfinished cascade steps. But a NOT VALID key accepts no new
- * ones. So they are surveyed at one snapshot, and the dump uses a later one, at which the cascades
- * of the first have ended. A reference that has lost its parent in between is a step.
+ * <p>One snapshot cannot tell them from unfinished cascade steps. But a NOT VALID key accepts no
+ * new ones. So they are surveyed at one snapshot, and the dump uses a later one, at which the
+ * cascades of the first have ended. A reference that has lost its parent in between is a step.
  */
 final class DanglingReferences {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
@@ -84,7 +84,9 @@ final class DanglingReferences {
 
   boolean containsKey(DumpReference reference, String key) {
     LongOpenHashSet keyHashes = keyHashesById.get(new SurveyId(reference));
-    return !reference.validated() && keyHashes != null && keyHashes.contains(HASHER.hashCharsToLong(key));
+    return !reference.validated()
+        && keyHashes != null
+        && keyHashes.contains(HASHER.hashCharsToLong(key));
   }
 
   /** Omits a cascade with a failing step, which must not prevent a backup. */

@@ -31,13 +31,18 @@ public final class Dump {
   private long doomedRowCount;
 
   /** Takes the snapshot and searches its cascades. Nothing is written yet, so it can be retried. */
-  private Dump(ConnectionSource source, Connection connection, DanglingReferences dangling, Progress progress)
+  private Dump(
+      ConnectionSource source,
+      Connection connection,
+      DanglingReferences dangling,
+      Progress progress)
       throws SQLException, IOException {
     this.progress = progress;
     snapshot = new SnapshotReader(connection);
     sequenceStatements = SequenceValues.listStatements(snapshot, source);
     schema = new SchemaReader(snapshot);
-    pendingDeletes = PendingDeletes.findDeletes(snapshot, schema.listReferences(), dangling, progress);
+    pendingDeletes =
+        PendingDeletes.findDeletes(snapshot, schema.listReferences(), dangling, progress);
   }
 
   public static void writeDump(ConnectionSource source, Writer output, Consumer<String> log)
@@ -50,7 +55,11 @@ public final class Dump {
     }
   }
 
-  private static Dump startDump(ConnectionSource source, Connection connection, DanglingReferences dangling, Progress progress)
+  private static Dump startDump(
+      ConnectionSource source,
+      Connection connection,
+      DanglingReferences dangling,
+      Progress progress)
       throws SQLException, IOException, InterruptedException {
     dangling.awaitEarlierCascades();
     try {

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Completes, in a dump, the cascades that were running at its snapshot.
  *
  * <p>A reference without a parent is an unfinished cascade step, unless it is one of the {@link
- * DanglingReferences}. The search starts at those references and follows the CASCADE edges, all at the snapshot.
- * It holds the keys of the doomed parents in memory.
+ * DanglingReferences}. The search starts at those references and follows the CASCADE edges, all at
+ * the snapshot. It holds the keys of the doomed parents in memory.
  */
 final class PendingDeletes {
   private static final int LOOKUP_BATCH_SIZE = 1_000;

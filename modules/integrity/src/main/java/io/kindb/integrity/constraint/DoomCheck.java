@@ -64,7 +64,8 @@ public final class DoomCheck {
   }
 
   private static boolean mayPrecedeParent(Edge edge) {
-    return edge.getForeignKey().isDeferrable() || edge.getParent().getId() == edge.getChild().getId();
+    return edge.getForeignKey().isDeferrable()
+        || edge.getParent().getId() == edge.getChild().getId();
   }
 
   /**

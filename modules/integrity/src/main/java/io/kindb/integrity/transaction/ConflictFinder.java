@@ -104,8 +104,8 @@ final class ConflictFinder {
   }
 
   /**
-   * A holder with the parents of its proposed row usually needs no check: if it is doomed, so is that row.
-   * So an upsert that keeps its parents reads no ancestor.
+   * A holder with the parents of its proposed row usually needs no check: if it is doomed, so is
+   * that row. So an upsert that keeps its parents reads no ancestor.
    */
   private Promise<Unit> checkHolders(
       TableSchema table, List<byte @Nullable []> keys, List<@Nullable Object[]> rowValues) {

@@ -247,7 +247,7 @@ final class Participant {
     if (attempt.phase != Attempt.Phase.WAITING || !leadership.isActive()) {
       return;
     }
-    PartitionResponse.Aborted refusal = evaluator.evaluatePrepare(request, attempt.pending);
+    PartitionResponse.Aborted refusal = evaluatePrepare(request, attempt.pending);
     if (refusal == PrepareEvaluator.NEEDS_MEMORY) {
       castVoteAfter(attempt.pending.awaitMemory(), attempt, request, locks);
       return;
@@ -280,6 +280,20 @@ final class Participant {
               timestamp,
               attempt.participantIds,
               createContent(attempt.pending, locks)));
+    }
+  }
+
+  /**
+   * An evaluation changes only {@code pending}, so its exception is a no vote. Stopping the node
+   * instead would stop each leader in turn, as the gateway repeats its request.
+   */
+  private PartitionResponse.@Nullable Aborted evaluatePrepare(
+      PartitionRequest.Prepare request, PendingMutation pending) {
+    try {
+      return evaluator.evaluatePrepare(request, pending);
+    } catch (RuntimeException exception) {
+      leadership.context.loop().reportDefect("the evaluation of a commit", exception);
+      return new PartitionResponse.Aborted(AbortReason.INTERNAL_ERROR, -1);
     }
   }
 

@@ -2,7 +2,7 @@ package io.kindb.partition.protocol;
 
 import io.kindb.runtime.Tag;
 
-/** Why a partition voted no. Constants are sent by ordinal, so new ones are appended. */
+/** Why a partition voted no. */
 public enum AbortReason {
   @Tag(0)
   ROW_EXISTS,
@@ -33,5 +33,8 @@ public enum AbortReason {
   OVERLOADED,
   /** The attempt was aborted before this request arrived. */
   @Tag(11)
-  ALREADY_ABORTED
+  ALREADY_ABORTED,
+  /** The evaluation threw an exception, which the leader has logged. */
+  @Tag(12)
+  INTERNAL_ERROR
 }

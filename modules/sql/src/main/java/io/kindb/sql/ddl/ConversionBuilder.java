@@ -1,8 +1,8 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.CheckConstraint;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Sequence;
@@ -63,8 +63,8 @@ final class ConversionBuilder {
   }
 
   /**
-   * Checks the table's constraints against the new types of its columns, and adds the
-   * conversion to the draft.
+   * Checks the table's constraints against the new types of its columns, and adds the conversion to
+   * the draft.
    *
    * @throws SqlException if a constraint does not fit the new type
    */

@@ -1,12 +1,5 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.sql.expression.BindingScope;
-import io.kindb.sql.expression.BoundCast;
-import io.kindb.sql.expression.BoundExpression;
-import io.kindb.sql.expression.BoundSlot;
-import io.kindb.sql.expression.ExpressionBinder;
-import io.kindb.sql.expression.FunctionRegistry;
-import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.ArrayComparison;
 import io.kindb.sql.ast.Expression.ArrayConstructor;
@@ -18,6 +11,13 @@ import io.kindb.sql.ast.Expression.IsDistinct;
 import io.kindb.sql.ast.Expression.Literal;
 import io.kindb.sql.ast.Expression.RowConstructor;
 import io.kindb.sql.ast.TypeName;
+import io.kindb.sql.expression.BindingScope;
+import io.kindb.sql.expression.BoundCast;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundSlot;
+import io.kindb.sql.expression.ExpressionBinder;
+import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 import java.util.ArrayList;
@@ -50,7 +50,9 @@ final class ImplicitCasts {
   private void collectCasts(Expression node) {
     if (node instanceof Cast cast) {
       // The cast already gives its type to the operand, or to the elements of an array.
-      (cast.operand() instanceof ArrayConstructor array ? array.elements() : List.of(cast.operand()))
+      (cast.operand() instanceof ArrayConstructor array
+              ? array.elements()
+              : List.of(cast.operand()))
           .forEach(this::collectCasts);
       return;
     }

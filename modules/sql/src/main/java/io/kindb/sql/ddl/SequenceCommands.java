@@ -35,7 +35,8 @@ final class SequenceCommands {
         sequence.increment(),
         sequence.minimum(),
         sequence.maximum(),
-        sequence.cacheSize(), sequence.originalId());
+        sequence.cacheSize(),
+        sequence.originalId());
   }
 
   void createSequence(CreateSequence command) {
@@ -103,7 +104,8 @@ final class SequenceCommands {
               sequence.increment(),
               sequence.minimum(),
               sequence.maximum(),
-              checkCacheSize(command.cacheSize()), sequence.originalId()));
+              checkCacheSize(command.cacheSize()),
+              sequence.originalId()));
     }
   }
 
@@ -124,7 +126,8 @@ final class SequenceCommands {
             sequence.increment(),
             minimum,
             maximum,
-            sequence.cacheSize(), sequence.originalId()));
+            sequence.cacheSize(),
+            sequence.originalId()));
   }
 
   private Sequence addSequence(String name, DataType type, SequenceOptions options) {
@@ -138,7 +141,8 @@ final class SequenceCommands {
     checkBounds(type, minimum, maximum, start);
     long cacheSize = checkCacheSize(Objects.requireNonNullElse(options.cacheSize(), 1L));
     var sequence =
-        new Sequence(draft.allocateId(), name, type, start, increment, minimum, maximum, cacheSize, 0);
+        new Sequence(
+            draft.allocateId(), name, type, start, increment, minimum, maximum, cacheSize, 0);
     draft.putSequence(sequence);
     return sequence;
   }

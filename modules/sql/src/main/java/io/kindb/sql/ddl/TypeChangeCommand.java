@@ -1,28 +1,29 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.sql.ast.Expression.FunctionCall;
-import io.kindb.sql.ast.Expression.BinaryOperation;
 import io.kindb.catalog.CheckConstraint;
-import java.util.Set;
-import java.util.List;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.AlterAction.SetType;
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.Expression.BinaryOperation;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.ColumnReference;
+import io.kindb.sql.ast.Expression.FunctionCall;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds ALTER COLUMN ... TYPE. It rewrites the table unless every stored value stays as it is. */
 final class TypeChangeCommand {
   /** Their result for one integer depends on the width of its type. */
-  private static final Set<String> WIDTH_DEPENDENT_CALLS = Set.of("<<", ">>", "to_hex", "pg_typeof");
+  private static final Set<String> WIDTH_DEPENDENT_CALLS =
+      Set.of("<<", ">>", "to_hex", "pg_typeof");
 
   private final CatalogDraft draft;
   private final StoredExpressions expressions;

@@ -7,7 +7,10 @@ import io.kindb.catalog.SqlState;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The values that {@code currval} and {@code lastval} return in one session. They outlast a restart of their sequence. */
+/**
+ * The values that {@code currval} and {@code lastval} return in one session. They outlast a restart
+ * of their sequence.
+ */
 public final class SessionSequences {
   private final Map<Integer, Long> valuesBySequenceId = new HashMap<>();
 
