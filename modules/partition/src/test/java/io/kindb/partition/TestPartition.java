@@ -159,6 +159,12 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
     simulation.runFor(1);
   }
 
+  /** As {@link #replaceLeader}, for a planned transfer. */
+  void transferLeadership() {
+    unappliedCommands.add(machine.createHandoverCommand());
+    replaceLeader();
+  }
+
   @Override
   public int getGroupId() {
     return 1;

@@ -46,6 +46,7 @@ final class BodyAttempt implements RowAccess {
   private final Schema schema;
   private final Cancellation cancellation;
   private final AttemptMode.Access access;
+  private final Snapshot snapshot;
   private final KeyReader keys;
   private final RowReader reader;
   private final StatementWrites writes;
@@ -65,6 +66,7 @@ final class BodyAttempt implements RowAccess {
       AttemptMode.Access access) {
     this.state = state;
     this.schema = schema;
+    this.snapshot = snapshot;
     this.cancellation = cancellation;
     this.access = access;
     keys =
@@ -346,7 +348,7 @@ final class BodyAttempt implements RowAccess {
               throw new SqlException(SqlState.QUERY_CANCELED, "the statement has ended");
             }
           };
-      locks = new BodyLocks(state, state.createAttemptLocks(schema, cancellationCheck));
+      locks = new BodyLocks(state, state.createAttemptLocks(schema, cancellationCheck), snapshot);
     }
     return locks;
   }

@@ -16,6 +16,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.lock.LockTarget;
 import io.kindb.txn.lock.TransactionLocks.OnConflict;
+import io.kindb.txn.read.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -34,10 +35,12 @@ final class BodyLocks {
 
   private final TransactionState state;
   private final AttemptLocks locks;
+  private final Snapshot snapshot;
   private @Nullable TentativeLock tentativeLock;
   private boolean hasLockedRows;
 
-  BodyLocks(TransactionState state, AttemptLocks locks) {
+  BodyLocks(TransactionState state, AttemptLocks locks, Snapshot snapshot) {
+    this.snapshot = snapshot;
     this.state = state;
     this.locks = locks;
   }
@@ -136,7 +139,10 @@ final class BodyLocks {
     }
     Row newest = value == null ? null : target.table().getRowCodec().decodeRow(row.key(), value);
 
-    if (!repeatable && result.status() == LockResult.Status.MOVED) {
+    // Without a timestamp, the statement has only looked up this primary key.
+    if (!repeatable
+        && snapshot.getTimestamp() != 0
+        && snapshot.getTimestamp() < result.lastPossibleMove()) {
       throw new RetryException(RetryException.Reason.KEY_CONFLICT);
     }
     if (!repeatable) {

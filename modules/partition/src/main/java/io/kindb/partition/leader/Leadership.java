@@ -44,7 +44,7 @@ final class Leadership {
   final StorageSession storage;
   final LockTable locks = new LockTable();
   final RowLockTable rowLocks;
-  final MovedKeys movedKeys = new MovedKeys();
+  final MovedKeys movedKeys;
   final PendingWrites pendingWrites = new PendingWrites();
   final VersionHistory history;
 
@@ -64,6 +64,7 @@ final class Leadership {
     this.replica = replica;
     this.state = state;
     storage = replica.getStorage();
+    movedKeys = new MovedKeys(nextTimestamp());
     rowLocks = new RowLockTable(() -> context.loop().getRandom().nextLong() | 1);
     history = new VersionHistory(context.historyBudget(), nextTimestamp());
   }

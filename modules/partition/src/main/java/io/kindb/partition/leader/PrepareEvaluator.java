@@ -136,7 +136,8 @@ final class PrepareEvaluator {
       return AbortReason.ROW_ABSENT;
     }
     if (live.rowLockMode() == RowLockMode.KEY_UPDATE) {
-      leadership.movedKeys.addKey(live.key(), leadership.getMonotonicMillis());
+      leadership.movedKeys.addKey(
+          live.key(), leadership.nextTimestamp(), leadership.getMonotonicMillis());
     }
     boolean unchanged =
         (live.version() == Condition.ANY || live.version() == RowCodec.getVersion(storedValue))

@@ -217,8 +217,7 @@ final class RowLockHandler {
     byte[] value = leadership.storage.get(key);
     if (value == null && mode != RowLockMode.INSERT && !claim.isWaiting()) {
       table.releaseClaim(claim);
-      return new LockResult(
-          leadership.movedKeys.contains(key) ? Status.MOVED : Status.ABSENT, null);
+      return new LockResult(Status.ABSENT, null, leadership.movedKeys.getLastPossibleMove(key));
     }
     if (!claim.isGranted()) {
       return new LockResult(Status.BUSY, value);

@@ -7,8 +7,14 @@ import org.jspecify.annotations.Nullable;
  * The answer to one {@link LockRequest}.
  *
  * @param value the newest stored value of the row, or null if there is none
+ * @param lastPossibleMove for an absent row, a timestamp after which it has not got a new primary
+ *     key. A row that was read before then may still exist under another key.
  */
-public record LockResult(Status status, byte @Nullable [] value) {
+public record LockResult(Status status, byte @Nullable [] value, long lastPossibleMove) {
+  public LockResult(Status status, byte @Nullable [] value) {
+    this(status, value, 0);
+  }
+
   /** Whether the lock is held. */
   public enum Status {
     /** The row is locked. A key is locked too, but has a row, a tombstone or index entries. */
@@ -20,11 +26,9 @@ public record LockResult(Status status, byte @Nullable [] value) {
     /** There is no row to lock. */
     @Tag(3)
     ABSENT,
-    /** As {@link #ABSENT}, but the row may exist under a new primary key. */
-    @Tag(4)
-    MOVED,
+
     /** Another transaction holds a conflicting lock. */
-    @Tag(5)
+    @Tag(4)
     BUSY
   }
 
