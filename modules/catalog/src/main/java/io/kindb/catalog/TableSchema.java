@@ -177,4 +177,14 @@ public final class TableSchema {
     ValueCodec.writeKey(writer, table.columns().get(columnId).type().dataType(), value);
     return writer.toByteArray();
   }
+
+  /** Returns whether a tombstone in {@code table} may have children to delete or null. */
+  public boolean hasCascadeSteps() {
+    for (Edge edge : getChildEdges()) {
+      if (edge.getDeleteBehavior().changesChildren()) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

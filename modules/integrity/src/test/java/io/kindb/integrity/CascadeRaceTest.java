@@ -170,7 +170,7 @@ class CascadeRaceTest extends IntegrityTestBase {
     var results =
         (PartitionResponse.StepResults)
             await(otherClient.gateway.router().send(step.partitionId(), step.request()));
-    assertThat(results.statuses()).containsExactly(PartitionResponse.StepStatus.PENDING);
+    assertThat(results.statuses()).containsExactly(PartitionResponse.StepStatus.WAITING);
     releaseCascadeFor(delete);
     assertThat(await(delete)).isEqualTo(1);
     assertThat(selectAll("tasks")).isEmpty();
@@ -188,7 +188,13 @@ class CascadeRaceTest extends IntegrityTestBase {
     request.steps().decodeSteps().forEach(steps::addStep);
     request.steps().decodeSteps().forEach(steps::addStep);
     var doubledRequest =
-        new ApplySteps(request.catalogVersion(), request.cascade(), request.depth(), steps.build());
+        new ApplySteps(
+            request.catalogVersion(),
+            request.cascade(),
+            request.depth(),
+            steps.build(),
+            request.width(),
+            request.longPoll());
     var results =
         (PartitionResponse.StepResults)
             await(otherClient.gateway.router().send(envelope.partitionId(), doubledRequest));

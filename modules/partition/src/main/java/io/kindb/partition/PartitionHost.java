@@ -2,8 +2,10 @@ package io.kindb.partition;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.leader.BatchReader;
+import io.kindb.partition.leader.CascadeAdmission;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.ClockHistory;
 import io.kindb.partition.leader.HolderMonitor;
 import io.kindb.partition.leader.LoopContext;
 import io.kindb.partition.leader.OutcomeHorizon;
@@ -11,7 +13,6 @@ import io.kindb.partition.leader.PartitionLeader;
 import io.kindb.partition.leader.PreparedBudget;
 import io.kindb.partition.leader.StaleEntryCollector;
 import io.kindb.partition.leader.StaleEntryQueue;
-import io.kindb.partition.leader.StepScheduler;
 import io.kindb.partition.leader.TransactionResolver;
 import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.MergedScan;
@@ -19,7 +20,6 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
-import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
 import io.kindb.partition.state.Effect;
@@ -30,6 +30,9 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.WorkClass;
+import io.kindb.runtime.WorkPriority;
+import io.kindb.runtime.WorkScheduler;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -100,7 +103,8 @@ public final class PartitionHost implements StateMachine.Factory {
             new HistoryBudget(limits.historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
             new PreparedBudget(limits.preparedBytes),
             new PinRegistry(loop),
-            new StepScheduler(loop, runtime.getClock()),
+            new ClockHistory(loop, runtime.getClock()),
+            new CascadeAdmission(loop::getMonotonicMillis),
             new StaleEntryCollector(
                 loop,
                 services.cascadeExecutor,
@@ -141,11 +145,12 @@ public final class PartitionHost implements StateMachine.Factory {
     return context.fenceRefusalCount().sum();
   }
 
-  /** Lists the deleted rows with an unfinished cascade, on followers as well as leaders. */
-  public List<Tombstone> listRootTombstones() {
+  /** Lists the age of each deleted row with an unfinished cascade, on followers and leaders. */
+  public List<Long> listCascadeAgesMillis() {
     return replicasById.values().stream()
         .flatMap(replica -> replica.getState().getTombstones().stream())
         .filter(tombstone -> tombstone.depth() == 0)
+        .map(root -> context.clockHistory().computeAgeMillis(root.cascadeId()))
         .toList();
   }
 
@@ -178,7 +183,26 @@ public final class PartitionHost implements StateMachine.Factory {
     replicasById.remove(partitionId, replica);
   }
 
+  /** Steps and removals queue their own tasks, which merge requests. */
   private Promise<PartitionResponse> handleRequest(
+      int sourceNodeId, PartitionRequest.Envelope envelope) {
+    if (envelope.workClass() != WorkClass.BACKFILL) {
+      return dispatchRequest(sourceNodeId, envelope);
+    }
+    var response = new Promise<PartitionResponse>();
+    context
+        .loop()
+        .getScheduler()
+        .submitTask(
+            WorkPriority.createFifo(WorkClass.BACKFILL, context.loop()),
+            () -> {
+              dispatchRequest(sourceNodeId, envelope).forwardTo(response);
+              return WorkScheduler.MAX_TASK_COST;
+            });
+    return response;
+  }
+
+  private Promise<PartitionResponse> dispatchRequest(
       int sourceNodeId, PartitionRequest.Envelope envelope) {
     int partitionId = envelope.partitionId();
     PartitionRequest request = envelope.request();
@@ -198,10 +222,21 @@ public final class PartitionHost implements StateMachine.Factory {
           new PartitionResponse.NotLeader(
               replica == null ? Network.NO_NODE : replica.getLeaderNodeId()));
     }
+    if (envelope.workClass() == WorkClass.FOREGROUND && isClientWork(request)) {
+      context.loop().getScheduler().recordForegroundRequest();
+    }
     return leader.handleRequest(sourceNodeId, request);
   }
 
+  /** A client that only waits for a cascade, or lists it, has no latency to protect. */
+  private static boolean isClientWork(PartitionRequest request) {
+    return request instanceof PartitionRequest.Read
+        || request instanceof PartitionRequest.Prepare
+        || request instanceof PartitionRequest.AdvanceFence;
+  }
+
   private Promise<ReadBatch.Answers> handleBatch(int sourceNodeId, ReadBatch batch) {
+    context.loop().getScheduler().recordForegroundRequest();
     int loopCount = context.runtime().getEventLoops().size();
     return Promise.start(
         () -> BatchReader.answerBatch(sourceNodeId, batch, loopCount, this::findLeader));
@@ -241,7 +276,8 @@ public final class PartitionHost implements StateMachine.Factory {
         .sampleClock(loop.getMonotonicMillis(), context.runtime().getClock().nextTimestamp());
     context.historyBudget().advanceTick();
     context.pins().removeIdlePins();
-    context.stepScheduler().handleTick();
+    context.clockHistory().sampleClock();
+    context.cascadeAdmission().handleTick();
     context.staleEntryCollector().handleTick(listStaleEntryQueues());
     visitLeaders(PartitionLeader::handleTick);
     holderMonitor.handleTick();

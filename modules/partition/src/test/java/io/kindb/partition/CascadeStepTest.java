@@ -96,6 +96,8 @@ class CascadeStepTest extends PartitionTestBase {
             catalogVersion,
             new CascadeAddress(partition.createId(), CascadeAddress.ANY_PARTITION),
             1,
-            steps.build()));
+            steps.build(),
+            /* width= */ 1,
+            /* longPoll= */ true));
   }
 }

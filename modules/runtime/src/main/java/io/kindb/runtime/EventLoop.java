@@ -44,6 +44,8 @@ public interface EventLoop {
   /** Returns the budget that all loops of the node share. */
   MemoryBudget getMemoryBudget();
 
+  WorkScheduler getScheduler();
+
   /**
    * Reports an exception that shows a defect, but after which the node can continue. A server logs
    * it, and a simulation fails.

@@ -40,12 +40,12 @@ public final class StatusCollector {
   public LoopStatistics collectStatistics(EventLoop loop) {
     Gateway gateway = gateways.get(loop.getIndex());
     PartitionHost host = partitionHosts.get(loop.getIndex());
-    long timestamp = gateway.clock().nextTimestamp();
+
     return new LoopStatistics(
         gateway.router().getRequestCount(),
         host.getFenceRefusalCount(),
         host.computeBacklog(),
-        host.listRootTombstones().stream().map(root -> root.computeAgeMillis(timestamp)).toList());
+        host.listCascadeAgesMillis());
   }
 
   /** Asks every node. Called on {@code loop}, once the node serves SQL. */

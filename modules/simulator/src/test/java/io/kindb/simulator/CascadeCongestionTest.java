@@ -5,25 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.runtime.Simulation;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A cascade in which every node of a large cluster sends to every other, where packets are costly.
- */
+/** A cascade in which every node sends to every other, where packets are costly. */
 class CascadeCongestionTest {
-  private static final int NODE_COUNT = 70;
+
   private static final long FRAME_COST_MICROS = 600;
   private static final long MAX_CASCADE_MILLIS = 30_000;
-  private static final long STARTUP_MILLIS = 1_500;
+
   private static final long MAX_INSERT_MILLIS = 300;
 
-  private final SimulatedCluster cluster = SimulatedCluster.start(1, NODE_COUNT, 4 * NODE_COUNT);
-  private final Simulation simulation = cluster.getSimulation();
-  private final SimulatedConnection connection = cluster.connect(0);
-
-  @BeforeEach
-  void startDelete() {
+  private static SimulatedConnection startDelete(SimulatedCluster cluster) {
+    Simulation simulation = cluster.getSimulation();
+    SimulatedConnection connection = cluster.connect(0);
     connection.query("CREATE TABLE workspaces (id int PRIMARY KEY)");
     connection.query(
         "CREATE TABLE tasks (id int PRIMARY KEY, workspace_id int REFERENCES workspaces ON DELETE CASCADE)");
@@ -36,15 +32,19 @@ class CascadeCongestionTest {
     simulation.getNetwork().setFrameCostMicros(FRAME_COST_MICROS);
     connection.query("SET cascade_wait = 0");
     connection.query("DELETE FROM workspaces WHERE id = 0");
+    return connection;
   }
 
-  @Test
-  void otherRequestsAreServed() {
+  @ParameterizedTest
+  @ValueSource(ints = {8, 32, 64, 70})
+  void otherRequestsAreServed(int nodeCount) {
+    SimulatedCluster cluster = SimulatedCluster.start(1, nodeCount, 4 * nodeCount);
+    Simulation simulation = cluster.getSimulation();
+    SimulatedConnection connection = startDelete(cluster);
     long deadlineMillis = simulation.getNowMillis() + MAX_CASCADE_MILLIS;
-    // A cascade starts unpaced.
-    simulation.runFor(STARTUP_MILLIS);
-    assertThat(isCascadeComplete()).isFalse();
-    for (int id = 1; !isCascadeComplete(); id++) {
+
+    assertThat(isCascadeComplete(cluster)).isFalse();
+    for (int id = 1; !isCascadeComplete(cluster); id++) {
       long startMillis = simulation.getNowMillis();
       connection.query("INSERT INTO workspaces VALUES (%d)".formatted(id));
       assertThat(simulation.getNowMillis() - startMillis).isLessThan(MAX_INSERT_MILLIS);
@@ -55,17 +55,21 @@ class CascadeCongestionTest {
 
   @Test
   void cascadeOutlivesSilentNode() {
+    int nodeCount = 70;
+    SimulatedCluster cluster = SimulatedCluster.start(1, nodeCount, 4 * nodeCount);
+    Simulation simulation = cluster.getSimulation();
+    SimulatedConnection connection = startDelete(cluster);
     simulation.runFor(1_000);
-    assertThat(isCascadeComplete()).isFalse();
-    simulation.getNetwork().isolate(cluster.getMachine(NODE_COUNT - 1));
-    cluster.crashNode(NODE_COUNT - 1);
+    assertThat(isCascadeComplete(cluster)).isFalse();
+    simulation.getNetwork().isolate(cluster.getMachine(nodeCount - 1));
+    cluster.crashNode(nodeCount - 1);
 
     simulation.runFor(MAX_CASCADE_MILLIS);
-    assertThat(isCascadeComplete()).isTrue();
+    assertThat(isCascadeComplete(cluster)).isTrue();
     assertThat(connection.query("SELECT id FROM comments")).isEmpty();
   }
 
-  private boolean isCascadeComplete() {
+  private static boolean isCascadeComplete(SimulatedCluster cluster) {
     return cluster.listBacklogs().stream().allMatch(backlog -> backlog.tombstoneCount() == 0);
   }
 }

@@ -19,13 +19,6 @@ public interface ClusterView {
    */
   void requestRefresh();
 
-  /**
-   * Returns whether there are so many nodes that a packet between every two congests the network.
-   */
-  default boolean isLarge() {
-    return false;
-  }
-
   /** Returns whether {@code nodeId} has exceeded the dead-node timeout or has left the cluster. */
   default boolean isNodeDeadOrRemoved(int nodeId) {
     return false;

@@ -7,6 +7,7 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.EncodedList;
 import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.WorkClass;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -30,12 +31,18 @@ public final class CommitRequest {
   private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
 
   private final FenceTag tag;
+  private final WorkClass workClass;
   private final Int2ObjectMap<Participant> participants = new Int2ObjectLinkedOpenHashMap<>(3);
   private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
   private int writeCount;
 
   public CommitRequest(FenceTag tag) {
+    this(tag, WorkClass.FOREGROUND);
+  }
+
+  public CommitRequest(FenceTag tag, WorkClass workClass) {
     this.tag = tag;
+    this.workClass = workClass;
   }
 
   public void addCondition(Condition condition) {
@@ -88,6 +95,10 @@ public final class CommitRequest {
 
   int getParticipantCount() {
     return participants.size();
+  }
+
+  WorkClass getWorkClass() {
+    return workClass;
   }
 
   FenceTag getTag() {

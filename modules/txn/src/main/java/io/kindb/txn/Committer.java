@@ -116,7 +116,7 @@ public final class Committer {
                 participant.writes(),
                 resolved);
         router
-            .send(participant.partitionId(), prepare)
+            .send(participant.partitionId(), prepare, request.getWorkClass())
             .onComplete((response, _) -> handleVote(participant, response));
       }
     }

@@ -7,6 +7,7 @@ import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.WorkClass;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * answers nothing, not even a ping, with its calls left open. So a paused or isolated leader is
  * replaced as soon as it has a successor, and one that is only slow gets no duplicates.
  *
- * <p>A loop may have <i>background</i> requests open at every node, so pings for them would congest
- * a large cluster. They detect a silent leader by their call timeout, and search less often.
+ * <p>A loop may have <i>background</i> requests open at every node, so the pings for them are
+ * spaced in proportion to the number of nodes.
  *
  * <p>A request whose handler fails is not repeated: it fails with {@link HandlerException}.
  */
@@ -40,14 +41,13 @@ final class PartitionRoute {
   private static final long SILENCE_MILLIS = 200;
   private static final long MIN_PING_INTERVAL_MILLIS = 5;
   private static final long MAX_PING_INTERVAL_MILLIS = 50;
-  private static final long BACKGROUND_PING_INTERVAL_MILLIS = 3_000;
+
   private static final int MAX_REDIRECT_COUNT = 2;
 
   private static final class Delivery {
     final Promise<PartitionResponse> result = new Promise<>();
     final PartitionRequest.Envelope envelope;
     final long deadlineMillis;
-    final boolean background;
 
     /** The node of the latest call, or {@link Network#NO_NODE} while parked. */
     int nodeId;
@@ -56,8 +56,7 @@ final class PartitionRoute {
     int callCount;
     int redirectCount;
 
-    Delivery(PartitionRequest.Envelope envelope, long deadlineMillis, boolean background) {
-      this.background = background;
+    Delivery(PartitionRequest.Envelope envelope, long deadlineMillis) {
       this.envelope = envelope;
       this.deadlineMillis = deadlineMillis;
     }
@@ -141,10 +140,10 @@ final class PartitionRoute {
   }
 
   Promise<PartitionResponse> send(
-      PartitionRequest request, long deadlineMillis, boolean background) {
+      PartitionRequest request, long deadlineMillis, WorkClass workClass) {
     var delivery =
         new Delivery(
-            new PartitionRequest.Envelope(partitionId, request), deadlineMillis, background);
+            new PartitionRequest.Envelope(partitionId, request, workClass), deadlineMillis);
     boolean isLeaderUnknown = leaderMissing || getLeaderNodeId() == Network.NO_NODE;
     deliveries.add(delivery);
     nextDeadlineMillis = Math.min(nextDeadlineMillis, deadlineMillis);
@@ -171,13 +170,16 @@ final class PartitionRoute {
    * partitions, since it may only be holding long polls.
    */
   private boolean checkSilence(long nowMillis) {
-    Delivery oldest = findOldestForegroundDelivery();
-    long waitMillis = oldest == null ? 0 : nowMillis - oldest.callMillis;
+    Delivery foreground = findOldestForegroundDelivery();
+    long silenceMillis =
+        Math.max(SILENCE_MILLIS, foreground == null ? 2 * pingLimiter.getSlowIntervalMillis() : 0);
+    long waitMillis =
+        nowMillis - (foreground == null ? deliveries.getFirst() : foreground).callMillis;
     NodeActivity activity = leaderActivity;
-    if (waitMillis < SILENCE_MILLIS / 2) {
+    if (waitMillis < silenceMillis / 2) {
       return activity.silent;
     }
-    if (activity.lastResponseMillis <= nowMillis - SILENCE_MILLIS / 2
+    if (activity.lastResponseMillis <= nowMillis - silenceMillis / 2
         && nowMillis >= activity.nextPingMillis
         && pingLimiter.tryStartPing(activity, nowMillis)) {
       activity.nextPingMillis = nowMillis + SILENCE_MILLIS / 2;
@@ -188,13 +190,13 @@ final class PartitionRoute {
           (_, _) -> {});
     }
     activity.silent |=
-        waitMillis >= SILENCE_MILLIS && activity.lastResponseMillis <= nowMillis - SILENCE_MILLIS;
+        waitMillis >= silenceMillis && activity.lastResponseMillis <= nowMillis - silenceMillis;
     return activity.silent;
   }
 
   private @Nullable Delivery findOldestForegroundDelivery() {
     for (Delivery delivery : deliveries) {
-      if (!delivery.background) {
+      if (delivery.envelope.workClass() == WorkClass.FOREGROUND) {
         return delivery;
       }
     }
@@ -228,7 +230,7 @@ final class PartitionRoute {
     call(
         nodeId,
         delivery.envelope,
-        timeoutMillis,
+        timeoutMillis + delivery.envelope.request().getExtraWaitMillis(),
         (response, failure) -> {
           if (failure instanceof HandlerException) {
             deliveries.remove(delivery);
@@ -278,7 +280,7 @@ final class PartitionRoute {
       return;
     }
     nextPingMillis = nowMillis + pingIntervalMillis;
-    nextBackgroundPingMillis = nowMillis + BACKGROUND_PING_INTERVAL_MILLIS;
+    nextBackgroundPingMillis = nowMillis + pingLimiter.getSlowIntervalMillis();
     if (leaderMissing && pingIntervalMillis > MIN_PING_INTERVAL_MILLIS) {
       cluster.requestRefresh();
     }

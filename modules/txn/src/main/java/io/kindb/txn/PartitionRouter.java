@@ -15,6 +15,8 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.WorkClass;
+import io.kindb.runtime.WorkPriority;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -22,7 +24,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +45,16 @@ public final class PartitionRouter {
   private static final long SWEEP_INTERVAL_MILLIS = 10;
   private static final int MAX_UNANSWERED_REQUESTS_PER_PARTITION = 1_024;
 
-  private static final long PROBE_TIMEOUT_MILLIS = 200;
+  private static final long CASCADE_TARGET_DELAY_MILLIS = 2;
+  private static final long BACKFILL_TARGET_DELAY_MILLIS = 5;
+  private static final long CLEANUP_TARGET_DELAY_MILLIS = 250;
+  private static final int MAX_STEP_REQUEST_COUNT = 16;
 
   private final EventLoop loop;
   private final Network network;
   private final ClusterView cluster;
   private final FollowedTerms followedTerms;
-  private final CongestionController congestionController;
+  private final Map<WorkClass, PeerWindows> windowsByClass = new EnumMap<>(WorkClass.class);
   private final PingLimiter pingLimiter;
   private @Nullable PartitionRoute[] routes = new PartitionRoute[0];
 
@@ -65,8 +72,7 @@ public final class PartitionRouter {
     this.followedTerms = followedTerms;
     this.loop = loop;
     this.cluster = cluster;
-    pingLimiter = new PingLimiter(cluster);
-    congestionController = new CongestionController(loop, this::probeNode);
+    pingLimiter = new PingLimiter(this::getPeerCount);
   }
 
   /** Returns how many requests have been sent. */
@@ -85,35 +91,78 @@ public final class PartitionRouter {
    */
   public Promise<PartitionResponse> send(
       int partitionId, PartitionRequest request, long deadlineMillis) {
-    return sendOnRoute(partitionId, request, deadlineMillis, /* background= */ false);
+    return sendOnRoute(partitionId, request, deadlineMillis, WorkClass.FOREGROUND);
   }
 
   /**
-   * As {@link #send}, for bulk work. In a large cluster the request first waits in the {@link
-   * CongestionController}, and the default timeout starts afterwards.
+   * Sends {@code request} at once, with the default timeout. Unless {@code workClass} is the
+   * foreground, the caller is a sender of {@link #submitRequest}, or polls for work that was.
    */
-  public Promise<PartitionResponse> sendInBackground(int partitionId, PartitionRequest request) {
-    if (!cluster.isLarge()) {
-      return send(partitionId, request);
-    }
-    var response = new Promise<PartitionResponse>();
-    congestionController.submitSend(
-        getLeaderNodeId(partitionId),
-        () -> {
-          long deadlineMillis = loop.getMonotonicMillis() + REQUEST_TIMEOUT_MILLIS;
-          sendOnRoute(partitionId, request, deadlineMillis, /* background= */ true)
-              .forwardTo(response);
-        });
-    return response;
+  public Promise<PartitionResponse> send(
+      int partitionId, PartitionRequest request, WorkClass workClass) {
+    long timeoutMillis = REQUEST_TIMEOUT_MILLIS + request.getExtraWaitMillis();
+    return sendOnRoute(partitionId, request, loop.getMonotonicMillis() + timeoutMillis, workClass);
   }
 
-  /** A node answers at once, whether or not it has a replica of the partition. */
-  private Promise<PartitionResponse> probeNode(int nodeId) {
-    return sendToNode(nodeId, /* partitionId= */ 1, PartitionRoute.PING, PROBE_TIMEOUT_MILLIS);
+  /**
+   * Calls {@code sender}, which sends one background request to the partition, when the {@link
+   * PeerWindows} allow it. Partitions without a leader share a window, and block no other.
+   */
+  public void submitRequest(
+      int partitionId, WorkPriority priority, Supplier<BackgroundRequest> sender) {
+    PartitionRoute route = getRoute(partitionId);
+    int nodeId = route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
+    windowsByClass
+        .computeIfAbsent(priority.workClass(), this::createWindows)
+        .submitRequest(nodeId, priority, sender);
+  }
+
+  /** Sends {@code request}, whose work is {@code cost} point reads, when its window has room. */
+  public Promise<PartitionResponse> sendInBackground(
+      int partitionId, PartitionRequest request, WorkClass workClass, int cost) {
+    return runInWindow(partitionId, workClass, cost, () -> send(partitionId, request, workClass));
+  }
+
+  /** Starts {@code operation}, which sends a request to the partition, when its window has room. */
+  public <T> Promise<T> runInWindow(
+      int partitionId, WorkClass workClass, int cost, Supplier<Promise<T>> operation) {
+    var result = new Promise<T>();
+    submitRequest(
+        partitionId,
+        WorkPriority.createFifo(workClass, loop),
+        () -> {
+          Promise.start(operation).forwardTo(result);
+          return new BackgroundRequest(cost, result);
+        });
+    return result;
+  }
+
+  /** Returns how many nodes this loop has addressed. Traffic to all of them is spread by it. */
+  public int getPeerCount() {
+    return activityByNodeId.size();
+  }
+
+  /**
+   * Few requests of steps are in flight, so that the other steps collect into large ones. A cleanup
+   * is answered with its partition's next log entry, which can take a tick on an idle cluster.
+   */
+  private PeerWindows createWindows(WorkClass workClass) {
+    return switch (workClass) {
+      case CASCADE ->
+          new PeerWindows(
+              loop, network::getLocalNodeId, CASCADE_TARGET_DELAY_MILLIS, MAX_STEP_REQUEST_COUNT);
+      case BACKFILL ->
+          new PeerWindows(
+              loop, network::getLocalNodeId, BACKFILL_TARGET_DELAY_MILLIS, Integer.MAX_VALUE);
+      case CLEANUP ->
+          new PeerWindows(
+              loop, network::getLocalNodeId, CLEANUP_TARGET_DELAY_MILLIS, Integer.MAX_VALUE);
+      case FOREGROUND -> throw new AssertionError("foreground requests have no window");
+    };
   }
 
   private Promise<PartitionResponse> sendOnRoute(
-      int partitionId, PartitionRequest request, long deadlineMillis, boolean background) {
+      int partitionId, PartitionRequest request, long deadlineMillis, WorkClass workClass) {
     requestCount++;
     PartitionRoute route = getRoute(partitionId);
     if (!route.active) {
@@ -121,7 +170,7 @@ public final class PartitionRouter {
       activeRoutes.add(route);
       scheduleSweep();
     }
-    return route.send(request, deadlineMillis, background);
+    return route.send(request, deadlineMillis, workClass);
   }
 
   /** Sends a request that changes no data. An unreachable partition gives SQLSTATE 40001. */

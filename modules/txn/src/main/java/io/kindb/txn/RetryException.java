@@ -38,6 +38,8 @@ public final class RetryException extends RuntimeException implements ExpectedFa
     DEADLOCK(Integer.MAX_VALUE, "deadlock detected"),
     /** The row at the key has a tombstone. */
     CASCADE_RUNNING(70_000, "timed out waiting for a cascading delete to finish"),
+    /** The delete would start a large cascade, and others must finish first (I11). */
+    CASCADE_BACKLOG(70_000, "timed out waiting for other cascading deletes to finish"),
     STALE_CATALOG(5_000, "this node's catalog is older than the statement requires"),
     /** The first refusal by a fence under each version, which shows that the catalog advances. */
     CATALOG_SUPERSEDED(60_000, "the schema keeps changing before the statement can finish"),
@@ -95,6 +97,7 @@ public final class RetryException extends RuntimeException implements ExpectedFa
               Reason.CHECK_CONFLICT;
           case LOCK_CONFLICT -> Reason.CHECK_CONFLICT;
           case ALREADY_ABORTED -> Reason.VOTE_OVERDUE;
+          case CASCADE_BACKLOG -> Reason.CASCADE_BACKLOG;
           case ROW_LOCKED -> Reason.ROW_LOCKED;
           case LOCKS_LOST -> Reason.LOCKS_LOST;
           case PARTITION_BEHIND -> Reason.PARTITION_BEHIND;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Delays the retries of one operation, and ends them after each reason's timeout. */
 public final class RetrySchedule {
   private static final long MAX_BACKOFF_MILLIS = 64;
+  private static final long MAX_BACKLOG_BACKOFF_MILLIS = 512;
   private static final long ROW_WAIT_MILLIS = 150;
   private static final long CATALOG_WAIT_MILLIS = 250;
   private static final long CATALOG_POLL_MILLIS = 2;
@@ -58,7 +59,8 @@ public final class RetrySchedule {
           DEADLOCK,
           PARTITION_BEHIND,
           OVERLOADED ->
-          backOff();
+          backOff(MAX_BACKOFF_MILLIS);
+      case CASCADE_BACKLOG -> backOff(MAX_BACKLOG_BACKOFF_MILLIS);
       case CASCADE_RUNNING -> awaitRow(retry.getKey());
       case STALE_CATALOG, CATALOG_SUPERSEDED, SCHEMA_CHANGING -> awaitNewerCatalog(catalogVersion);
     };
@@ -77,8 +79,8 @@ public final class RetrySchedule {
   }
 
   /** The first retry is immediate; later ones wait a random time with a doubling bound. */
-  private Promise<Unit> backOff() {
-    long boundMillis = Math.min(MAX_BACKOFF_MILLIS, 1L << Math.min(backoffCount, Integer.SIZE));
+  private Promise<Unit> backOff(long maxBoundMillis) {
+    long boundMillis = Math.min(maxBoundMillis, 1L << Math.min(backoffCount, Integer.SIZE));
     return backoffCount++ == 0
         ? Promise.done()
         : gateway.loop().sleep(gateway.loop().getRandom().nextLong(boundMillis));
@@ -86,7 +88,7 @@ public final class RetrySchedule {
 
   private Promise<Unit> awaitRow(byte @Nullable [] key) {
     if (key == null) {
-      return backOff();
+      return backOff(MAX_BACKOFF_MILLIS);
     }
     var request = new PartitionRequest.AwaitRows(List.of(key), false, ROW_WAIT_MILLIS);
     return gateway

@@ -22,7 +22,7 @@ public final class ImageFetcher implements ClusterView {
   private static final long FETCH_TIMEOUT_MILLIS = 5_000;
   private static final long MIN_FETCH_INTERVAL_MILLIS = 25;
   private static final int MAX_PEER_COUNT = 16;
-  private static final int MAX_SMALL_CLUSTER_SIZE = 64;
+
   private static final long POLL_INTERVAL_MILLIS = 1;
 
   private final EventLoop loop;
@@ -54,12 +54,6 @@ public final class ImageFetcher implements ClusterView {
   @Override
   public SchemaRegistry getSchemas() {
     return store.getSchemas();
-  }
-
-  @Override
-  public boolean isLarge() {
-    ClusterImage image = store.findImage();
-    return image != null && image.topology().members().size() > MAX_SMALL_CLUSTER_SIZE;
   }
 
   @Override

@@ -168,7 +168,7 @@ final class PartitionBroadcast {
 
   private static Stream<Tombstone> streamRoots(
       PartitionResponse.Tombstones roots, Set<Integer> keyIds) {
-    return roots.tombstones().stream()
+    return roots.roots().stream()
         .map(PartitionResponse.TombstoneStatus::tombstone)
         .filter(root -> root.followsAny(keyIds::contains));
   }

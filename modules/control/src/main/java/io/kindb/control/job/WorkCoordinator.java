@@ -6,7 +6,6 @@ import io.kindb.control.metadata.Job;
 import io.kindb.control.metadata.JobError;
 import io.kindb.control.metadata.Leadership;
 import io.kindb.control.plan.Work;
-import io.kindb.control.scan.Pace;
 import io.kindb.control.scan.ScanTask;
 import io.kindb.control.scan.ScanTask.Cursor;
 import io.kindb.runtime.Promise;
@@ -33,7 +32,6 @@ final class WorkCoordinator {
   private static final long FIRST_TASK_TIMEOUT_MILLIS = 12_000;
   private static final long MAX_TASK_TIMEOUT_MILLIS = 60_000;
   private static final long RETRY_DELAY_MILLIS = 100;
-  private static final long IDLE_MILLIS = 4_000;
 
   private record Worker(int nodeId, int loopIndex) {}
 
@@ -43,10 +41,9 @@ final class WorkCoordinator {
   private final long catalogVersion;
   private final Work work;
   private final BitSet completedPartitionIds;
-  private final Map<Worker, Pace> pacesByWorker = new HashMap<>();
+  private final Map<Worker, Integer> bufferBytesByWorker = new HashMap<>();
   private @Nullable JobError error;
   private boolean interrupted;
-  private long yieldUntilMillis;
 
   WorkCoordinator(Gateway gateway, Leadership leadership, Work work, BitSet completedPartitionIds) {
     this.gateway = gateway;
@@ -56,7 +53,7 @@ final class WorkCoordinator {
     broadcast = new PartitionBroadcast(leadership, gateway.router());
     catalogVersion = leadership.getState().getCatalogVersion();
     // Yields for the first second, until every worker has reported whether it sees clients.
-    yieldUntilMillis = gateway.loop().getMonotonicMillis() + 1_000;
+
   }
 
   /** Completes when the work is done, has found an error, or the job was cancelled. */
@@ -119,8 +116,9 @@ final class WorkCoordinator {
   }
 
   private Promise<Boolean> runTask(Worker worker, List<Cursor> cursors, long timeoutMillis) {
-    Pace pace = Objects.requireNonNullElse(pacesByWorker.remove(worker), Pace.INITIAL);
-    var task = new ScanTask(catalogVersion, work, pace, List.copyOf(cursors));
+    int bufferBytes =
+        Objects.requireNonNullElse(bufferBytesByWorker.remove(worker), ScanTask.MIN_BUFFER_BYTES);
+    var task = new ScanTask(catalogVersion, work, bufferBytes, List.copyOf(cursors));
     long startMillis = gateway.loop().getMonotonicMillis();
     return gateway
         .loop()
@@ -128,15 +126,11 @@ final class WorkCoordinator {
         .call(ScanTask.SERVICE, worker.nodeId(), worker.loopIndex(), task, timeoutMillis)
         .map(
             result -> {
-              long nowMillis = gateway.loop().getMonotonicMillis();
+              long taskMillis = gateway.loop().getMonotonicMillis() - startMillis;
               LOGGER.debug(
-                  "{} on {} at {} took {} ms", work, worker, pace, nowMillis - startMillis);
-              if (result.foregroundActive()) {
-                yieldUntilMillis = nowMillis + IDLE_MILLIS;
-              }
-              // Entries go to all partitions, so all workers yield while any of them sees clients.
-              pacesByWorker.put(
-                  worker, pace.computeNext(nowMillis < yieldUntilMillis, nowMillis - startMillis));
+                  "{} on {} with bufferBytes={} took {} ms", work, worker, bufferBytes, taskMillis);
+              bufferBytesByWorker.put(
+                  worker, ScanTask.computeNextBufferBytes(bufferBytes, taskMillis));
               return recordResult(result, cursors);
             });
   }

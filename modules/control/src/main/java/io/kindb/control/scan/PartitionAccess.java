@@ -20,6 +20,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.WorkClass;
 import io.kindb.txn.CommitOutcome;
 import io.kindb.txn.CommitRequest;
 import io.kindb.txn.Gateway;
@@ -47,18 +48,15 @@ final class PartitionAccess {
 
   private final Gateway gateway;
   private final FenceTag tag;
-  private final RequestWindow window;
+
   private final long bufferBytes;
-  private final long initialRouterRequestCount;
-  private long requestCount;
 
   /** The estimated size of the next page. It is small while the partitions hold few keys. */
   private int lastPageSize = PAGE_SIZE;
 
-  PartitionAccess(Gateway gateway, long catalogVersion, RequestWindow window, long bufferBytes) {
-    this.window = window;
+  PartitionAccess(Gateway gateway, long catalogVersion, long bufferBytes) {
     this.bufferBytes = bufferBytes;
-    initialRouterRequestCount = gateway.router().getRequestCount();
+
     this.gateway = gateway;
     tag = FenceTag.forTransaction(catalogVersion);
   }
@@ -97,11 +95,6 @@ final class PartitionAccess {
   /** Returns how much a task may read before it writes. */
   long getBufferBytes() {
     return bufferBytes;
-  }
-
-  /** Returns how many requests the loop has sent for others since this object was created. */
-  long countForegroundRequests() {
-    return gateway.router().getRequestCount() - initialRouterRequestCount - requestCount;
   }
 
   Promise<Page> scanRows(int tableId, Cursor cursor) {
@@ -155,14 +148,24 @@ final class PartitionAccess {
    * not.
    */
   Promise<Boolean> commitWrites(List<Condition> conditions, List<Write> writes) {
-    var request = new CommitRequest(tag);
+    var request = new CommitRequest(tag, WorkClass.BACKFILL);
     conditions.forEach(request::addCondition);
     writes.forEach(request::addWrite);
     TransactionId age = gateway.committer().createTransactionId();
+    int partitionId =
+        Keys.getPartitionId(
+            (writes.isEmpty() ? conditions.getFirst().key() : writes.getFirst().key()));
     return retry(
         1,
-        writes.size(),
-        () -> gateway.committer().commit(request, age).map(PartitionAccess::interpretOutcome));
+        () ->
+            gateway
+                .router()
+                .runInWindow(
+                    partitionId,
+                    WorkClass.BACKFILL,
+                    writes.size(),
+                    () -> gateway.committer().commit(request, age))
+                .map(PartitionAccess::interpretOutcome));
   }
 
   /**
@@ -240,13 +243,14 @@ final class PartitionAccess {
 
   private <R extends PartitionResponse> Promise<R> send(
       int partitionId, PartitionRequest request, int keyCount, Class<R> expectedType) {
+    WorkClass workClass =
+        request instanceof PartitionRequest.RemoveEntries ? WorkClass.CLEANUP : WorkClass.BACKFILL;
     return retry(
         1,
-        keyCount,
         () ->
             gateway
                 .router()
-                .send(partitionId, request)
+                .sendInBackground(partitionId, request, workClass, keyCount)
                 .map(
                     response -> {
                       if (response instanceof PartitionResponse.SenderBehind) {
@@ -259,12 +263,9 @@ final class PartitionAccess {
                     }));
   }
 
-  /** Each attempt sends one request. */
-  private <T> Promise<T> retry(
-      int attemptNumber, int keyCount, Supplier<Promise<Optional<T>>> attempt) {
-    requestCount++;
-    return window
-        .submitRequest(keyCount, attempt)
+  private <T> Promise<T> retry(int attemptNumber, Supplier<Promise<Optional<T>>> attempt) {
+    return attempt
+        .get()
         .then(
             result -> {
               if (result.isPresent()) {
@@ -277,7 +278,7 @@ final class PartitionAccess {
                   : gateway
                       .loop()
                       .sleep(RETRY_DELAY_MILLIS)
-                      .then(_ -> retry(attemptNumber + 1, keyCount, attempt));
+                      .then(_ -> retry(attemptNumber + 1, attempt));
             });
   }
 

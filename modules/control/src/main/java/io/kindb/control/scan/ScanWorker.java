@@ -21,10 +21,8 @@ import java.util.function.BooleanSupplier;
 
 /** Executes the {@link ScanTask}s that are sent to one event loop. */
 public final class ScanWorker {
-  /** Tolerates a client that only polls the job's progress. */
-  private static final int IDLE_REQUEST_COUNT = 5;
 
-  /** The partitions that are read at once, as far as the {@link RequestWindow} allows. */
+  /** The partitions that are read at once, as far as the router's windows allow. */
   private static final int READER_COUNT = 16;
 
   /** A backfill task then writes and rechecks what it has read, which takes a few times longer. */
@@ -36,12 +34,11 @@ public final class ScanWorker {
   private final ImageFetcher fetcher;
   private final RowEvaluator evaluator;
   private final long maxBufferBytes;
-  private final RequestWindow window;
 
   public ScanWorker(
       Gateway gateway, ImageFetcher fetcher, RowEvaluator evaluator, long maxBufferBytes) {
     this.maxBufferBytes = maxBufferBytes;
-    window = new RequestWindow(gateway.loop()::getMonotonicMillis);
+
     this.gateway = gateway;
     this.fetcher = fetcher;
     this.evaluator = evaluator;
@@ -53,26 +50,20 @@ public final class ScanWorker {
   }
 
   private Promise<ScanTask.Result> executeTask(ScanTask task) {
-    window.setYielding(task.pace().yielding());
+
     var access =
         new PartitionAccess(
-            gateway,
-            task.catalogVersion(),
-            window,
-            Math.min(maxBufferBytes, task.pace().bufferBytes()));
+            gateway, task.catalogVersion(), Math.min(maxBufferBytes, task.bufferBytes()));
     return fetcher
         .waitForCatalog(gateway.loop(), task.catalogVersion(), CATALOG_TIMEOUT_MILLIS)
         .then(_ -> processCursors(createProcessor(task, access), task))
-        .map(
-            remainingCursors ->
-                new ScanTask.Result(
-                    remainingCursors, access.countForegroundRequests() > IDLE_REQUEST_COUNT, null))
+        .map(remainingCursors -> new ScanTask.Result(remainingCursors, null))
         .reportDefect(gateway.loop(), "a scan of a schema change")
         .recover(
             failure ->
                 failure instanceof UnreachableException
                     ? Promise.failed(failure)
-                    : Promise.of(new ScanTask.Result(List.of(), false, convertFailure(failure))));
+                    : Promise.of(new ScanTask.Result(List.of(), convertFailure(failure))));
   }
 
   /** An unexpected failure would recur on every retry, so it also rolls the change back. */

@@ -6,19 +6,17 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkClass;
 import io.kindb.txn.Gateway;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Drives the tombstones of the partitions that one event loop leads. */
 public final class CascadeDriver implements CascadeExecutor {
-  private static final int STARTS_PER_TURN = 512;
 
   private final Gateway gateway;
 
-  private final ArrayDeque<TombstoneHandle> newTombstones = new ArrayDeque<>();
   private final Map<CascadeLevel.Id, CascadeLevel> levelsById = new HashMap<>();
 
   public CascadeDriver(Gateway gateway) {
@@ -29,30 +27,17 @@ public final class CascadeDriver implements CascadeExecutor {
   public Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys) {
     return gateway
         .router()
-        .sendInBackground(partitionId, new PartitionRequest.RemoveEntries(entryKeys))
+        .sendInBackground(
+            partitionId,
+            new PartitionRequest.RemoveEntries(entryKeys),
+            WorkClass.CLEANUP,
+            entryKeys.size())
         .map(_ -> Unit.VALUE);
   }
 
   @Override
   public void driveTombstone(TombstoneHandle handle) {
-    if (newTombstones.isEmpty()) {
-      gateway.loop().executeAtEndOfTurn(this::startTombstones);
-    }
-    newTombstones.add(handle);
-  }
-
-  private void startTombstones() {
-    for (int count = 0; count < STARTS_PER_TURN && !newTombstones.isEmpty(); count++) {
-      startTombstone(newTombstones.remove());
-    }
-    if (!newTombstones.isEmpty()) {
-      gateway.loop().executeNextTurn(this::startTombstones);
-    }
-  }
-
-  private void startTombstone(TombstoneHandle handle) {
     Tombstone tombstone = handle.getTombstone();
-
     var levelId =
         new CascadeLevel.Id(
             tombstone.getCascade(), tombstone.catalogVersion(), tombstone.depth() + 1);

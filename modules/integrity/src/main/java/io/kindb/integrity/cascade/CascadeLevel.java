@@ -9,11 +9,13 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.StepList;
-import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.WorkClass;
+import io.kindb.runtime.WorkPriority;
+import io.kindb.runtime.WorkScheduler;
+import io.kindb.txn.BackgroundRequest;
 import io.kindb.txn.Gateway;
-import io.kindb.txn.PartitionRouter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -28,50 +30,28 @@ import org.jspecify.annotations.Nullable;
  * <p>Each level has its own window of unfinished steps. That bounds the cascade's memory, and
  * cannot deadlock, because a step waits only for deeper levels. The window is refilled half at a
  * time, so that one request carries many steps even when they scatter over thousands of partitions.
+ *
+ * <p>A narrow level sends its steps at once, in long polls. A wide one queues them for the router's
+ * windows, and gets each response when the steps are applied, which measures the delay. It then
+ * polls for those that have descendants.
  */
 final class CascadeLevel {
   /** {@code depth} is that of the rows that the steps change. */
   record Id(CascadeAddress cascade, long catalogVersion, int depth) {}
-
-  /** The steps of one request, and the page of each. */
-  private static final class Outbox {
-    final StepList.Builder steps = new StepList.Builder();
-    final List<RangeProgress.Page> pages = new ArrayList<>();
-    final int partitionId;
-
-    Outbox(int partitionId) {
-      this.partitionId = partitionId;
-    }
-  }
 
   // The window is a sum of step weights.
   private static final int MIN_WINDOW_WEIGHT = 32_768;
   private static final int MAX_WINDOW_WEIGHT = 262_144;
   private static final int WINDOW_WEIGHT_PER_PARTITION = 256;
 
-  private static final int SCANNED_STEPS_PER_TURN = 1_024;
+  /** The entries that one task of the scheduler reads. */
+  private static final int PAGE_SIZE = 1_024;
 
-  /** The fixed cost of a page, in scanned steps. */
-  private static final int PAGE_COST = 8;
+  /** The fixed cost of a page, in entries. */
+  private static final int PAGE_OVERHEAD = 8;
 
-  private static final int MAX_STEPS_PER_REQUEST = 512;
-  private static final int MIN_STEPS_PER_REQUEST = 64;
-  private static final long MIN_READ_LINGER_MILLIS = 50;
   private static final long RETRY_DELAY_MILLIS = 20;
   private static final long FAILURE_RETRY_DELAY_MILLIS = 5_000;
-
-  /**
-   * With this many steps in flight, new ones wait until they are as many, but for no longer than a
-   * fraction of the cascade's age. So a giant cascade gets large requests, and a small one no
-   * delay.
-   */
-  private static final int LINGER_STEP_COUNT = 256;
-
-  private static final int AGE_PER_LINGER = 8;
-  private static final long MAX_LINGER_MILLIS = 200;
-
-  /** An older cascade is subject to congestion control. */
-  private static final long MAX_FOREGROUND_AGE_MILLIS = 250;
 
   private final Gateway gateway;
   private final Id id;
@@ -79,16 +59,18 @@ final class CascadeLevel {
   private final Runnable onIdle;
   private final int windowWeight;
   private long catalogVersion;
-  private final ArrayDeque<TombstoneTask> unscannedTasks = new ArrayDeque<>(2);
-  private final Int2ObjectMap<Outbox> outboxesByPartitionId = new Int2ObjectOpenHashMap<>(4);
-  private List<Outbox> unsentOutboxes = new ArrayList<>();
-  private int unsentCount;
-  private int inFlightCount;
+  private final ArrayDeque<TombstoneHandle> unscannedHandles = new ArrayDeque<>(2);
+  private final Int2ObjectMap<StepOutbox> openOutboxesByPartitionId =
+      new Int2ObjectOpenHashMap<>(4);
+  private List<StepOutbox> unsubmittedOutboxes = new ArrayList<>();
+  private @Nullable TombstoneTask scannedTask;
   private int unfinishedWeight;
   private boolean scanning;
-  private long sendDeadlineMillis = Long.MAX_VALUE;
-  private EventLoop.@Nullable Timer sendTimer;
-  private boolean lingering;
+  private boolean submissionScheduled;
+
+  private long parentWidth;
+  private long parentCount;
+  private long stepCount;
 
   CascadeLevel(Gateway gateway, Id id, Runnable onIdle) {
     this.gateway = gateway;
@@ -104,12 +86,13 @@ final class CascadeLevel {
   }
 
   void addTombstone(TombstoneHandle handle) {
-    unscannedTasks.add(new TombstoneTask(gateway, this, handle));
+    unscannedHandles.add(handle);
     refillWindow();
   }
 
   void queueSteps(RangeProgress.Page page, List<byte[]> entryKeys) {
     unfinishedWeight += page.stepWeight * entryKeys.size();
+    stepCount += entryKeys.size();
     int foreignKeyId = page.range.childRange.foreignKeyId();
     for (byte[] entryKey : entryKeys) {
       int partitionId = Keys.getRowPartitionId(entryKey);
@@ -121,102 +104,112 @@ final class CascadeLevel {
     if (scanning || unfinishedWeight > windowWeight / 2) {
       return;
     }
-    if (!unscannedTasks.isEmpty()) {
+    if (scannedTask != null || !unscannedHandles.isEmpty()) {
       scanning = true;
-      gateway.loop().executeAtEndOfTurn(() -> scanPages(0));
+      scheduleScan();
     } else if (unfinishedWeight == 0) {
       onIdle.run();
     }
   }
 
-  private void scanPages(int initialCost) {
-    int cost = initialCost;
-    while (removeScannedTasks() && unfinishedWeight < windowWeight) {
-      if (cost >= SCANNED_STEPS_PER_TURN) {
-        gateway.loop().executeNextTurn(() -> scanPages(0));
-        return;
+  /** Reading is cheap and bounded by the window, and must stay ahead of the steps. */
+  private void scheduleScan() {
+    gateway.loop().getScheduler().submitTask(WorkPriority.FOREGROUND, this::scanPages);
+  }
+
+  /** Returns the cost of the task. */
+  private int scanPages() {
+    int entryCount = 0;
+    for (TombstoneTask task;
+        unfinishedWeight < windowWeight && (task = findUnscannedTask()) != null; ) {
+      if (entryCount >= PAGE_SIZE) {
+        scheduleScan();
+        return WorkScheduler.MAX_TASK_COST;
       }
-      Promise<Integer> pageCost = unscannedTasks.getFirst().scanPage(SCANNED_STEPS_PER_TURN);
-      if (!pageCost.isDone()) {
+      Promise<Integer> pageSize = task.scanPage(PAGE_SIZE);
+      if (!pageSize.isDone()) {
         // The first steps of a long range are not sent alone, to thousands of partitions.
-        boolean isDense = unsentCount >= MIN_STEPS_PER_REQUEST * unsentOutboxes.size();
-        scheduleSend(isDense ? 0 : Math.max(MIN_READ_LINGER_MILLIS, computeLingerMillis()));
-        pageCost.onValue(this::scanPages);
-        return;
+        scheduleSubmission();
+        pageSize.onValue(_ -> scheduleScan());
+        return computeScanCost(entryCount);
       }
-      cost += pageCost.getValue() + PAGE_COST;
+      entryCount += pageSize.getValue() + PAGE_OVERHEAD;
     }
     scanning = false;
-    if (unfinishedWeight >= windowWeight || !shouldLinger()) {
-      sendSteps();
-    } else {
-      lingering = unsentCount > 0;
-      scheduleSend(computeLingerMillis());
-    }
+    submitOutboxes();
     refillWindow();
+    return computeScanCost(entryCount);
   }
 
-  /** Returns whether a task is left. */
-  private boolean removeScannedTasks() {
-    while (!unscannedTasks.isEmpty() && unscannedTasks.getFirst().isScanned()) {
-      unscannedTasks.remove();
+  private static int computeScanCost(int entryCount) {
+    return entryCount * WorkScheduler.MAX_TASK_COST / PAGE_SIZE;
+  }
+
+  private @Nullable TombstoneTask findUnscannedTask() {
+    while (scannedTask == null || scannedTask.isScanned()) {
+      TombstoneHandle handle = unscannedHandles.poll();
+      if (handle == null) {
+        scannedTask = null;
+        break;
+      }
+      scannedTask = new TombstoneTask(gateway, this, handle);
+      parentWidth = Math.max(parentWidth, handle.getWidth());
+      parentCount++;
     }
-    return !unscannedTasks.isEmpty();
+    return scannedTask;
   }
 
-  private long computeLingerMillis() {
-    return Math.clamp(computeAgeMillis() / AGE_PER_LINGER, 1, MAX_LINGER_MILLIS);
-  }
-
-  private long computeAgeMillis() {
-    return id.cascade.id().computeAgeMillis(gateway.clock().nextTimestamp());
-  }
-
-  private boolean shouldLinger() {
-    return inFlightCount >= Math.max(LINGER_STEP_COUNT, unsentCount);
+  /** Assumes that the parents on other loops have the same fan-out as those on this one. */
+  private int estimateWidth() {
+    return Math.clamp(
+        Math.max(stepCount, parentWidth * stepCount / parentCount), 1, Integer.MAX_VALUE);
   }
 
   private void queueStep(int partitionId, Step step, RangeProgress.Page page) {
-    Outbox outbox = outboxesByPartitionId.get(partitionId);
-    if (outbox == null || outbox.pages.size() == MAX_STEPS_PER_REQUEST) {
-      outbox = new Outbox(partitionId);
-      outboxesByPartitionId.put(partitionId, outbox);
-      unsentOutboxes.add(outbox);
+    StepOutbox outbox = openOutboxesByPartitionId.get(partitionId);
+    if (outbox == null || outbox.isFull()) {
+      outbox = new StepOutbox(partitionId);
+      openOutboxesByPartitionId.put(partitionId, outbox);
+      unsubmittedOutboxes.add(outbox);
     }
-    outbox.steps.addStep(step);
-    outbox.pages.add(page);
-    unsentCount++;
+    outbox.addStep(step, page);
   }
 
-  private void scheduleSend(long delayMillis) {
-    long deadlineMillis = gateway.loop().getMonotonicMillis() + delayMillis;
-    if (unsentCount > 0 && deadlineMillis < sendDeadlineMillis) {
-      cancelSendTimer();
-      sendDeadlineMillis = deadlineMillis;
-      sendTimer = gateway.loop().schedule(delayMillis, this::sendSteps);
-    }
-  }
-
-  private void cancelSendTimer() {
-    if (sendTimer != null) {
-      sendTimer.cancel();
-      sendTimer = null;
-      sendDeadlineMillis = Long.MAX_VALUE;
+  private void scheduleSubmission() {
+    if (!submissionScheduled && !unsubmittedOutboxes.isEmpty()) {
+      submissionScheduled = true;
+      gateway
+          .loop()
+          .schedule(
+              RETRY_DELAY_MILLIS,
+              () -> {
+                submissionScheduled = false;
+                submitOutboxes();
+              });
     }
   }
 
-  private void sendSteps() {
-    cancelSendTimer();
-    lingering = false;
-    if (unsentCount > 0) {
-      List<Outbox> outboxes = unsentOutboxes;
-      unsentOutboxes = new ArrayList<>();
-      outboxesByPartitionId.clear();
-      boolean background =
-          inFlightCount + outboxes.size() > PartitionRouter.MAX_FOREGROUND_REQUEST_COUNT
-              || computeAgeMillis() > MAX_FOREGROUND_AGE_MILLIS;
-      for (Outbox outbox : outboxes) {
-        sendRequest(outbox, background);
+  private void submitOutboxes() {
+    if (unsubmittedOutboxes.isEmpty()) {
+      return;
+    }
+    List<StepOutbox> outboxes = unsubmittedOutboxes;
+    unsubmittedOutboxes = new ArrayList<>();
+    WorkPriority priority =
+        outboxes.getFirst().pages.getFirst().range.task.handle.computePriority(estimateWidth());
+    for (StepOutbox outbox : outboxes) {
+      if (priority.workClass() == WorkClass.FOREGROUND) {
+        sendRequest(outbox, WorkClass.FOREGROUND, /* longPoll= */ true);
+      } else {
+        gateway
+            .router()
+            .submitRequest(
+                outbox.partitionId,
+                priority,
+                () ->
+                    new BackgroundRequest(
+                        outbox.getCost(),
+                        sendRequest(outbox, WorkClass.CASCADE, /* longPoll= */ false)));
       }
     }
   }
@@ -251,21 +244,23 @@ final class CascadeLevel {
     catalogVersion = Math.max(catalogVersion, refusal.minimumVersion());
   }
 
-  private void sendRequest(Outbox outbox, boolean background) {
-    int partitionId = outbox.partitionId;
+  private Promise<PartitionResponse> sendRequest(
+      StepOutbox outbox, WorkClass workClass, boolean longPoll) {
+    openOutboxesByPartitionId.remove(outbox.partitionId, outbox);
     StepList steps = outbox.steps.build();
-    List<RangeProgress.Page> pages = outbox.pages;
-    unsentCount -= pages.size();
-    inFlightCount += pages.size();
-    var request = new PartitionRequest.ApplySteps(catalogVersion, id.cascade, id.depth, steps);
-    PartitionRouter router = gateway.router();
-    (background ? router.sendInBackground(partitionId, request) : router.send(partitionId, request))
+    var request =
+        new PartitionRequest.ApplySteps(
+            catalogVersion, id.cascade, id.depth, steps, estimateWidth(), longPoll);
+    Promise<PartitionResponse> result =
+        gateway.router().send(outbox.partitionId, request, workClass);
+    result
         .then(this::recordOverlaps)
         .reportDefect(gateway.loop(), "a request for cascade steps")
         .onComplete(
             (response, failure) ->
                 handleResults(
-                    partitionId, steps, pages, convertResponse(response, failure, pages.size())));
+                    outbox, steps, workClass, convertResponse(response, failure, steps.count())));
+    return result;
   }
 
   /** A step that has met an overlap is not done before that is durable. */
@@ -277,7 +272,7 @@ final class CascadeLevel {
   }
 
   private PartitionResponse.StepResults convertResponse(
-      @Nullable PartitionResponse response, @Nullable RuntimeException failure, int stepCount) {
+      @Nullable PartitionResponse response, @Nullable RuntimeException failure, int resultCount) {
     if (response instanceof PartitionResponse.StepResults results) {
       return results;
     }
@@ -290,7 +285,7 @@ final class CascadeLevel {
             ? PartitionResponse.StepStatus.PENDING
             : PartitionResponse.StepStatus.FAILED;
     return new PartitionResponse.StepResults(
-        Collections.nCopies(stepCount, status), 0, List.of(), 0, description);
+        Collections.nCopies(resultCount, status), 0, List.of(), 0, description);
   }
 
   private static @Nullable String describeDefect(@Nullable RuntimeException failure) {
@@ -298,11 +293,13 @@ final class CascadeLevel {
   }
 
   private void handleResults(
-      int partitionId,
+      StepOutbox outbox,
       StepList steps,
-      List<RangeProgress.Page> pages,
+      WorkClass workClass,
       PartitionResponse.StepResults results) {
-    inFlightCount -= pages.size();
+    int partitionId = outbox.partitionId;
+    List<RangeProgress.Page> pages = outbox.pages;
+    var waitingSteps = new StepOutbox(partitionId);
     pages.getFirst().range.task.handle.addRowCount(results.rowCount());
     int index = 0;
     for (Step step : steps.decodeSteps()) {
@@ -310,12 +307,17 @@ final class CascadeLevel {
       switch (results.statuses().get(index++)) {
         case DONE -> finishStep(page);
         case PENDING -> retryStep(partitionId, step, page);
+        case WAITING -> {
+          if (!abandonIfInactive(page)) {
+            waitingSteps.addStep(step, page);
+          }
+        }
         case NEEDS_TRANSACTION -> runTransaction(partitionId, step, page, results.maxRowBytes());
         case FAILED -> retryFailedStep(partitionId, step, page, requireNonNull(results.failure()));
       }
     }
-    if (lingering && !scanning && !shouldLinger()) {
-      sendSteps();
+    if (!waitingSteps.pages.isEmpty()) {
+      sendRequest(waitingSteps, workClass, /* longPoll= */ true);
     }
     refillWindow();
   }
@@ -350,14 +352,20 @@ final class CascadeLevel {
             });
   }
 
-  /** A step is abandoned if its tombstone has a new leader. */
   private void retryStep(int partitionId, Step step, RangeProgress.Page page) {
-    if (page.range.task.handle.isActive()) {
+    if (!abandonIfInactive(page)) {
       queueStep(partitionId, step, page);
-      scheduleSend(RETRY_DELAY_MILLIS);
-    } else {
-      unfinishedWeight -= page.stepWeight;
+      scheduleSubmission();
     }
+  }
+
+  /** Gives up one step of {@code page} if its tombstone has a new leader, and returns true. */
+  private boolean abandonIfInactive(RangeProgress.Page page) {
+    if (page.range.task.handle.isActive()) {
+      return false;
+    }
+    unfinishedWeight -= page.stepWeight;
+    return true;
   }
 
   private void finishStep(RangeProgress.Page page) {

@@ -10,15 +10,16 @@ import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.CascadeProgress;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Lists the cluster's running cascades. It asks every partition, so that none can be missed. */
 public final class CascadeLister {
@@ -36,34 +37,33 @@ public final class CascadeLister {
             pages ->
                 describeCascades(
                     gateway,
-                    pages.stream()
-                        .flatMap(
-                            page -> ((PartitionResponse.Tombstones) page).tombstones().stream())
-                        .toList()));
+                    pages.stream().map(PartitionResponse.Tombstones.class::cast).toList()));
   }
 
-  /** A failure at any depth is shown at the roots of its cascade. */
+  /** A failure is shown at all roots of its cascade, and the rows below them at the first. */
   private static List<RunningCascade> describeCascades(
-      Gateway gateway, List<PartitionResponse.TombstoneStatus> statuses) {
-    var failuresByCascadeId = new HashMap<TransactionId, String>();
-    for (PartitionResponse.TombstoneStatus status : statuses) {
-      if (status.failure() != null) {
-        failuresByCascadeId.putIfAbsent(status.tombstone().cascadeId(), status.failure());
+      Gateway gateway, List<PartitionResponse.Tombstones> pages) {
+    var progressByCascadeId = new HashMap<TransactionId, CascadeProgress>();
+    for (PartitionResponse.Tombstones page : pages) {
+      for (CascadeProgress progress : page.progress()) {
+        progressByCascadeId.merge(progress.cascadeId(), progress, CascadeProgress::merge);
       }
     }
-    return statuses.stream()
-        .filter(status -> status.tombstone().depth() == 0)
-        .flatMap(
-            status ->
-                describeCascade(
-                    gateway, status, failuresByCascadeId.get(status.tombstone().cascadeId()))
-                    .stream())
-        .toList();
+    var cascades = new ArrayList<RunningCascade>();
+    for (PartitionResponse.Tombstones page : pages) {
+      for (PartitionResponse.TombstoneStatus root : page.roots()) {
+        TransactionId id = root.tombstone().cascadeId();
+        CascadeProgress progress = requireNonNull(progressByCascadeId.get(id));
+        describeCascade(gateway, root, progress).ifPresent(cascades::add);
+        progressByCascadeId.put(id, new CascadeProgress(id, 0, progress.failure()));
+      }
+    }
+    return cascades;
   }
 
   /** Returns nothing if the root's table is gone, which shows that the cascade has completed. */
   private static Optional<RunningCascade> describeCascade(
-      Gateway gateway, PartitionResponse.TombstoneStatus status, @Nullable String failure) {
+      Gateway gateway, PartitionResponse.TombstoneStatus status, CascadeProgress progress) {
     Tombstone tombstone = status.tombstone();
     Schema schema = gateway.cluster().getSchemas().findCascadeSchema(tombstone.catalogVersion());
     if (schema == null) {
@@ -78,9 +78,14 @@ public final class CascadeLister {
     }
     Table table = root.getTable();
     List<Object> keyValues = tombstone.decodePrimaryKey(table);
-    long ageMillis = tombstone.computeAgeMillis(gateway.clock().nextTimestamp());
+
     return Optional.of(
         new RunningCascade(
-            table, keyValues, tombstone.catalogVersion(), ageMillis, status.rowCount(), failure));
+            table,
+            keyValues,
+            tombstone.catalogVersion(),
+            status.ageMillis(),
+            status.rowCount() + progress.rowCount(),
+            progress.failure()));
   }
 }

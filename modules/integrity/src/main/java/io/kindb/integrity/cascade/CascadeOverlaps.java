@@ -5,6 +5,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkClass;
 import io.kindb.txn.Gateway;
 import io.kindb.txn.Parallel;
 import java.util.ArrayDeque;
@@ -86,15 +87,20 @@ final class CascadeOverlaps {
         partitionId ->
             Promise.repeatWhile(
                 () ->
-                    gateway
-                        .router()
-                        .sendInBackground(partitionId, request)
+                    sendRequest(target, partitionId, request)
                         .handle(
                             response ->
                                 acceptResponse.test(response)
                                     ? Promise.of(false)
                                     : delayRetry(isNeeded),
                             _ -> delayRetry(isNeeded))));
+  }
+
+  private Promise<PartitionResponse> sendRequest(
+      CascadeAddress target, int partitionId, PartitionRequest request) {
+    return target.rootPartitionId() == CascadeAddress.ANY_PARTITION
+        ? gateway.router().sendInBackground(partitionId, request, WorkClass.CLEANUP, 0)
+        : gateway.router().send(partitionId, request);
   }
 
   private Promise<Boolean> delayRetry(BooleanSupplier isNeeded) {

@@ -1,7 +1,9 @@
 package io.kindb.integrity.cascade;
 
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.leader.EntryPage;
+import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
@@ -57,6 +59,7 @@ final class RangeProgress {
 
   final TombstoneTask task;
   final Tombstone.ChildRange childRange;
+  final int stepCost;
 
   private final boolean local;
   private final boolean createsTombstones;
@@ -69,15 +72,17 @@ final class RangeProgress {
   private int finishedCount;
   private byte[] removalStartKey;
 
+  /** {@code edge} is null if the node lacks the catalog version. */
   RangeProgress(
       TombstoneTask task,
       Tombstone.ChildRange childRange,
       EntryPage firstPage,
-      boolean createsTombstones) {
+      @Nullable Edge edge) {
     this.task = task;
     this.childRange = childRange;
     nextPage = firstPage.entryKeys().isEmpty() ? null : Promise.of(firstPage);
-    this.createsTombstones = createsTombstones;
+    createsTombstones = edge == null || Step.mayCreateTombstone(edge);
+    stepCost = edge == null ? 1 : Step.computeCost(edge);
     removalStartKey = childRange.prefix();
     local =
         Keys.getPartitionId(childRange.prefix())

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A deleted row whose descendants are not all deleted or nulled yet.
  *
  * @param keyValues the row's primary key
- * @param rowCount the descendants that the current leader has seen finished
+ * @param rowCount the descendants that the current leaders have seen deleted or nulled
  * @param failure the exception of a step that is being retried
  */
 public record RunningCascade(

@@ -1,10 +1,8 @@
 package io.kindb.integrity.cascade;
 
-import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
-import io.kindb.integrity.constraint.Edges;
 import io.kindb.partition.leader.EntryPage;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.FenceTag;
@@ -17,7 +15,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.txn.Gateway;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The work of one tombstone: read its child ranges page by page, and finish their steps. */
 final class TombstoneTask {
@@ -40,8 +37,8 @@ final class TombstoneTask {
     for (Tombstone.ChildRange range : tombstone.childRanges()) {
       EntryPage firstPage =
           firstPages.isEmpty() ? EntryPage.UNREAD : firstPages.get(unfinishedRangeCount);
-      unscannedRanges.add(
-          new RangeProgress(this, range, firstPage, mayCreateTombstones(schema, range)));
+      Edge edge = schema == null ? null : schema.findEdge(range.foreignKeyId());
+      unscannedRanges.add(new RangeProgress(this, range, firstPage, edge));
       unfinishedRangeCount++;
     }
   }
@@ -127,14 +124,5 @@ final class TombstoneTask {
     range.readAhead();
     level.queueSteps(page, entries.entryKeys());
     return entries.entryKeys().size();
-  }
-
-  private static boolean mayCreateTombstones(@Nullable Schema schema, Tombstone.ChildRange range) {
-    Edge edge = schema == null ? null : schema.findEdge(range.foreignKeyId());
-    if (edge == null) {
-      return true;
-    }
-    return edge.getDeleteBehavior() == DeleteBehavior.CASCADE
-        && Edges.hasCascadeSteps(edge.getChild());
   }
 }

@@ -169,7 +169,7 @@ public final class ConstraintChecker {
   private Promise<Unit> lockSubtrees(SubtreeLocks subtreeLocks) {
     for (RowDelta delta : deltas) {
       if (isProbeRoot(delta, request.isOptimistic())
-          || (delta.change().kind().createsTombstone() && Edges.hasCascadeSteps(delta.table()))) {
+          || (delta.change().kind().createsTombstone() && delta.table().hasCascadeSteps())) {
         subtreeLocks.addRoot(delta);
       } else {
         subtreeLocks.addWrite(delta);

@@ -109,16 +109,6 @@ public final class Edges {
     return false;
   }
 
-  /** Returns whether a tombstone in {@code table} may have children to delete or null. */
-  public static boolean hasCascadeSteps(TableSchema table) {
-    for (Edge edge : table.getChildEdges()) {
-      if (edge.getDeleteBehavior().changesChildren()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns whether references may outlast the statement that removes their parent key. */
   static boolean mayDeferRemoval(Edge edge, DeleteBehavior behavior) {
     return behavior == DeleteBehavior.NO_ACTION && edge.allowsTransientViolations();

@@ -95,7 +95,7 @@ public final class PendingCascades {
     TableSchema table = put.table();
     RowChange change = buffer.findChange(put.row().key());
     return buffer.getTombstoneTableIds().contains(table.getId())
-        && Edges.hasCascadeSteps(table)
+        && table.hasCascadeSteps()
         && ((change != null && change.kind().createsTombstone())
             || table.getChildEdges().stream()
                 .anyMatch(edge -> !edge.getForeignKey().referencesPrimaryKey()));

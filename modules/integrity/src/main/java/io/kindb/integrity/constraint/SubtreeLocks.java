@@ -57,7 +57,7 @@ final class SubtreeLocks {
       return;
     }
     if (delta.oldRow() != null
-        && (delta.table().reachesBlockingEdge() || Edges.hasCascadeSteps(delta.table()))) {
+        && (delta.table().reachesBlockingEdge() || delta.table().hasCascadeSteps())) {
       keys.add(delta.change().key());
     }
     Row newRow = delta.getNewRow();

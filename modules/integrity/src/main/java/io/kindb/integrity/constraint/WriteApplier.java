@@ -95,7 +95,7 @@ public final class WriteApplier {
             .computeIfAbsent(delta.change().statementNumber(), _ -> new ArrayList<>())
             .add(new RowWrite.Delete(delta.table(), previous.row()));
       }
-      if (delta.change().kind() == Kind.DELETE && Edges.hasCascadeSteps(delta.table())) {
+      if (delta.change().kind() == Kind.DELETE && delta.table().hasCascadeSteps()) {
         deletesByStatement
             .computeIfAbsent(delta.change().statementNumber(), _ -> new ArrayList<>())
             .add(new RowWrite.Delete(delta.table(), requireNonNull(delta.oldRow())));

@@ -100,6 +100,7 @@ record AttemptMode(Access access, boolean verifies) {
           STALE_CATALOG,
           CATALOG_SUPERSEDED,
           PARTITION_BEHIND,
+          CASCADE_BACKLOG,
           OVERLOADED ->
           preferChecks(failure);
     };

@@ -13,7 +13,6 @@ import io.kindb.integrity.buffer.RowWrite;
 import io.kindb.integrity.constraint.CheckMode;
 import io.kindb.integrity.constraint.CheckRequest;
 import io.kindb.integrity.constraint.ConstraintChecker;
-import io.kindb.integrity.constraint.Edges;
 import io.kindb.integrity.constraint.InsertPlan;
 import io.kindb.integrity.constraint.WriteApplier;
 import io.kindb.integrity.constraint.WriteScope;
@@ -188,7 +187,7 @@ final class WriteAttempt {
 
       if (result.mayCascade()
           && delta.change().kind().createsTombstone()
-          && Edges.hasCascadeSteps(delta.table())) {
+          && delta.table().hasCascadeSteps()) {
         cascadeRoots.add(delta.change().key());
       }
     }

@@ -72,6 +72,7 @@ class AttemptModeTest {
           LOCKS_LOST      | NONE          | NONE           | NONE
           DEADLOCK        | NONE          | NONE           | NONE
           OVERLOADED      | CHECKS        | CHECKS         | CHECKS
+          CASCADE_BACKLOG | CHECKS        | CHECKS         | CHECKS
           """)
   void blockNeverRepeatsWhatItsClientHasSeen(
       Reason reason, Repetition readCommitted, Repetition repeatableRead, Repetition commit) {

@@ -9,11 +9,11 @@ import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.Mutation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkPriority;
 import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +26,11 @@ final class ActiveTombstone implements TombstoneHandle {
   final Promise<Unit> stepsDone = new Promise<>();
   final Promise<Unit> completed = new Promise<>();
   final Promise<Unit> removed = new Promise<>();
+  int width = 1;
 
   private final Leadership leadership;
   private final CleanupWriter cleanup;
-  private final Consumer<ActiveTombstone> failureListener;
+
   private Tombstone tombstone;
   private Promise<Unit> overlapsApplied = Promise.done();
   private List<EntryPage> firstPages = List.of();
@@ -37,15 +38,10 @@ final class ActiveTombstone implements TombstoneHandle {
   private long rowCount;
   private @Nullable String failure;
 
-  ActiveTombstone(
-      Leadership leadership,
-      CleanupWriter cleanup,
-      Tombstone tombstone,
-      Consumer<ActiveTombstone> failureListener) {
+  ActiveTombstone(Leadership leadership, CleanupWriter cleanup, Tombstone tombstone) {
     this.leadership = leadership;
     this.cleanup = cleanup;
     this.tombstone = tombstone;
-    this.failureListener = failureListener;
   }
 
   /** Finishes {@code step}, which has created the tombstone, when the cascade below is complete. */
@@ -53,6 +49,11 @@ final class ActiveTombstone implements TombstoneHandle {
     if (step.changedRow) {
       firstPages = step.firstPages;
       step.firstPages = List.of();
+    }
+    width = step.run.request.width();
+    rowCount += step.getChangedRowCount();
+    if (!completed.isDone()) {
+      step.markWaiting();
     }
     completed.onValue(_ -> step.finish(rowCount));
   }
@@ -80,7 +81,7 @@ final class ActiveTombstone implements TombstoneHandle {
   void removeFinishedRanges() {
     if (unfinishedRanges != null
         && !stepsDone.isDone()
-        && tombstone.computeAgeMillis(leadership.nextTimestamp()) >= LONG_CASCADE_MILLIS) {
+        && computeAgeMillis() >= LONG_CASCADE_MILLIS) {
       cleanup.flushWithNextEntry(); // No later leader would remove the entries of those ranges.
       replaceTombstone(tombstone.withChildRanges(unfinishedRanges));
       unfinishedRanges = null;
@@ -104,7 +105,26 @@ final class ActiveTombstone implements TombstoneHandle {
   }
 
   PartitionResponse.TombstoneStatus getStatus() {
-    return new PartitionResponse.TombstoneStatus(tombstone, rowCount, failure);
+    return new PartitionResponse.TombstoneStatus(tombstone, computeAgeMillis(), rowCount);
+  }
+
+  PartitionResponse.CascadeProgress getProgress() {
+    return new PartitionResponse.CascadeProgress(
+        tombstone.cascadeId(), tombstone.depth() == 0 ? 0 : rowCount, failure);
+  }
+
+  private long computeAgeMillis() {
+    return leadership.context.clockHistory().computeAgeMillis(tombstone.cascadeId());
+  }
+
+  @Override
+  public int getWidth() {
+    return width;
+  }
+
+  @Override
+  public WorkPriority computePriority(int stepWidth) {
+    return leadership.computePriority(tombstone.cascadeId(), stepWidth);
   }
 
   @Override
@@ -179,7 +199,6 @@ final class ActiveTombstone implements TombstoneHandle {
   @Override
   public void setFailure(String newFailure) {
     failure = newFailure;
-    failureListener.accept(this);
   }
 
   @Override

@@ -5,7 +5,7 @@ package io.kindb.partition.leader;
  * values, so that a few rows reach every method.
  *
  * @param maxLocalCost the budget for the local steps of one log entry, in the unit of {@link
- *     RowStep#computeCost}
+ *     io.kindb.partition.protocol.Step#computeCost}
  * @param minSubtreeRowCount the least number of co-located rows that are removed as key ranges. A
  *     range deletion slows reads for a while, and makes earlier snapshots unreadable
  * @param maxPointRemovalCount a tombstone's local child range with more entries is removed with

@@ -60,9 +60,8 @@ final class FenceKeeper {
     return fence.installedVersion() > catalogVersion;
   }
 
-  /** A client waits for the rollout, so unaffected cascades yield to it as they do to reads. */
   Promise<PartitionResponse> advanceFence(PartitionRequest.AdvanceFence request) {
-    leadership.context.stepScheduler().recordClientRead();
+
     proposeFence(request.fence());
     long deadlineMillis = leadership.getMonotonicMillis() + request.drainTimeoutMillis();
     return fenceApplied.then(

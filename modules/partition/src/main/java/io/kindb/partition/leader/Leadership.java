@@ -7,7 +7,9 @@ import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.LockTable;
 import io.kindb.partition.lock.PendingWrites;
 import io.kindb.partition.lock.RowLockTable;
+import io.kindb.partition.protocol.CascadePriority;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.read.VersionHistory;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionFormat;
@@ -17,6 +19,7 @@ import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkPriority;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -79,6 +82,14 @@ final class Leadership {
 
   long getMonotonicMillis() {
     return context.loop().getMonotonicMillis();
+  }
+
+  /** Returns the priority of the steps of a cascade's level of {@code width} steps. */
+  WorkPriority computePriority(TransactionId cascadeId, int width) {
+    return CascadePriority.isLarge(width)
+        ? CascadePriority.computeLargePriority(
+            width, context.clockHistory().computeStartMillis(cascadeId))
+        : WorkPriority.FOREGROUND;
   }
 
   boolean isActive() {

@@ -24,7 +24,8 @@ public record LoopContext(
     HistoryBudget historyBudget,
     PreparedBudget preparedBudget,
     PinRegistry pins,
-    StepScheduler stepScheduler,
+    ClockHistory clockHistory,
+    CascadeAdmission cascadeAdmission,
     StaleEntryCollector staleEntryCollector,
     OutcomeHorizon outcomeHorizon,
     LongAdder fenceRefusalCount) {}

@@ -10,9 +10,11 @@ import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
 import java.util.ArrayList;
@@ -86,11 +88,23 @@ final class PrepareEvaluator {
     return pending.tryReserveMemory();
   }
 
-  private boolean isOverloaded(PartitionRequest.Prepare request, PendingMutation pending) {
-    LoopContext context = leadership.context;
-    return (pending.getMutation().startsCascade() && context.stepScheduler().isOverloaded())
-        || (context.staleEntryCollector().isFull()
-            && request.writes().stream().anyMatch(this::mayQueueStaleEntry));
+  private boolean isOverloaded(PartitionRequest.Prepare request) {
+    return leadership.context.staleEntryCollector().isFull()
+        && request.writes().stream().anyMatch(this::mayQueueStaleEntry);
+  }
+
+  private boolean admitCascade(
+      PartitionRequest.Prepare request, CascadeAdmission.Size size, PendingMutation pending) {
+    List<Tombstone> tombstones = pending.getMutation().tombstones();
+    var roots =
+        new CascadeAdmission.Roots(
+            Keys.getRelationId(tombstones.getLast().rowKey()),
+            size,
+            tombstones.size() * ParticipantLists.getParticipantCount(request.participantIds()));
+    return leadership
+        .context
+        .cascadeAdmission()
+        .tryAdmit(request.id(), roots, leadership::isActive, pending.awaitRelease());
   }
 
   private boolean mayQueueStaleEntry(Write write) {
@@ -178,11 +192,14 @@ final class PrepareEvaluator {
         pending.getMutation().writes().add(write);
       }
     }
-    if (!deletedKeys.isEmpty()) {
-      addDeletes(request, deletedKeys, schema, pending);
-    }
-    if (isOverloaded(request, pending)) {
+    if (isOverloaded(request)) {
       return new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1);
+    }
+    if (!deletedKeys.isEmpty()) {
+      CascadeAdmission.Size size = addDeletes(request, deletedKeys, schema, pending);
+      if (pending.getMutation().startsCascade() && !admitCascade(request, size, pending)) {
+        return new PartitionResponse.Aborted(AbortReason.CASCADE_BACKLOG, -1);
+      }
     }
     if (request.participantIds().length == 1) {
       patchedRows.forEach(put -> patcher.recordProposal(put, pending));
@@ -197,7 +214,7 @@ final class PrepareEvaluator {
         .orElseThrow();
   }
 
-  private void addDeletes(
+  private CascadeAdmission.Size addDeletes(
       PartitionRequest.Prepare request,
       List<byte[]> deletedKeys,
       Schema schema,
@@ -205,7 +222,7 @@ final class PrepareEvaluator {
     RowDeleter.RangeAccess rangeAccess = selectRangeAccess(request);
     var writes = new CascadeWrites(leadership, pending);
     try {
-      deleteRows(request, deletedKeys, schema, rangeAccess, writes);
+      return deleteRows(request, deletedKeys, schema, rangeAccess, writes);
     } catch (RuntimeException exception) {
       if (rangeAccess != RowDeleter.RangeAccess.LOCAL_STEPS) {
         throw exception;
@@ -213,7 +230,7 @@ final class PrepareEvaluator {
       // The driver repeats the local steps, and reports the one that fails.
       leadership.context.loop().reportDefect("a local cascade step", exception);
       writes.discardWrites();
-      deleteRows(
+      return deleteRows(
           request,
           deletedKeys,
           schema,
@@ -222,7 +239,7 @@ final class PrepareEvaluator {
     }
   }
 
-  private void deleteRows(
+  private CascadeAdmission.Size deleteRows(
       PartitionRequest.Prepare request,
       List<byte[]> deletedKeys,
       Schema schema,
@@ -242,6 +259,7 @@ final class PrepareEvaluator {
           table, table.getRowCodec().decodeRow(key, storedValue), RowDeleter.NO_CREATOR, 0);
     }
     writes.finishMutation();
+    return deleter.estimateCascadeSize();
   }
 
   private static RowDeleter.RangeAccess selectRangeAccess(PartitionRequest.Prepare request) {

@@ -64,7 +64,7 @@ final class ReadHandler {
 
   /** Returns a row that still needs confirmation, or null if {@code read} gets no answer. */
   @Nullable StoredRow readUnchangedRow(ReadBatch.RowRead read) {
-    leadership.context.stepScheduler().recordClientRead();
+
     leadership.context.runtime().getClock().observeTimestamp(read.timestamp());
     if (fence.findRefusal(FenceTag.forTransaction(read.catalogVersion())) != null
         || leadership.pendingWrites.hasWrite(read.key())) {
@@ -85,7 +85,7 @@ final class ReadHandler {
    * Raises the clock, and chooses the timestamp and observed clock that the request leaves open.
    */
   private ReadTime.Snapshot startRead(PartitionRequest.Read request) {
-    leadership.context.stepScheduler().recordClientRead();
+
     if (request.time() instanceof ReadTime.Snapshot time) {
       leadership.context.runtime().getClock().observeTimestamp(time.timestamp());
       return time.observedClock() != 0

@@ -11,6 +11,8 @@ import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.partition.protocol.CascadeAddress;
+import io.kindb.partition.protocol.CascadePriority;
+import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
@@ -52,6 +54,8 @@ final class RowDeleter {
   private final CascadeWrites writes;
   private int localCost;
   private int localRowCount;
+  private int rootEntryCount;
+  private boolean mayHaveUnseenSteps;
 
   RowDeleter(
       Leadership leadership,
@@ -73,6 +77,14 @@ final class RowDeleter {
   /** Returns how many local steps have deleted or nulled a row. */
   int getLocalRowCount() {
     return localRowCount;
+  }
+
+  /** Returns what the child ranges of the roots show of the work that is left to the driver. */
+  CascadeAdmission.Size estimateCascadeSize() {
+    if (CascadePriority.isLarge(rootEntryCount)) {
+      return CascadeAdmission.Size.LARGE;
+    }
+    return mayHaveUnseenSteps ? CascadeAdmission.Size.UNKNOWN : CascadeAdmission.Size.SMALL;
   }
 
   /**
@@ -97,6 +109,7 @@ final class RowDeleter {
         if (page.hasMore() || !page.entryKeys().isEmpty()) {
           childRanges.add(new Tombstone.ChildRange(edge.getForeignKey().id(), prefix));
           firstPages.add(page);
+          mayHaveUnseenSteps |= page.hasMore() || Step.mayCreateTombstone(edge);
         }
       }
     }
@@ -157,8 +170,14 @@ final class RowDeleter {
     if (rangeAccess == RangeAccess.LOCAL_STEPS && edge.isColocated() && hasBudget()) {
       return runLocalSteps(edge, prefix, depth + 1);
     }
-    int limit = depth == 0 ? 1 : FIRST_PAGE_SIZE;
-    return EntryPage.read(leadership.storage, prefix, Bytes.computePrefixEnd(prefix), limit);
+    int limit =
+        depth == 0
+            ? Math.max(1, CascadePriority.MIN_LARGE_WIDTH - rootEntryCount)
+            : FIRST_PAGE_SIZE;
+    EntryPage page =
+        EntryPage.read(leadership.storage, prefix, Bytes.computePrefixEnd(prefix), limit);
+    rootEntryCount += depth == 0 ? page.entryKeys().size() : 0;
+    return page;
   }
 
   private EntryPage runLocalSteps(Edge edge, byte[] prefix, int depth) {
@@ -184,7 +203,7 @@ final class RowDeleter {
   private boolean runLocalStep(Edge edge, byte[] entryKey, int depth) {
     TableSchema table = edge.getChild();
     byte[] rowKey = Keys.getRowKey(entryKey, table.getId());
-    localCost += RowStep.computeCost(edge);
+    localCost += Step.computeCost(edge);
     if (!leadership.isLocal(rowKey) || !writes.tryLockRow(rowKey)) {
       return false;
     }

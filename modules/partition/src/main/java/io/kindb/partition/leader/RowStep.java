@@ -5,12 +5,12 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;
 import java.util.List;
 
 /** One step at its row, with the result of its evaluation. */
 final class RowStep {
-  private static final int SEEK_COST = 2;
 
   final StepRun run;
   final Edge edge;
@@ -44,14 +44,8 @@ final class RowStep {
     return deletesRow() ? RowLockMode.DELETE : RowLockMode.UPDATE;
   }
 
-  /** Returns the work of the evaluation, in point reads. Each child range takes a seek. */
   int getCost() {
-    return computeCost(edge);
-  }
-
-  static int computeCost(Edge edge) {
-    boolean deletesRow = edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
-    return 1 + (deletesRow ? SEEK_COST * edge.getChild().getChildEdges().size() : 0);
+    return Step.computeCost(edge);
   }
 
   /**
@@ -90,7 +84,17 @@ final class RowStep {
     firstPages = List.of();
   }
 
-  void finish(long descendantCount) {
-    run.finishStep(index, status, descendantCount + localRowCount + (changedRow ? 1 : 0));
+  /** Returns the rows that the step's own log entry has changed. */
+  int getChangedRowCount() {
+    return localRowCount + (changedRow ? 1 : 0);
+  }
+
+  /** Reports that the step waits for a lock, or for its row's descendants. */
+  void markWaiting() {
+    run.markWaiting(index);
+  }
+
+  void finish(long rowCount) {
+    run.finishStep(index, status, rowCount);
   }
 }

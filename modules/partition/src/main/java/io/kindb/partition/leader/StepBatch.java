@@ -237,7 +237,7 @@ final class StepBatch {
     for (RowStep step : steps) {
       if (!tombstones.attachCreator(step)) {
         tombstones.recordOverlap(step);
-        step.finish(0);
+        step.finish(step.getChangedRowCount());
       }
     }
     applied.complete(Unit.VALUE);

@@ -8,6 +8,9 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkClass;
+import io.kindb.runtime.WorkPriority;
+import io.kindb.runtime.WorkScheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,8 +53,10 @@ final class StepHandler {
       return Promise.of(refusal != null ? refusal : new PartitionResponse.PartitionBehind());
     }
     var run = new StepRun(request, schema);
-    EventLoop.Timer timer = leadership.context.loop().schedule(POLL_MILLIS, run::respond);
+    leadership.context.cascadeAdmission().recordWidth(request.cascade().id(), request.width());
+    long pollMillis = POLL_MILLIS;
     if (!leadership.context.staleEntryCollector().isFull()) {
+      pollMillis += request.getExtraWaitMillis();
       var id = new QueueId(request.cascade().id(), request.catalogVersion(), request.depth());
       ArrayDeque<StepRun> queue = queuesById.computeIfAbsent(id, _ -> new ArrayDeque<>(2));
       queue.add(run);
@@ -59,44 +64,41 @@ final class StepHandler {
         submitQueue(id, queue);
       }
     }
+    EventLoop.Timer timer = leadership.context.loop().schedule(pollMillis, run::respond);
     return run.response.andFinally(timer::cancel);
   }
 
   Promise<PartitionResponse> removeEntries(List<byte[]> entryKeys) {
+    EventLoop loop = leadership.context.loop();
+    WorkPriority priority = WorkPriority.createFifo(WorkClass.CLEANUP, loop);
     var removals = new ArrayList<Promise<Unit>>();
-    for (int start = 0; start < entryKeys.size(); start += StepScheduler.MAX_TURN_COST) {
+    for (int start = 0; start < entryKeys.size(); start += WorkScheduler.MAX_TASK_COST) {
       List<byte[]> batch =
-          entryKeys.subList(start, Math.min(entryKeys.size(), start + StepScheduler.MAX_TURN_COST));
+          entryKeys.subList(start, Math.min(entryKeys.size(), start + WorkScheduler.MAX_TASK_COST));
       var removed = new Promise<Unit>();
       removals.add(removed);
-      leadership
-          .context
-          .stepScheduler()
-          .submitBatch(StepScheduler.STALE_ENTRY_REMOVAL, 0, () -> startRemoval(batch, removed));
+      loop.getScheduler().submitTask(priority, () -> startRemoval(batch, removed));
     }
     return Promise.all(removals).map(_ -> PartitionResponse.DONE);
   }
 
-  private StepScheduler.Batch startRemoval(List<byte[]> entryKeys, Promise<Unit> removed) {
+  private int startRemoval(List<byte[]> entryKeys, Promise<Unit> removed) {
     if (!leadership.isActive()) {
-      return StepScheduler.Batch.EMPTY;
+      return 0;
     }
     cleanup.addEntries(entryKeys);
-    boolean replicatesNow = cleanup.isFull();
     cleanup.flushLater().forwardTo(removed);
-    return new StepScheduler.Batch(entryKeys.size(), replicatesNow ? removed : Promise.done());
+    return entryKeys.size();
   }
 
   private void submitQueue(QueueId id, ArrayDeque<StepRun> queue) {
-    leadership
-        .context
-        .stepScheduler()
-        .submitBatch(id.cascadeId, id.depth, () -> startBatch(id, queue));
+    submitTask(queue.getFirst().request, () -> startBatch(id, queue));
   }
 
-  private StepScheduler.Batch startBatch(QueueId id, ArrayDeque<StepRun> queue) {
+  /** Chooses its steps only when it runs. Returns their cost. */
+  private int startBatch(QueueId id, ArrayDeque<StepRun> queue) {
     if (!leadership.isActive()) {
-      return StepScheduler.Batch.EMPTY;
+      return 0;
     }
     List<RowStep> steps = takeSteps(queue);
     if (queue.isEmpty()) {
@@ -109,33 +111,33 @@ final class StepHandler {
 
   /** The sender repeats the steps of a request that has been answered. */
   private void submitRemainder(List<RowStep> steps) {
-    PartitionRequest.ApplySteps request = steps.getFirst().run.request;
-    leadership
-        .context
-        .stepScheduler()
-        .submitBatch(
-            request.cascade().id(),
-            request.depth(),
-            () -> {
-              steps.removeIf(step -> step.run.response.isDone());
-              return leadership.isActive() ? startSteps(steps) : StepScheduler.Batch.EMPTY;
-            });
+    submitTask(
+        steps.getFirst().run.request,
+        () -> {
+          steps.removeIf(step -> step.run.response.isDone());
+          return leadership.isActive() ? startSteps(steps) : 0;
+        });
+  }
+
+  private void submitTask(PartitionRequest.ApplySteps request, WorkScheduler.Task task) {
+    WorkPriority priority = leadership.computePriority(request.cascade().id(), request.width());
+    leadership.context.loop().getScheduler().submitTask(priority, task);
   }
 
   private StepBatch createBatch(List<RowStep> steps) {
     return new StepBatch(leadership, fence, tombstones, steps, this::submitRemainder);
   }
 
-  private StepScheduler.Batch startSteps(List<RowStep> steps) {
+  private int startSteps(List<RowStep> steps) {
     // A repeated step that has already created its tombstone only has to wait for it.
     steps.removeIf(tombstones::attachCreator);
     steps.removeIf(this::deferIfLocked);
     if (steps.isEmpty()) {
-      return StepScheduler.Batch.EMPTY;
+      return 0;
     }
     StepBatch batch = createBatch(steps);
-    Promise<Unit> applied = batch.start();
-    return new StepScheduler.Batch(batch.computeCost(), applied);
+    batch.start();
+    return batch.computeCost();
   }
 
   /** A step on a row that a transaction has locked waits by itself, and delays no other step. */
@@ -143,6 +145,7 @@ final class StepHandler {
     if (!leadership.rowLocks.isBlocked(step.rowKey, step.getLockMode(), null)) {
       return false;
     }
+    step.markWaiting();
     rowLocks.runUnderLock(
         step.rowKey, step.getLockMode(), () -> createBatch(new ArrayList<>(List.of(step))).start());
     return true;
@@ -150,7 +153,7 @@ final class StepHandler {
 
   private List<RowStep> takeSteps(ArrayDeque<StepRun> queue) {
     var steps = new ArrayList<RowStep>();
-    int remainingCost = leadership.context.stepScheduler().getMaxBatchCost();
+    int remainingCost = WorkScheduler.MAX_TASK_COST;
     while (!queue.isEmpty()) {
       if (!queue.getFirst().hasUntakenStep()) {
         queue.remove();

@@ -60,9 +60,24 @@ final class StepRun {
   }
 
   void finishStep(int index, PartitionResponse.StepStatus status, long changedRowCount) {
-    statuses[index] = status;
     rowCount += changedRowCount;
-    if (--unfinishedCount == 0) {
+    setStatus(index, status);
+  }
+
+  void markWaiting(int index) {
+    if (statuses[index] == PartitionResponse.StepStatus.PENDING) {
+      setStatus(index, PartitionResponse.StepStatus.WAITING);
+    }
+  }
+
+  /** Only a long poll awaits the steps that are waiting. */
+  private void setStatus(int index, PartitionResponse.StepStatus status) {
+    boolean settlesStep =
+        request.longPoll()
+            ? status != PartitionResponse.StepStatus.WAITING
+            : statuses[index] != PartitionResponse.StepStatus.WAITING;
+    statuses[index] = status;
+    if (settlesStep && --unfinishedCount == 0) {
       respond();
     }
   }

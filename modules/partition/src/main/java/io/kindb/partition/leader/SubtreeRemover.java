@@ -8,6 +8,8 @@ import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkPriority;
+import io.kindb.runtime.WorkScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -59,7 +61,7 @@ final class SubtreeRemover {
     }
     Object[] keyValues = tombstone.decodePrimaryKey(root.getTable()).toArray();
     var prefixes = new ArrayList<>(subtree.listRowPrefixes(keyValues));
-    return countRows(tombstone, List.copyOf(prefixes))
+    return countRows(List.copyOf(prefixes))
         .then(
             rowCount -> {
               if (rowCount < minRowCount) {
@@ -70,10 +72,10 @@ final class SubtreeRemover {
             });
   }
 
-  /** Counts up to {@code minRowCount} rows, in the cascade's turn. */
-  private Promise<Integer> countRows(Tombstone tombstone, List<byte[]> rowPrefixes) {
+  /** Counts up to {@code minRowCount} rows, as a task of the scheduler. */
+  private Promise<Integer> countRows(List<byte[]> rowPrefixes) {
     var result = new Promise<Integer>();
-    Supplier<StepScheduler.Batch> scan =
+    WorkScheduler.Task scan =
         () -> {
           int rowCount = 0;
           for (byte[] prefix : rowPrefixes) {
@@ -83,9 +85,9 @@ final class SubtreeRemover {
             }
           }
           result.complete(rowCount);
-          return new StepScheduler.Batch(rowCount / SCANNED_ROWS_PER_COST, Promise.done());
+          return rowCount / SCANNED_ROWS_PER_COST;
         };
-    leadership.context.stepScheduler().submitBatch(tombstone.cascadeId(), Integer.MAX_VALUE, scan);
+    leadership.context.loop().getScheduler().submitTask(WorkPriority.FOREGROUND, scan);
     return result;
   }
 

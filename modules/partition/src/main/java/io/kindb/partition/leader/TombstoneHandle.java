@@ -3,6 +3,7 @@ package io.kindb.partition.leader;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.WorkPriority;
 import java.util.List;
 
 /** A tombstone on its partition's leader, as seen by the driver that does its work. */
@@ -10,6 +11,12 @@ public interface TombstoneHandle {
   Tombstone getTombstone();
 
   CascadeThresholds getThresholds();
+
+  /** Returns the estimated number of rows at the tombstone's depth, in the whole cluster. */
+  int getWidth();
+
+  /** Returns the priority of the cascade's steps at a level of {@code width} steps. */
+  WorkPriority computePriority(int width);
 
   /** Returns false once leadership is lost. The next leader then starts the work again. */
   boolean isActive();

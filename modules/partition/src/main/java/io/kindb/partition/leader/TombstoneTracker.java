@@ -1,5 +1,6 @@
 package io.kindb.partition.leader;
 
+import io.kindb.catalog.Keys;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +32,7 @@ final class TombstoneTracker {
   private final SubtreeRemover subtrees;
   private final Map<byte[], ActiveTombstone> tombstonesByRowKey = KeyMap.createMap();
 
-  /** The incomplete roots, and the other incomplete tombstones that have had a failed step. */
-  private final Set<ActiveTombstone> listedTombstones = new LinkedHashSet<>();
+  private final Set<ActiveTombstone> runningRoots = new LinkedHashSet<>();
 
   TombstoneTracker(Leadership leadership, CleanupWriter cleanup, SubtreeRemover subtrees) {
     this.subtrees = subtrees;
@@ -41,11 +42,21 @@ final class TombstoneTracker {
 
   /** Starts the work of a tombstone that has been applied. */
   void startTombstone(Tombstone tombstone) {
-    var active = new ActiveTombstone(leadership, cleanup, tombstone, this::listUntilComplete);
+    var active = new ActiveTombstone(leadership, cleanup, tombstone);
     tombstonesByRowKey.put(tombstone.rowKey(), active);
     active.removed.onValue(_ -> tombstonesByRowKey.remove(tombstone.rowKey()));
     if (tombstone.depth() == 0) {
-      listUntilComplete(active);
+      runningRoots.add(active);
+      active.completed.onValue(_ -> runningRoots.remove(active));
+      active.width =
+          leadership
+              .context
+              .cascadeAdmission()
+              .addRoot(
+                  tombstone.cascadeId(),
+                  Keys.getRelationId(tombstone.rowKey()),
+                  active::isActive,
+                  active.completed);
     }
     subtrees
         .removeLargeSubtree(tombstone)
@@ -114,13 +125,22 @@ final class TombstoneTracker {
   }
 
   void handleTick() {
-    listedTombstones.forEach(ActiveTombstone::removeFinishedRanges);
+    runningRoots.forEach(ActiveTombstone::removeFinishedRanges);
   }
 
   Promise<PartitionResponse> listRunningRoots() {
+    var progressByCascadeId = new TreeMap<TransactionId, PartitionResponse.CascadeProgress>();
+    for (ActiveTombstone active : tombstonesByRowKey.values()) {
+      if (!active.completed.isDone()) {
+        PartitionResponse.CascadeProgress progress = active.getProgress();
+        progressByCascadeId.merge(
+            progress.cascadeId(), progress, PartitionResponse.CascadeProgress::merge);
+      }
+    }
     return leadership.confirmResponse(
         new PartitionResponse.Tombstones(
-            listedTombstones.stream().map(ActiveTombstone::getStatus).toList()));
+            runningRoots.stream().map(ActiveTombstone::getStatus).toList(),
+            List.copyOf(progressByCascadeId.values())));
   }
 
   private Promise<PartitionResponse> awaitTombstones(PartitionRequest.AwaitRows request) {
@@ -162,15 +182,8 @@ final class TombstoneTracker {
   }
 
   private List<ActiveTombstone> listRoots(TransactionId cascadeId) {
-    return listedTombstones.stream()
-        .filter(active -> active.getTombstone().depth() == 0)
+    return runningRoots.stream()
         .filter(active -> active.getTombstone().cascadeId().equals(cascadeId))
         .toList();
-  }
-
-  private void listUntilComplete(ActiveTombstone active) {
-    if (listedTombstones.add(active)) {
-      active.completed.onValue(_ -> listedTombstones.remove(active));
-    }
   }
 }

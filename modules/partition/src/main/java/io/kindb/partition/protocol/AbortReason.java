@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 
 /** Why a partition voted no. */
@@ -28,7 +29,11 @@ public enum AbortReason {
   PARTITION_BEHIND,
   @Tag(9)
   SENDER_BEHIND,
-  /** The cascade backlog (I11), or the size of the prepared transactions, is at its limit. */
+  /** The delete would start a large cascade, and the backlog of those is at its limit (I11). */
+  @Tag(20)
+  @Since(2)
+  CASCADE_BACKLOG,
+  /** The stale entries, or the size of the prepared transactions, are at their limit. */
   @Tag(10)
   OVERLOADED,
   /** The attempt was aborted before this request arrived. */

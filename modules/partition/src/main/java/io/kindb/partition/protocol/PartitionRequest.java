@@ -6,6 +6,7 @@ import io.kindb.catalog.Sequence;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Tag;
+import io.kindb.runtime.WorkClass;
 import java.util.List;
 
 /**
@@ -20,7 +21,16 @@ public sealed interface PartitionRequest {
           20, RecordCodec.create(Envelope.class), RecordCodec.create(PartitionResponse.class));
 
   /** A request with its destination. */
-  record Envelope(int partitionId, PartitionRequest request) {}
+  record Envelope(int partitionId, PartitionRequest request, WorkClass workClass) {
+    public Envelope(int partitionId, PartitionRequest request) {
+      this(partitionId, request, WorkClass.FOREGROUND);
+    }
+  }
+
+  /** Returns how much longer than a usual long poll the leader may hold the request. */
+  default long getExtraWaitMillis() {
+    return 0;
+  }
 
   /**
    * A read of rows or entries. Its {@code maxBytes} bounds the values of the response, so that the
@@ -254,10 +264,30 @@ public sealed interface PartitionRequest {
   record AwaitRows(List<byte[]> keys, boolean childrenOnly, long timeoutMillis)
       implements PartitionRequest {}
 
-  /** Deletes or nulls each row that still holds its entry (I8). Yields {@code StepResults}. */
+  /**
+   * Deletes or nulls each row that still holds its entry (I8). Yields {@code StepResults}.
+   *
+   * @param width the estimated number of steps at {@code depth}, in the whole cluster
+   * @param longPoll whether the response waits for the steps that are {@code WAITING}
+   */
   @Tag(12)
-  record ApplySteps(long catalogVersion, CascadeAddress cascade, int depth, StepList steps)
-      implements PartitionRequest {}
+  record ApplySteps(
+      long catalogVersion,
+      CascadeAddress cascade,
+      int depth,
+      StepList steps,
+      int width,
+      boolean longPoll)
+      implements PartitionRequest {
+    private static final long WAIT_MILLIS_PER_DEPTH = 4;
+    private static final long MAX_EXTRA_WAIT_MILLIS = 20_000;
+
+    /** Every level of a chain has an open request, so deep ones are repeated less often. */
+    @Override
+    public long getExtraWaitMillis() {
+      return longPoll ? Math.min(MAX_EXTRA_WAIT_MILLIS, WAIT_MILLIS_PER_DEPTH * depth) : 0;
+    }
+  }
 
   /**
    * Records, at a root of {@code cascadeId} whose steps are unfinished, that its cascade is
@@ -292,7 +322,7 @@ public sealed interface PartitionRequest {
   @Tag(15)
   record DropRelations(int[] relationIds) implements PartitionRequest {}
 
-  /** Lists the running roots, and the tombstones with failed steps. Yields {@code Tombstones}. */
+  /** Lists the running roots, and the progress below them. Yields {@code Tombstones}. */
   @Tag(16)
   record ListTombstones() implements PartitionRequest {}
 

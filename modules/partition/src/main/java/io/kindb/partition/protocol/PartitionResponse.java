@@ -158,7 +158,8 @@ public sealed interface PartitionResponse {
       implements PartitionResponse {}
 
   @Tag(18)
-  record Tombstones(List<TombstoneStatus> tombstones) implements PartitionResponse {}
+  record Tombstones(List<TombstoneStatus> roots, List<CascadeProgress> progress)
+      implements PartitionResponse {}
 
   @Tag(19)
   record Checksum(long value) implements PartitionResponse {}
@@ -167,14 +168,27 @@ public sealed interface PartitionResponse {
   @Tag(40)
   record SequenceValues(SequenceCounter previous, long count) implements PartitionResponse {}
 
-  /** The progress, and the last failure of a step, that the current leader has seen. */
-  record TombstoneStatus(Tombstone tombstone, long rowCount, @Nullable String failure) {}
+  /** A running root, with the rows that its finished steps have changed under this leader. */
+  record TombstoneStatus(Tombstone tombstone, long ageMillis, long rowCount) {}
+
+  /**
+   * A cascade's tombstones in one partition.
+   *
+   * @param rowCount the changed rows that the tombstones below the roots have not reported yet
+   * @param failure the exception of a step that is being retried
+   */
+  record CascadeProgress(TransactionId cascadeId, long rowCount, @Nullable String failure) {
+    public CascadeProgress merge(CascadeProgress other) {
+      return new CascadeProgress(
+          cascadeId, rowCount + other.rowCount, failure != null ? failure : other.failure);
+    }
+  }
 
   /** The result of one cascade step. */
   enum StepStatus {
     @Tag(0)
     DONE,
-    /** The row's own cascade is still running; the step is to be sent again. */
+    /** The step has not been applied, and is to be sent again. */
     @Tag(1)
     PENDING,
     /** SET NULL adds index entries in other partitions; the sender must run a transaction. */
@@ -182,6 +196,9 @@ public sealed interface PartitionResponse {
     NEEDS_TRANSACTION,
     /** The evaluation threw an exception; the step is to be sent again later. */
     @Tag(3)
-    FAILED
+    FAILED,
+    /** The step waits for its row's lock or descendants; it is to be repeated in a long poll. */
+    @Tag(4)
+    WAITING
   }
 }

@@ -78,9 +78,4 @@ public record Tombstone(
                 ValueCodec.readValue(reader, table.columns().get(columnId).type().dataType()))
         .toList();
   }
-
-  /** Returns the time from the start of the deleting transaction to {@code timestamp}. */
-  public long computeAgeMillis(long timestamp) {
-    return cascadeId.computeAgeMillis(timestamp);
-  }
 }

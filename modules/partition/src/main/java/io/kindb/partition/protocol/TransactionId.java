@@ -1,6 +1,5 @@
 package io.kindb.partition.protocol;
 
-import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Network;
 
 /**
@@ -31,11 +30,6 @@ public record TransactionId(long timestamp, int origin) implements Comparable<Tr
 
   public boolean hasGateway() {
     return getNodeId() != Network.NO_NODE;
-  }
-
-  /** Returns the time from the start of the attempt to the hybrid timestamp {@code now}. */
-  public long computeAgeMillis(long now) {
-    return ((now - timestamp) >> HybridClock.LOGICAL_BITS) / 1_000;
   }
 
   @Override

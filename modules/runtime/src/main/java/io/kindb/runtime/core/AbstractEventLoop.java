@@ -3,6 +3,7 @@ package io.kindb.runtime.core;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.Messenger;
+import io.kindb.runtime.WorkScheduler;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 
@@ -21,6 +22,7 @@ public abstract class AbstractEventLoop implements EventLoop {
   private final RandomGenerator random;
   private final LoopMessenger messenger;
   private final MemoryBudget memoryBudget;
+  private final WorkScheduler scheduler = new WorkScheduler(this, this::chargeCost);
   private final DefectLog defectLog = new DefectLog();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> endOfTurnTasks = new ArrayDeque<>();
@@ -37,6 +39,14 @@ public abstract class AbstractEventLoop implements EventLoop {
 
   /** Ensures that {@link #finishTurn} is called soon. Called on this loop when work is queued. */
   protected abstract void requestTurn();
+
+  /** Lets the time pass that a task of {@code cost} takes, unless time passes by itself. */
+  protected void chargeCost(int cost) {}
+
+  @Override
+  public final WorkScheduler getScheduler() {
+    return scheduler;
+  }
 
   @Override
   public final int getIndex() {

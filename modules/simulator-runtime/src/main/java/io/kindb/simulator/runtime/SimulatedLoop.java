@@ -10,16 +10,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop on virtual time. After each turn it is busy for a few microseconds, and everything
- * that arrives meanwhile is handled in one turn, so batches form as on a real loop.
+ * that arrives meanwhile is handled in one turn, so batches form as on a real loop. The tasks of
+ * its scheduler also take CPU time, in proportion to their cost.
  */
 final class SimulatedLoop extends AbstractEventLoop {
   private static final long MIN_TURN_NANOS = 2_000;
   private static final long MAX_TURN_NANOS = 100_000;
 
+  private static final long NANOS_PER_COST = 4_000;
+
   private final Simulation simulation;
   private final SimulatedProcess process;
   private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
   private final Messenger messenger;
+  private long chargedUntilNanos;
   private long busyUntilNanos;
   private boolean turnPending;
   private boolean stalled;
@@ -67,7 +71,12 @@ final class SimulatedLoop extends AbstractEventLoop {
 
   @Override
   public long getMonotonicNanos() {
-    return simulation.getNowNanos();
+    return Math.max(simulation.getNowNanos(), chargedUntilNanos);
+  }
+
+  @Override
+  protected void chargeCost(int cost) {
+    chargedUntilNanos = getMonotonicNanos() + cost * NANOS_PER_COST;
   }
 
   @Override
@@ -111,8 +120,7 @@ final class SimulatedLoop extends AbstractEventLoop {
     }
     finishTurn();
     turnPending = false;
-    busyUntilNanos =
-        simulation.getNowNanos() + getRandom().nextLong(MIN_TURN_NANOS, MAX_TURN_NANOS);
+    busyUntilNanos = getMonotonicNanos() + getRandom().nextLong(MIN_TURN_NANOS, MAX_TURN_NANOS);
     if (hasQueuedWork()) {
       requestTurn();
     }

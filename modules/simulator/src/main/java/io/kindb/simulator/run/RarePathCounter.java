@@ -67,7 +67,8 @@ final class RarePathCounter implements CallObserver {
   @Override
   public void observeCall(
       SimulatedNode server, int sourceNodeId, Object request, Promise<?> response) {
-    if (request instanceof PartitionRequest.Envelope(int partitionId, PartitionRequest content)) {
+    if (request
+        instanceof PartitionRequest.Envelope(int partitionId, PartitionRequest content, _)) {
       switch (content) {
         case PartitionRequest.ApplySteps apply ->
             observeSteps(partitionId, new StepRoute(sourceNodeId, server), apply, response);
@@ -99,7 +100,9 @@ final class RarePathCounter implements CallObserver {
         (value, _) -> {
           if (value instanceof PartitionResponse.StepResults results) {
             for (int index = 0; index < keys.size(); index++) {
-              if (results.statuses().get(index) != PartitionResponse.StepStatus.PENDING) {
+              PartitionResponse.StepStatus status = results.statuses().get(index);
+              if (status != PartitionResponse.StepStatus.PENDING
+                  && status != PartitionResponse.StepStatus.WAITING) {
                 countStep(partitionId, route, routesByStep.remove(keys.get(index)));
               }
             }

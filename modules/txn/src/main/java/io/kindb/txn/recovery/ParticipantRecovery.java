@@ -8,12 +8,11 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.WorkClass;
 import io.kindb.txn.Gateway;
 import io.kindb.txn.PartitionRouter;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Decides a transaction on behalf of a participant that is still prepared (I5). The transaction is
@@ -24,8 +23,8 @@ public final class ParticipantRecovery implements TransactionResolver {
   /** In a large cluster, a primary then gets about 100 queries a second, at any width. */
   private static final long MAX_QUERY_DELAY_MILLIS_PER_PARTICIPANT = 20;
 
-  /** In a large cluster, bounds the responses that queue at the sender of an outcome. */
-  private static final int DELIVERY_BATCH_SIZE = 8;
+  /** With fewer nodes, more queries share a packet, so the delay is shorter. */
+  private static final int PEERS_PER_QUERY_DELAY_MILLI = 4;
 
   private final Gateway gateway;
   private final PartitionRouter router;
@@ -68,23 +67,16 @@ public final class ParticipantRecovery implements TransactionResolver {
           .then(_ -> confirmPrimaryForgot(id, ParticipantLists.getPrimaryId(participantIds)));
     }
     var request = new PartitionRequest.Resolve(id, commitTimestamp);
-    int batchSize = gateway.cluster().isLarge() ? DELIVERY_BATCH_SIZE : participantIds.length;
-    Iterator<int[]> batches =
-        IntStream.iterate(0, start -> start < participantIds.length, start -> start + batchSize)
-            .mapToObj(
-                start ->
-                    Arrays.copyOfRange(
-                        participantIds, start, Math.min(participantIds.length, start + batchSize)))
-            .iterator();
-    return Promise.repeatWhile(
-        () -> Promise.all(sendToAll(batches.next(), request)).map(_ -> batches.hasNext()));
+    return Promise.all(sendToAll(participantIds, request)).map(_ -> Unit.VALUE);
   }
 
   private Promise<Unit> delayQuery(int participantCount) {
-    long maxDelayMillis = participantCount * MAX_QUERY_DELAY_MILLIS_PER_PARTICIPANT;
-    return gateway.cluster().isLarge()
-        ? gateway.loop().sleep(gateway.loop().getRandom().nextLong(maxDelayMillis))
-        : Promise.done();
+    long maxDelayMillis =
+        participantCount
+            * Math.min(
+                MAX_QUERY_DELAY_MILLIS_PER_PARTICIPANT,
+                router.getPeerCount() / PEERS_PER_QUERY_DELAY_MILLI);
+    return gateway.loop().sleep(gateway.loop().getRandom().nextLong(maxDelayMillis + 1));
   }
 
   /** Does nothing while the primary is prepared, because the primary then recovers by itself. */
@@ -106,7 +98,7 @@ public final class ParticipantRecovery implements TransactionResolver {
   /** The primary forgets a commit only after every participant has applied it. */
   private Promise<Unit> confirmPrimaryForgot(TransactionId id, int primaryId) {
     return router
-        .sendInBackground(primaryId, new PartitionRequest.RecoverVote(id))
+        .sendInBackground(primaryId, new PartitionRequest.RecoverVote(id), WorkClass.CLEANUP, 0)
         .then(
             response ->
                 response instanceof PartitionResponse.OutcomeUnknown
@@ -118,7 +110,11 @@ public final class ParticipantRecovery implements TransactionResolver {
   private List<Promise<PartitionResponse>> sendToAll(int[] partitionIds, PartitionRequest request) {
     boolean wide = partitionIds.length > PartitionRouter.MAX_FOREGROUND_REQUEST_COUNT;
     return Arrays.stream(partitionIds)
-        .mapToObj(id -> wide ? router.sendInBackground(id, request) : router.send(id, request))
+        .mapToObj(
+            id ->
+                wide
+                    ? router.sendInBackground(id, request, WorkClass.CLEANUP, 0)
+                    : router.send(id, request))
         .toList();
   }
 

@@ -1,0 +1,102 @@
+package io.kindb.runtime;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * Shares one event loop between requests and bulk work (I11). Tasks run in one slice per turn, and
+ * the loop polls for I/O between slices. So they take all idle time, and a request waits for at
+ * most one slice and one task.
+ *
+ * <p>Foreground tasks run first. The other classes alternate, so none starves, and each runs its
+ * earliest deadline first. The senders' windows limit how much work reaches a loop.
+ */
+public final class WorkScheduler {
+  /** The cost that one task should not exceed. It takes about a millisecond. */
+  public static final int MAX_TASK_COST = 256;
+
+  private static final long SLICE_NANOS = 500_000;
+  private static final long IDLE_MILLIS = 200;
+
+  /** A unit of bulk work. */
+  public interface Task {
+    /** Returns the cost of the work, in point reads. */
+    int run();
+  }
+
+  private final EventLoop loop;
+  private final IntConsumer costListener;
+  private final List<WorkQueue<Task>> queuesByOrdinal =
+      Arrays.stream(WorkClass.values()).map(_ -> new WorkQueue<Task>()).toList();
+  private final WorkQueue<Task> foregroundQueue = getQueue(WorkClass.FOREGROUND);
+
+  /** The other queues that are not empty, in round-robin order. */
+  private final ArrayDeque<WorkQueue<Task>> backgroundQueues = new ArrayDeque<>();
+
+  private boolean sliceScheduled;
+  private boolean foregroundSeen;
+  private long idleAtMillis = Long.MIN_VALUE;
+
+  /** {@code costListener} receives the cost of each task, which a simulation converts to time. */
+  public WorkScheduler(EventLoop loop, IntConsumer costListener) {
+    this.loop = loop;
+    this.costListener = costListener;
+  }
+
+  /** Runs {@code task} later, at the earliest at the end of this turn. */
+  public void submitTask(WorkPriority priority, Task task) {
+    WorkQueue<Task> queue = getQueue(priority.workClass());
+    if (queue.isEmpty() && priority.workClass() != WorkClass.FOREGROUND) {
+      backgroundQueues.add(queue);
+    }
+    queue.addTask(priority, task);
+    if (!sliceScheduled) {
+      sliceScheduled = true;
+      loop.executeAtEndOfTurn(this::runSlice);
+    }
+  }
+
+  /** Notes that the loop has served a client. It reads no clock, since every request calls it. */
+  public void recordForegroundRequest() {
+    foregroundSeen = true;
+  }
+
+  /** Returns whether the loop has recently served a client, whose latency needs protection. */
+  public boolean isServingClients() {
+    long nowMillis = loop.getMonotonicMillis();
+    if (foregroundSeen) {
+      foregroundSeen = false;
+      idleAtMillis = nowMillis + IDLE_MILLIS;
+    }
+    return nowMillis < idleAtMillis;
+  }
+
+  private WorkQueue<Task> getQueue(WorkClass workClass) {
+    return queuesByOrdinal.get(workClass.ordinal());
+  }
+
+  private void runSlice() {
+    long endNanos = loop.getMonotonicNanos() + SLICE_NANOS;
+    do {
+      costListener.accept(removeNextTask().run());
+      sliceScheduled = !foregroundQueue.isEmpty() || !backgroundQueues.isEmpty();
+    } while (sliceScheduled && loop.getMonotonicNanos() < endNanos);
+    if (sliceScheduled) {
+      loop.executeNextTurn(this::runSlice);
+    }
+  }
+
+  private Task removeNextTask() {
+    if (!foregroundQueue.isEmpty()) {
+      return foregroundQueue.removeFirst().task();
+    }
+    WorkQueue<Task> queue = backgroundQueues.remove();
+    Task task = queue.removeFirst().task();
+    if (!queue.isEmpty()) {
+      backgroundQueues.add(queue);
+    }
+    return task;
+  }
+}

@@ -1,0 +1,55 @@
+package io.kindb.simulator.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.WorkClass;
+import io.kindb.runtime.WorkPriority;
+import io.kindb.runtime.WorkScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WorkSchedulerTest {
+  private final Simulation simulation = new Simulation(1);
+  private final EventLoop loop = simulation.addNode(1).start().getEventLoop(0);
+  private final List<String> completedNames = new ArrayList<>();
+
+  @Test
+  void foregroundRunsFirstAndOtherClassesAlternateByEarliestDeadline() {
+    submitTask("late cascade", new WorkPriority(WorkClass.CASCADE, 0, 60_000));
+    submitTask("early cascade", new WorkPriority(WorkClass.CASCADE, 0, 5_000));
+    submitTask("first cleanup", WorkPriority.createFifo(WorkClass.CLEANUP, loop));
+    submitTask("second cleanup", WorkPriority.createFifo(WorkClass.CLEANUP, loop));
+    submitTask("foreground", WorkPriority.FOREGROUND);
+    simulation.runFor(10);
+    assertThat(completedNames)
+        .containsExactly(
+            "foreground", "early cascade", "first cleanup", "late cascade", "second cleanup");
+  }
+
+  @Test
+  void backgroundWorkTakesIdleTimeAndYieldsAfterOneTask() {
+    for (int count = 0; count < 1_000; count++) {
+      submitTask("step", WorkPriority.createFifo(WorkClass.CASCADE, loop));
+    }
+    simulation.runFor(100);
+    int completedCount = completedNames.size();
+    assertThat(completedCount).isBetween(85, 100);
+
+    loop.execute(() -> completedNames.add("request"));
+    simulation.runFor(10);
+    assertThat(completedNames.indexOf("request")).isBetween(completedCount, completedCount + 1);
+  }
+
+  /** The task takes a millisecond of simulated CPU time. */
+  private void submitTask(String name, WorkPriority priority) {
+    loop.getScheduler()
+        .submitTask(
+            priority,
+            () -> {
+              completedNames.add(name);
+              return WorkScheduler.MAX_TASK_COST;
+            });
+  }
+}

@@ -1,0 +1,101 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The order, admission and reported progress of cascades (I11). */
+class CascadeDeadlineTest {
+  private static final int NODE_COUNT = 3;
+
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, NODE_COUNT, 6);
+  private final Simulation simulation = cluster.getSimulation();
+  private final SimulatedConnection connection = cluster.connect(0);
+
+  @Test
+  void burstOfLargeDeletesIsDelayedAndSmallCascadePassesIt() {
+    int parentCount = 30;
+    int childCount = 1_500;
+    connection.query("CREATE TABLE parents (id int PRIMARY KEY)");
+    connection.query(
+        "CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");
+    connection.query("INSERT INTO parents SELECT generate_series(0, %d)".formatted(parentCount));
+    connection.query("INSERT INTO children SELECT generate_series(1, 10), 0");
+    for (int parentId = 1; parentId <= parentCount; parentId++) {
+      connection.query(
+          "INSERT INTO children SELECT %d + n, %d FROM generate_series(1, %d) n"
+              .formatted(parentId * childCount, parentId, childCount));
+    }
+    var refusalCount = new AtomicInteger();
+    simulation.addCallObserver(
+        (_, _, _, response) ->
+            response.onComplete(
+                (value, _) -> {
+                  if (value instanceof PartitionResponse.Aborted aborted
+                      && aborted.reason() == AbortReason.CASCADE_BACKLOG) {
+                    refusalCount.incrementAndGet();
+                  }
+                }));
+    var deletes = IntStream.rangeClosed(1, parentCount).mapToObj(this::startDelete).toList();
+    simulation.runUntil(() -> refusalCount.get() >= parentCount / 2, 100);
+
+    long startMillis = simulation.getNowMillis();
+    connection.query("DELETE FROM parents WHERE id = 0");
+    assertThat(simulation.getNowMillis() - startMillis).isLessThan(30);
+    assertThat(deletes).anyMatch(delete -> !delete.isDone());
+
+    simulation.await(Promise.all(deletes));
+    simulation.runUntil(this::isIdle, 5_000);
+    assertThat(connection.query("SELECT id FROM parents")).isEmpty();
+    assertThat(connection.query("SELECT id FROM children")).isEmpty();
+  }
+
+  @Test
+  void chainReportsProgressAndElapsedTimeAfterAClockStep() {
+    int depth = 3_000;
+    connection.query(
+        "CREATE TABLE parents (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE CASCADE)");
+    connection.query(
+        "INSERT INTO parents SELECT n, nullif(n - 1, 0) FROM generate_series(1, %d) n"
+            .formatted(depth));
+    cluster.getMachine(1).jumpClock(3_600_000);
+    simulation.runFor(2_000);
+    cluster.getMachine(1).jumpClock(-3_600_000);
+    simulation.runFor(2_000);
+
+    simulation.await(startDelete(1));
+    simulation.runFor(1_000);
+    cluster.getMachine(2).jumpClock(7_200_000);
+    simulation.runFor(2_000);
+    List<?> status = connection.query("SELECT age_ms, rows_done FROM kindb.cascades").getFirst();
+    long deletedCount =
+        depth - (Long) connection.query("SELECT count(*) FROM parents").getFirst().getFirst();
+    assertThat((Long) status.get(0)).isBetween(2_950L, 3_200L);
+    assertThat((Long) status.get(1)).isGreaterThan(100).isBetween(deletedCount - 20, deletedCount);
+
+    simulation.runUntil(this::isIdle, 60_000);
+    assertThat(connection.query("SELECT id FROM parents")).isEmpty();
+  }
+
+  /** The delete is acknowledged at its commit. */
+  private Promise<Object> startDelete(int parentId) {
+    SimulatedConnection client = cluster.connect(parentId % NODE_COUNT);
+    return client
+        .execute("SET cascade_wait = 0")
+        .then(_ -> client.execute("DELETE FROM parents WHERE id = " + parentId))
+        .map(result -> result);
+  }
+
+  private boolean isIdle() {
+    return cluster.listBacklogs().stream().allMatch(backlog -> backlog.tombstoneCount() == 0);
+  }
+}
