@@ -87,6 +87,7 @@ running it anyway. The check is by table, so it also refuses the drop of an unre
 | New stamps for buffered rows | 3 |
 | The decision in the commit | 23 |
 | The guarded state of a staged key | 5 |
+| Following a dropped key in the ancestor check | 1, written for it. A first version that only varied the start of the delete missed the window; it now delays the commit |
 | Sparing, at the end of a job, the relations that were hidden and withdrawn but finally published | 1 |
 
 Crashes at every stage found nothing. Pausing the gateway did: it woke after its block had been reversed and drew from its sequence, which stored the reclaimed counter again. A plain

@@ -3,6 +3,7 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.cluster.SimulatedConnection;
@@ -201,6 +202,32 @@ class OnlineMigrationTest {
 
     assertThat(simulation.await(delete).getSqlState()).isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
     other.query("ROLLBACK");
+  }
+
+  /**
+   * The delete's cascade follows the key until the block is published, so it can reach the new
+   * hold.
+   */
+  @Test
+  void deleteUnderDroppedKeyDoesNotOrphanRowOfTheBlock() {
+    migration.query(
+        "CREATE TABLE holds (task_id int PRIMARY KEY REFERENCES tasks ON DELETE RESTRICT)");
+    migration.query(
+        "BEGIN; ALTER TABLE tasks DROP CONSTRAINT tasks_project_id_fkey; INSERT INTO holds VALUES (1)");
+    simulation.setCallDelay(
+        call ->
+            call instanceof PartitionRequest.Envelope envelope
+                    && envelope.request() instanceof PartitionRequest.Prepare
+                ? 400
+                : 0);
+    Promise<SqlResult> commit = migration.execute("COMMIT");
+    simulation.runFor(100);
+    simulation.setCallDelay(_ -> 0);
+    other.awaitResult("DELETE FROM projects WHERE id = 1");
+    simulation.await(commit);
+
+    assertThat(other.query("SELECT * FROM holds WHERE task_id NOT IN (SELECT id FROM tasks)"))
+        .isEmpty();
   }
 
   @Test

@@ -115,6 +115,12 @@ class StagedChangeCrashTest {
     run.cluster.crashNode(run.gatewayIndex);
     Promise<SqlResult> delete =
         run.cluster.connect(run.observerIndex).execute("DELETE FROM labels WHERE id = 1");
+    assertThat(
+            run.cluster
+                .connect(run.observerIndex)
+                .awaitResult("SELECT kind FROM kindb.check")
+                .rows())
+        .isSubsetOf(List.of(List.of("unchecked_replicas")));
 
     assertThat(
             run.cluster

@@ -1,5 +1,6 @@
 package io.kindb.integrity.audit;
 
+import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.Cancellation;
@@ -69,6 +70,11 @@ public final class Auditor {
 
   private Promise<Unit> checkTables(
       Schema schema, AuditWorker.Slice slice, Cancellation cancellation, AuditTally tally) {
+    // The rows of a locked table may already follow the rules of the next version.
+    if (schema.getCatalog().tables().stream()
+        .anyMatch(table -> table.state() == ElementState.LOCKED)) {
+      return Promise.failed(new RetryException(RetryException.Reason.SCHEMA_CHANGING));
+    }
     var snapshot = new Snapshot(gateway);
     WriteScope scope = WriteScope.createReadOnly(gateway, schema, snapshot, errors, cancellation);
 
