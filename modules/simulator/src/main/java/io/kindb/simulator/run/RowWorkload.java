@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Random reads, writes and transactions on the generated schema, recorded for the history checker.
@@ -156,7 +157,11 @@ final class RowWorkload implements Workload {
                               _ ->
                                   drawVariant()
                                       ? runUndoneWrite(client, space, appliedWrites)
-                                      : runBlockWrite(client, space, appliedWrites)));
+                                      : runBlockWrite(
+                                          client,
+                                          space,
+                                          drawLikelyWrite(space, appliedWrites),
+                                          appliedWrites)));
     }
     return lastResult.then(
         result ->
@@ -168,16 +173,20 @@ final class RowWorkload implements Workload {
   private Promise<SqlResult> runUndoneWrite(
       Client client, RowSpace space, List<Operation.Write> appliedWrites) {
     var writes = new ArrayList<>(appliedWrites);
+    Operation.Write write =
+        random.nextInt(3) == 0
+            ? new Operation.Delete(drawParent(random.nextInt(model.parentTables().size())))
+            : drawLikelyWrite(space, writes);
     return client
         .execute("SAVEPOINT undone")
         .then(
             savepoint ->
                 random.nextInt(4) == 0
                     ? Promise.of(savepoint)
-                    : runBlockWrite(client, space, writes))
+                    : runBlockWrite(client, space, write, writes))
         .then(
             result ->
-                result.error() == null && !writes.isEmpty() && random.nextBoolean()
+                result.error() == null && !writes.isEmpty() && random.nextInt(4) != 0
                     ? runFailingQuery(client, space, writes.getLast().row())
                     : Promise.of(result))
         .then(_ -> client.execute("ROLLBACK TO SAVEPOINT undone"));
@@ -185,7 +194,11 @@ final class RowWorkload implements Workload {
 
   /** If the block has deleted {@code parent}, the query abandons the expansion of that cascade. */
   private Promise<SqlResult> runFailingQuery(Client client, RowSpace space, int parent) {
-    int column = Math.max(0, model.parentTables().lastIndexOf(model.getTable(parent)));
+    int[] columns =
+        IntStream.range(0, model.parentTables().size())
+            .filter(column -> model.parentTables().get(column) == model.getTable(parent))
+            .toArray();
+    int column = columns.length == 0 ? 0 : columns[random.nextInt(columns.length)];
     String sql = schema.formatFailingQuery(column, parent, space.firstKey());
     statistics.countEvent("statement: query that fails during a read");
     return client.execute(sql);
@@ -193,8 +206,7 @@ final class RowWorkload implements Workload {
 
   /** Until a block has changed a row, its statements must fail as single statements would. */
   private Promise<SqlResult> runBlockWrite(
-      Client client, RowSpace space, List<Operation.Write> appliedWrites) {
-    Operation.Write write = drawLikelyWrite(space, appliedWrites);
+      Client client, RowSpace space, Operation.Write write, List<Operation.Write> appliedWrites) {
     if (write instanceof Operation.Delete(int row) && drawVariant()) {
       return runWideDelete(client, space, row, appliedWrites);
     }

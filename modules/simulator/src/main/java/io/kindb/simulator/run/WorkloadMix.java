@@ -31,6 +31,9 @@ final class WorkloadMix {
       if (choices.drawChance(40)) {
         workloads.add(new LockWorkload(cluster.getSimulation(), statistics));
       }
+      if (choices.drawChance(20)) {
+        workloads.add(new CheckThenActWorkload(choices, statistics));
+      }
       if (choices.drawChance(25)) {
         workloads.add(new SequenceWorkload(choices, statistics));
       }
