@@ -3,16 +3,19 @@ package io.kindb.cli;
 import io.kindb.cli.client.CommandException;
 import io.kindb.control.ControlOptions;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.server.process.CpuAffinity;
 import io.kindb.server.process.Credentials;
 import io.kindb.server.process.NodeProcess;
 import io.kindb.server.process.ResourceBudget;
 import io.kindb.server.process.ServerOptions;
+import io.kindb.server.process.ThreadPlacement;
 import io.kindb.server.process.TlsFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,6 +83,13 @@ final class NodeCommand extends Subcommand {
       ResourceBudget.computeDefaultLoopCount(Runtime.getRuntime().availableProcessors());
 
   @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      description =
+          "One CPU for each event loop, then the CPUs of all other threads, such as 0,1,2,3; or 'none'. Linux only. Default: all available, if the loops are three quarters of at least four.")
+  @Nullable String cpuList;
+
+  @Option(
       names = "--max-packet-rate",
       paramLabel = "N",
       description =
@@ -123,8 +133,21 @@ final class NodeCommand extends Subcommand {
             listenAddress,
             new ControlOptions(joinAddresses, zone),
             new ResourceBudget(memoryBytes, loopCount, maxPacketRate),
+            selectThreadPlacement(),
             credentials,
             createTlsContext()));
+  }
+
+  private ThreadPlacement selectThreadPlacement() {
+    if (cpuList == null) {
+      return ThreadPlacement.selectDefault(CpuAffinity.listAvailableCpus(), loopCount, 0, 1);
+    } else if (cpuList.equals("none")) {
+      return ThreadPlacement.NONE;
+    } else if (!cpuList.matches("\\d{1,3}(,\\d{1,3})*")) {
+      throw new CommandException("--cpus needs numbers with commas or 'none', but is %s", cpuList);
+    }
+    return ThreadPlacement.divideCpus(
+        Stream.of(cpuList.split(",")).map(Integer::valueOf).toList(), loopCount);
   }
 
   private @Nullable JdkSslContext createTlsContext() {

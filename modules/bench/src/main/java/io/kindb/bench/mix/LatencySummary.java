@@ -3,8 +3,11 @@ package io.kindb.bench.mix;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
 
-/** Percentiles of a latency distribution, accurate to 1%. */
-public record LatencySummary(long count, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
+/** Percentiles of a latency distribution, accurate to 1%, and its count above {@link #LIMIT_MS}. */
+public record LatencySummary(
+    long count, double p50Ms, double p99Ms, double p999Ms, double maxMs, long slowCount) {
+  public static final long LIMIT_MS = 50;
+
   public static final String HEADER =
       String.format(
           Locale.ROOT,
@@ -22,7 +25,8 @@ public record LatencySummary(long count, double p50Ms, double p99Ms, double p999
         histogram.getValueAtPercentile(50) / 1e3,
         histogram.getValueAtPercentile(99) / 1e3,
         histogram.getValueAtPercentile(99.9) / 1e3,
-        histogram.getMaxValue() / 1e3);
+        histogram.getMaxValue() / 1e3,
+        histogram.getTotalCount() - histogram.getCountBetweenValues(0, 1000 * LIMIT_MS));
   }
 
   public String formatLine(String label) {

@@ -23,7 +23,6 @@ public record MixReport(
     Events events,
     CpuUse generatorCpu,
     CpuUse serverCpu) {
-  private static final double P99_LIMIT_MS = 50;
   private static final double CASCADE_LIMIT_MS = 5000;
 
   /** The counts of {@link Interval.Counter}. */
@@ -57,7 +56,7 @@ public record MixReport(
 
   /** Returns whether the rate counts as sustained: p99 within 50 ms and cascades within 5 s. */
   public boolean meetsLimits() {
-    return findWorstP99Ms() <= P99_LIMIT_MS
+    return findWorstP99Ms() <= LatencySummary.LIMIT_MS
         && cascades.maxMs() <= CASCADE_LIMIT_MS
         && events.unsentRequests() == 0;
   }

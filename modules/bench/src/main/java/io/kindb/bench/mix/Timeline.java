@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class Timeline {
   /** The p99 limit is a bucket boundary, so the share of requests above it is exact. */
-  private static final double REFERENCE_MS = 50;
+  private static final double REFERENCE_MS = LatencySummary.LIMIT_MS;
 
   private static final int BUCKETS_PER_DOUBLING = 4;
 

@@ -113,7 +113,8 @@ public final class LocalCluster {
     saveDefinition();
     List<NodeAddress> joinAddresses = selectJoinAddresses();
     try {
-      stoppedNodes.forEach(node -> node.launch(definition.budget(), joinAddresses));
+      stoppedNodes.forEach(
+          node -> node.launch(definition.budget(), definition.nodeCount(), joinAddresses));
       if (!definition.initialized()) {
         initialize();
       }

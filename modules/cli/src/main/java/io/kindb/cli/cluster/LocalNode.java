@@ -3,8 +3,10 @@ package io.kindb.cli.cluster;
 import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.SqlConnections;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.server.process.CpuAffinity;
 import io.kindb.server.process.NodeProcess;
 import io.kindb.server.process.ResourceBudget;
+import io.kindb.server.process.ThreadPlacement;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -98,7 +100,11 @@ public final class LocalNode {
     }
   }
 
-  void launch(ResourceBudget budget, List<NodeAddress> joinAddresses) {
+  void launch(ResourceBudget budget, int nodeCount, List<NodeAddress> joinAddresses) {
+    List<Integer> cpus =
+        ThreadPlacement.selectDefault(
+                CpuAffinity.listAvailableCpus(), budget.loopCount(), index, nodeCount)
+            .listCpus();
     List<String> arguments =
         List.of(
             "node",
@@ -110,6 +116,10 @@ public final class LocalNode {
             (budget.memoryBytes() >> 20) + "M",
             "--loops",
             Integer.toString(budget.loopCount()),
+            "--cpus",
+            cpus.isEmpty()
+                ? "none"
+                : cpus.stream().map(String::valueOf).collect(Collectors.joining(",")),
             "--join",
             joinAddresses.stream().map(NodeAddress::toString).collect(Collectors.joining(",")));
     try {

@@ -61,6 +61,14 @@ public final class NodeProcess {
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       var _ =
           timer.scheduleWithFixedDelay(options.credentials()::reloadFiles, 1, 1, TimeUnit.SECONDS);
+      ThreadPlacement placement = options.threadPlacement();
+      if (!placement.equals(ThreadPlacement.NONE)) {
+        LOGGER.info(
+            "event loops run on CPUs {}, other threads on {}",
+            placement.loopCpus(),
+            placement.spareCpus());
+        var _ = timer.scheduleWithFixedDelay(() -> placeThreads(placement), 2, 2, TimeUnit.SECONDS);
+      }
       boolean storeValid;
       do {
         directory.discardStoreIfInvalid();
@@ -70,6 +78,15 @@ public final class NodeProcess {
       exitStatus.complete(0);
     } finally {
       exitStatus.complete(FATAL_ERROR_EXIT_STATUS);
+    }
+  }
+
+  private static void placeThreads(ThreadPlacement placement) {
+    try {
+      placement.placeThreads();
+    } catch (RuntimeException exception) {
+      LOGGER.error("threads are no longer placed on CPUs", exception);
+      throw exception;
     }
   }
 

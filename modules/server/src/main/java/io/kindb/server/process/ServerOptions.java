@@ -14,6 +14,7 @@ public record ServerOptions(
     InetAddress listenAddress,
     ControlOptions control,
     ResourceBudget budget,
+    ThreadPlacement threadPlacement,
     Credentials credentials,
     @Nullable JdkSslContext tlsContext) {
   /** Throws an {@link IllegalArgumentException} if the node would be exposed without secrets. */

@@ -39,6 +39,7 @@ class ServerOptionsTest {
         InetAddress.ofLiteral(listenAddress),
         new ControlOptions(List.of(), ""),
         new ResourceBudget(ResourceBudget.MIN_MEMORY_BYTES, 1),
+        ThreadPlacement.NONE,
         credentials,
         null);
   }

@@ -1,0 +1,90 @@
+package io.kindb.server.process;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives each event loop a CPU of its own, and keeps the log's syncs, the compiler and RocksDB on
+ * the spare CPUs. See journal/thread-placement.md.
+ */
+public record ThreadPlacement(List<Integer> loopCpus, List<Integer> spareCpus) {
+  /** Leaves all threads to the operating system. */
+  public static final ThreadPlacement NONE = new ThreadPlacement(List.of(), List.of());
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPlacement.class);
+  private static final Pattern LOOP_THREAD_NAME = Pattern.compile("loop-\\d+-(\\d+)");
+
+  /** With fewer CPUs for each node, the spare one would be idle for too large a share. */
+  private static final int MIN_CPUS_PER_NODE = 4;
+
+  /** The first {@code loopCount} of {@code cpus} are for the loops. */
+  public static ThreadPlacement divideCpus(List<Integer> cpus, int loopCount) {
+    if (cpus.size() <= loopCount || cpus.stream().distinct().count() < cpus.size()) {
+      throw new IllegalArgumentException(
+          "%d event loops need at least %d distinct CPUs, but the list is %s"
+              .formatted(loopCount, loopCount + 1, cpus));
+    }
+    return new ThreadPlacement(cpus.subList(0, loopCount), cpus.subList(loopCount, cpus.size()));
+  }
+
+  /**
+   * Returns the default for node {@code nodeIndex} of {@code nodeCount} that share {@code cpus}.
+   * Loops are placed only if they are sized to fill the CPUs. Fewer loops find idle CPUs by
+   * themselves, and suggest that other nodes run on the machine.
+   */
+  public static ThreadPlacement selectDefault(
+      List<Integer> cpus, int loopCount, int nodeIndex, int nodeCount) {
+    int cpusPerNode = cpus.size() / nodeCount;
+    if (cpusPerNode < MIN_CPUS_PER_NODE || loopCount != cpusPerNode * 3 / 4) {
+      return NONE;
+    }
+    return new ThreadPlacement(
+        cpus.subList(nodeIndex * loopCount, (nodeIndex + 1) * loopCount),
+        cpus.subList(nodeCount * loopCount, cpus.size()));
+  }
+
+  /** Returns the argument of {@link #divideCpus} that gives this placement. */
+  public List<Integer> listCpus() {
+    return Stream.concat(loopCpus.stream(), spareCpus.stream()).toList();
+  }
+
+  /** Must be repeated, because a new thread inherits the CPUs of the one that creates it. */
+  void placeThreads() {
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      threads.forEach(this::placeThread);
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot list the threads of this process", exception);
+    }
+  }
+
+  /** The collector may use every CPU, since the loops wait for its pauses. */
+  List<Integer> selectCpus(String threadName) {
+    Matcher loop = LOOP_THREAD_NAME.matcher(threadName);
+    if (loop.matches()) {
+      return List.of(loopCpus.get(Integer.parseInt(loop.group(1)) - 1));
+    }
+    return threadName.startsWith("GC Thread") || threadName.equals("VM Thread")
+        ? listCpus()
+        : spareCpus;
+  }
+
+  private void placeThread(Path thread) {
+    try {
+      List<Integer> cpus = selectCpus(Files.readString(thread.resolve("comm")).strip());
+      if (!CpuAffinity.restrictThread(Integer.parseInt(thread.getFileName().toString()), cpus)) {
+        LOGGER.debug("cannot restrict {} to CPUs {}", thread, cpus);
+      }
+    } catch (IOException exception) {
+      LOGGER.debug("{} has ended", thread, exception);
+    }
+  }
+}
