@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
       GiantSeriesCommand.class,
       HistoryCommand.class,
       ContentionCommand.class,
- StressCommand.class,
+      StressCommand.class,
       DifferentialCommand.class,
       InterleavingsCommand.class
     })

@@ -46,7 +46,8 @@ final class StressCommand extends BenchSubcommand {
     @Override
     public String formatText() {
       var text = new StringBuilder();
-      counts.forEach((operation, outcomes) -> text.append("%-22s %s%n".formatted(operation, outcomes)));
+      counts.forEach(
+          (operation, outcomes) -> text.append("%-22s %s%n".formatted(operation, outcomes)));
       failures.forEach(failure -> text.append("%s%n".formatted(failure)));
       return text + "%s%n".formatted(hasPassed() ? "PASSED" : "FAILED");
     }

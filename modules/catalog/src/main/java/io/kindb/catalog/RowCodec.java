@@ -5,6 +5,7 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,16 @@ public final class RowCodec {
 
   public static long getKeyStamp(byte[] storedValue) {
     return Bytes.getLong(storedValue, Long.BYTES);
+  }
+
+  /** Returns the version and the key stamp of {@code storedValue}, in the same format. */
+  public static byte[] copyHeader(byte[] storedValue) {
+    return Arrays.copyOf(storedValue, 2 * Long.BYTES);
+  }
+
+  /** Returns whether {@code value} is a result of {@link #copyHeader}. Every row is longer. */
+  public static boolean isHeaderOnly(byte[] value) {
+    return value.length == 2 * Long.BYTES;
   }
 
   /** Returns the value that stores {@code payload} at {@code version}. */

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param columnIds the columns to keep
  */
 public record RowProjection(List<Column> columns, int[] columnIds, List<Condition> conditions) {
+  /** A longer tuple is seldom repeated, and is not worth its hash. */
+  private static final int MAX_MERGED_TUPLE_BYTES = 1 << 10;
+
   /**
    * Requires that a column is not NULL, and that it compares with a value as one of the flags says.
    *
@@ -37,28 +40,53 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
     }
   }
 
+  /**
+   * The result for the first {@code rowCount} stored rows.
+   *
+   * @param requiredBytes the limit that one more row needs, if there is one
+   */
+  public record Result(byte[] encoded, int rowCount, int requiredBytes) {}
+
   /** Applies the projection to stored rows, and encodes the result. */
   public byte[] encodeRows(List<byte[]> storedValues) {
+    return encodeFirstRows(storedValues, Integer.MAX_VALUE).encoded;
+  }
+
+  /** As {@link #encodeRows}, for as many rows as give a result of about {@code maxBytes}. */
+  public Result encodeFirstRows(List<byte[]> storedValues, int maxBytes) {
     var result = new ByteWriter();
     if (columnIds.length == 0 && conditions.isEmpty()) {
       result.writeVarInt(storedValues.size());
-      return result.toByteArray();
+      return new Result(result.toByteArray(), storedValues.size(), 0);
     }
     var codec = new RowCodec(columns.subList(0, countDecodedColumns()));
     var scratch = new ByteWriter();
     var countsByTuple = new LinkedHashMap<ByteBuffer, Integer>();
-    for (byte[] storedValue : storedValues) {
+    int rowCount = 0;
+    int byteCount = 0;
+    for (; rowCount < storedValues.size(); rowCount++) {
+      byte[] storedValue = storedValues.get(rowCount);
       @Nullable Object[] values = codec.decodeRow(storedValue, storedValue).values();
-      if (satisfiesConditions(columns, conditions, values, scratch)) {
-        countsByTuple.merge(encodeTuple(values, scratch), 1, Integer::sum);
+      if (!satisfiesConditions(columns, conditions, values, scratch)) {
+        continue;
+      }
+      encodeTuple(values, scratch);
+      byteCount += scratch.getSize();
+      if (byteCount > maxBytes) {
+        break;
+      } else if (scratch.getSize() > MAX_MERGED_TUPLE_BYTES) {
+        result.writeVarInt(1);
+        result.writeRaw(scratch.getBuffer(), 0, scratch.getSize());
+      } else if (countsByTuple.merge(ByteBuffer.wrap(scratch.toByteArray()), 1, Integer::sum) > 1) {
+        byteCount -= scratch.getSize();
       }
     }
     countsByTuple.forEach(
-        (tuple, rowCount) -> {
-          result.writeVarInt(rowCount);
+        (tuple, tupleCount) -> {
+          result.writeVarInt(tupleCount);
           result.writeRaw(tuple.array(), tuple.arrayOffset(), tuple.limit());
         });
-    return result.toByteArray();
+    return new Result(result.toByteArray(), rowCount, byteCount);
   }
 
   /**
@@ -112,7 +140,7 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
     return true;
   }
 
-  private ByteBuffer encodeTuple(@Nullable Object[] values, ByteWriter scratch) {
+  private void encodeTuple(@Nullable Object[] values, ByteWriter scratch) {
     scratch.truncate(0);
     for (int columnId : columnIds) {
       Object value = values[columnId];
@@ -121,7 +149,6 @@ public record RowProjection(List<Column> columns, int[] columnIds, List<Conditio
         ValueCodec.writeValue(scratch, getDataType(columnId), value);
       }
     }
-    return ByteBuffer.wrap(scratch.toByteArray());
   }
 
   private DataType getDataType(int columnId) {

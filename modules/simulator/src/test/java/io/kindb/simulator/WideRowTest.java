@@ -150,6 +150,20 @@ class WideRowTest extends TwoClientTestBase {
   }
 
   @Test
+  void blocksWaitForTheLockOfAWideRowAndSeeItsNewestVersion() {
+    insertFiles(1);
+
+    List<SqlResult> results =
+        executeConcurrently(
+            20,
+            "BEGIN; SELECT id FROM files FOR UPDATE; UPDATE files SET body = body || 'y' WHERE id = 1; COMMIT");
+
+    assertThat(results).allMatch(result -> result.error() == null);
+    assertThat(client.query("SELECT length(body) FROM files"))
+        .containsExactly(List.of(ROW_BYTES + 20L));
+  }
+
+  @Test
   void antiJoinReleasesTheRowsThatItAbandons() {
     client.query("INSERT INTO users SELECT generate_series FROM generate_series(2, 1001)");
     client.query("INSERT INTO files VALUES (1, 0, repeat('x', 50000), 1)");

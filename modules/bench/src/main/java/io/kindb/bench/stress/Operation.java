@@ -1,6 +1,5 @@
 package io.kindb.bench.stress;
 
-
 /** What a {@link StressClient} does. All are equally likely. */
 public enum Operation {
   INSERT_COMPUTED,

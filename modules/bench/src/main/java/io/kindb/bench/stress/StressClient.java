@@ -1,6 +1,7 @@
 package io.kindb.bench.stress;
 
 import static java.util.stream.Collectors.joining;
+
 import io.kindb.bench.jdbc.SqlFunction;
 import java.io.IOException;
 import java.io.StringReader;
@@ -71,7 +72,10 @@ final class StressClient {
       }
       case DELETE_KEYS, DELETE_RANGE -> {
         String keys = LongStream.range(start, end).mapToObj(Long::toString).collect(joining(","));
-        execute(false, "DELETE FROM stress_documents WHERE " + (operation == Operation.DELETE_KEYS ? "id IN (" + keys + ")" : range));
+        execute(
+            false,
+            "DELETE FROM stress_documents WHERE "
+                + (operation == Operation.DELETE_KEYS ? "id IN (" + keys + ")" : range));
         documents.subMap(start, end).clear();
       }
       case SET_NULL -> {
@@ -110,7 +114,8 @@ final class StressClient {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {
       while (rows.next()) {
-        actual.put(rows.getLong(1), new Document(rows.getInt(2), rows.getInt(3), rows.getBoolean(4)));
+        actual.put(
+            rows.getLong(1), new Document(rows.getInt(2), rows.getInt(3), rows.getBoolean(4)));
       }
     }
     if (!actual.equals(documents)) {
@@ -136,16 +141,18 @@ final class StressClient {
     if (operation == Operation.INSERT_COMPUTED) {
       execute(false, Documents.formatInsert(start, count, projectId, ownerId, sizeBytes));
     } else if (operation == Operation.INSERT_PARAMETER) {
-      String sql = "INSERT INTO stress_documents VALUES (%d, %d, %d, 0, %d, ?)";
-      try (PreparedStatement statement =
-          connection.prepareStatement(sql.formatted(start, projectId, ownerId, sizeBytes))) {
+      String sql =
+          "INSERT INTO stress_documents VALUES (%d, %d, %d, 0, %d, ?)"
+              .formatted(start, projectId, ownerId, sizeBytes);
+      try (PreparedStatement statement = connection.prepareStatement(sql)) {
         statement.setString(1, Documents.createBody(start, sizeBytes));
         statement.execute();
       }
     } else {
       copyDocuments(start, sizeBytes);
     }
-    LongStream.range(start, nextId).forEach(id -> documents.put(id, new Document(sizeBytes, 0, true)));
+    LongStream.range(start, nextId)
+        .forEach(id -> documents.put(id, new Document(sizeBytes, 0, true)));
   }
 
   private void copyDocuments(long start, int sizeBytes) throws SQLException {
@@ -154,7 +161,8 @@ final class StressClient {
             .mapToObj(
                 id ->
                     "%d\t%d\t%d\t0\t%d\t%s\n"
-                        .formatted(id, projectId, ownerId, sizeBytes, Documents.createBody(id, sizeBytes)))
+                        .formatted(
+                            id, projectId, ownerId, sizeBytes, Documents.createBody(id, sizeBytes)))
             .collect(joining());
     try {
       connection

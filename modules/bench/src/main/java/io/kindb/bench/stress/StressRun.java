@@ -54,7 +54,9 @@ public final class StressRun {
           Documents.formatInsert(Documents.HOT_ROW_ID, 1, null, null, settings.maxRowBytes));
       long deadlineNanos = System.nanoTime() + settings.duration.toNanos();
       ParallelTasks.runTasks(
-          settings.clientCount, settings.clientCount, (_, index) -> runClient(index, deadlineNanos));
+          settings.clientCount,
+          settings.clientCount,
+          (_, index) -> runClient(index, deadlineNanos));
       if (report.failures.isEmpty()) {
         checkHotRow(session);
       }
@@ -99,7 +101,8 @@ public final class StressRun {
       if ("54000".equals(exception.getSQLState())) {
         return Outcome.TOO_LARGE;
       }
-      recordFailure("%s: %s %s".formatted(description, exception.getSQLState(), exception.getMessage()));
+      recordFailure(
+          "%s: %s %s".formatted(description, exception.getSQLState(), exception.getMessage()));
       return Outcome.FAILED;
     }
   }
@@ -108,17 +111,26 @@ public final class StressRun {
     long expectedCount =
         Stream.of(Operation.PATCH_HOT_ROW, Operation.LOCK_HOT_ROW)
             .mapToInt(
-                operation -> report.counts.getOrDefault(operation, Map.of()).getOrDefault(Outcome.SUCCEEDED, 0))
+                operation ->
+                    report
+                        .counts
+                        .getOrDefault(operation, Map.of())
+                        .getOrDefault(Outcome.SUCCEEDED, 0))
             .sum();
     long viewCount =
-        session.queryLong("SELECT view_count FROM stress_documents WHERE id = " + Documents.HOT_ROW_ID);
+        session.queryLong(
+            "SELECT view_count FROM stress_documents WHERE id = " + Documents.HOT_ROW_ID);
     if (viewCount != expectedCount) {
-      recordFailure("the hot row has view_count=%d after %d increments".formatted(viewCount, expectedCount));
+      recordFailure(
+          "the hot row has view_count=%d after %d increments".formatted(viewCount, expectedCount));
     }
   }
 
   private synchronized void recordOutcome(Operation operation, Outcome outcome) {
-    report.counts.computeIfAbsent(operation, _ -> new EnumMap<>(Outcome.class)).merge(outcome, 1, Integer::sum);
+    report
+        .counts
+        .computeIfAbsent(operation, _ -> new EnumMap<>(Outcome.class))
+        .merge(outcome, 1, Integer::sum);
   }
 
   private synchronized void recordFailure(String description) {

@@ -1,6 +1,7 @@
 package io.kindb.partition.leader;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.RowLockClaim;
@@ -38,6 +39,13 @@ final class RowLockHandler {
   static final long CASCADE_WAIT_MILLIS = 5_000;
 
   private static final long CLOSED_RANGE_POLL_MILLIS = 10;
+
+  /**
+   * The rows of one response. Each has an equal part, and at least {@link #MIN_ROW_LIMIT_BYTES}.
+   */
+  private static final int RESPONSE_BYTES = 32 << 10;
+
+  private static final int MIN_ROW_LIMIT_BYTES = 2 << 10;
 
   private final Leadership leadership;
   private final FenceKeeper fence;
@@ -194,7 +202,23 @@ final class RowLockHandler {
         ? Promise.of(refusal)
         : confirmResponse(
             new PartitionResponse.Locks(
-                holder.getToken(), claims.stream().map(this::reportClaim).toList()));
+                holder.getToken(),
+                claims.stream()
+                    .map(this::reportClaim)
+                    .map(result -> limitRow(tag, claims.size(), result))
+                    .toList()));
+  }
+
+  /**
+   * Leaves only the header of a large row, which the gateway then reads under a reservation. A
+   * cascade step has reserved its row's memory already.
+   */
+  private static LockResult limitRow(FenceTag tag, int lockCount, LockResult result) {
+    byte[] value = result.value();
+    int limitBytes = Math.max(MIN_ROW_LIMIT_BYTES, RESPONSE_BYTES / lockCount);
+    return value == null || value.length <= limitBytes || tag.cascadeStep()
+        ? result
+        : new LockResult(result.status(), RowCodec.copyHeader(value));
   }
 
   /** Waits for every writer, so that the reported value includes each acknowledged commit (I6). */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
+import io.kindb.catalog.RowProjection;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.PendingWrites;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -168,18 +169,20 @@ public final class SnapshotView {
   }
 
   private PartitionResponse projectRows(PartitionRequest.ProjectRows request) {
-    int maxBytes = request.scan().maxBytes();
-    for (PartitionResponse.Page rows = scanRows(request.scan(), MAX_PAGE_BYTES); ; ) {
-      PartitionResponse.Page result = rows.projectRows(request.projection());
-      int sizeBytes = rows.keys().isEmpty() ? 0 : requireNonNull(result.values().getFirst()).length;
-      if (sizeBytes <= maxBytes) {
-        return result;
-      }
-      if (rows.keys().size() == 1) {
-        return new PartitionResponse.TooLarge(sizeBytes);
-      }
-      rows = rows.getPrefix((int) Math.max(1, (long) rows.keys().size() * maxBytes / sizeBytes));
+    PartitionResponse.Page rows = scanRows(request.scan(), MAX_PAGE_BYTES);
+    if (rows.keys().isEmpty()) {
+      return rows;
     }
+    RowProjection.Result result =
+        request.projection().encodeFirstRows(rows.values(), request.scan().maxBytes());
+    return result.rowCount() == 0
+        ? new PartitionResponse.TooLarge(result.requiredBytes())
+        : new PartitionResponse.Page(
+            timestamp,
+            observedClock,
+            List.of(rows.keys().get(result.rowCount() - 1)),
+            List.of(result.encoded()),
+            rows.hasMore() || result.rowCount() < rows.keys().size());
   }
 
   private PartitionResponse.Page scanEntries(PartitionRequest.ScanEntries request) {

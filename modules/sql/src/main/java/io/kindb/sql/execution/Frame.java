@@ -7,6 +7,7 @@ import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.integrity.RowAccess;
+import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.expression.BoundColumn;
@@ -268,6 +269,11 @@ public final class Frame extends SessionEvaluation {
     if (heldBatches != null) {
       heldBatches.replaceBatch(holder, scan, sizeBytes);
     }
+  }
+
+  /** Returns the size at which batches are no longer joined. */
+  long getMaxMergedBytes() {
+    return execution.getServices().loop().getMemoryBudget().getShareBytes(MemoryClass.SCANS) / 4;
   }
 
   /** Releases what the cursors of {@code scan} hold, or everything if it is null. */

@@ -54,7 +54,7 @@ public record RowLocker(
     RowSource source = openInput(frame, input, mode, Operator.NO_LIMIT);
     Comparator<@Nullable Object[]> order =
         Comparator.comparing(row -> tables.getFirst().getHandle(row).key(), Keys.LOGICAL_ORDER);
-    RowSource runs = source.mergeBatches(MAX_ORDERED_ROW_COUNT);
+    RowSource runs = source.mergeBatches(frame, MAX_ORDERED_ROW_COUNT);
     return () ->
         runs.readBatch()
             .map(

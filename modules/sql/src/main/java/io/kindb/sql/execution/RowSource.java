@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.HeapSizes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
@@ -69,12 +70,25 @@ public interface RowSource {
     return flatMapBatches(batch -> ofBatch(mapper.apply(batch)));
   }
 
-  /** Joins consecutive batches, so that each but the last has at least {@code minRowCount} rows. */
-  default RowSource mergeBatches(int minRowCount) {
+  /**
+   * Joins consecutive batches, so that each but the last has at least {@code minRowCount} rows, or
+   * fewer that are large. {@code frame} holds its memory.
+   */
+  default RowSource mergeBatches(Frame frame, int minRowCount) {
     return () -> {
       var rows = new ArrayList<@Nullable Object[]>();
+      long[] byteCount = {0};
       return Promise.repeatWhile(
-              () -> readBatch().map(batch -> rows.addAll(batch) && rows.size() < minRowCount))
+              () ->
+                  readBatch()
+                      .map(
+                          batch -> {
+                            byteCount[0] += HeapSizes.estimateBatchBytes(batch);
+                            frame.holdBatch(this, null, byteCount[0]);
+                            return rows.addAll(batch)
+                                && rows.size() < minRowCount
+                                && byteCount[0] < frame.getMaxMergedBytes();
+                          }))
           .map(_ -> rows);
     };
   }

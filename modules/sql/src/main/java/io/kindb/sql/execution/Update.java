@@ -30,7 +30,7 @@ public record Update(
     if (fill != null) {
       return input
           .open(frame, NO_LIMIT)
-          .mergeBatches(ColumnFill.ROUND_ROW_COUNT)
+          .mergeBatches(frame, ColumnFill.ROUND_ROW_COUNT)
           .mapBatches(batch -> fillRows(frame, fill, batch));
     }
     if (frame.getRowAccess().locksWrites()) {

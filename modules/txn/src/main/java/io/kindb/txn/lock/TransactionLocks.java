@@ -226,7 +226,7 @@ public final class TransactionLocks {
 
     Promise<List<LockResult>> run() {
       return Promise.repeatWhile(() -> runWindow().map(_ -> results.size() < targets.size()))
-          .map(_ -> results);
+          .then(_ -> LockedRows.completeRows(gateway, context, targets, results));
     }
 
     private Promise<Unit> runWindow() {
