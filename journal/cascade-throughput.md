@@ -120,4 +120,4 @@ most 420 MiB resident. At half that load average they took 2.7 s and 17.9 s. A c
 - Sending a row's steps once leadership is confirmed, before its deletion is durable. It saves one sync per inner level.
 - Splitting the scan of one range among the followers. One thread's scan bounds a direct delete on any number of nodes.
 - Relaying steps through a few nodes. Every loop sends to every partition, so on 1,000 nodes a request carries about one step and
-  every pair of nodes exchanges packets (see `docs/scale.md`).
+  every pair of nodes exchanges packets (see `first-release-scale.md`).

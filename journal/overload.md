@@ -20,7 +20,7 @@ after 50 ms, but only once the queue has not been empty for 5 s. The three const
 
 ## Result
 
-`docs/performance.md` has the run. At an offered 102,000 requests/s on 9,000 connections, the cluster served 84,900, which is more
+`first-release-performance.md` has the run. At an offered 102,000 requests/s on 9,000 connections, the cluster served 84,900, which is more
 than the 77,100 of 1,024 connections; its turns were longer, and its JIT was warmer. I had expected the whole excess to be refused. Only
 54,884 attempts were, against 497,000 requests that the generator never sent: a client with a fixed pool queues its own excess. The same
 load was not run without the limit, so its gain is not measured.

@@ -1,6 +1,6 @@
 # Runs beside PostgreSQL
 
-`docs/performance.md` has the method and the results for 30c1232. This file has their trials, and the earlier series.
+`first-release-performance.md` has the method and the results for 30c1232. This file has their trials, and the earlier series.
 
 ## Trials of 30c1232
 

@@ -150,3 +150,23 @@ and the fault schedule differed; the causes were not separated.
 `kindb check` found no violation, but did not compare 85 replicas and exited with 1. A one-way partition that was meant for the end of the load
 started late, during the audit, and the machines were released before that result was read. So this run does not show that all replicas
 were equal. The audit was complete and clean after each local run with kills and pauses, and after 50 s with two kills on bac2999.
+
+## Results of release 0.1.0
+
+The histories ran on 5 to 6 servers and a client, each a virtual machine, with 256 partitions and `cascade_wait=0`.
+Faults included power loss of one node and of all, two-way and one-way partitions, pauses, delay, packet loss and clock steps,
+during moves and DDL. The sections above list them, and each failing seed.
+
+| History | Size | Violations | `kindb check` | Small cascades: p99, maximum | Cascades of thousands of rows: p99, maximum |
+|---|---|---|---|---|---|
+| 464276d, one-core servers, also with a replaced machine | 12 minutes, 11,844 families, 302,139 requests | None | No violation, but **incomplete**: it ran during a network partition, and did not compare 85 of 768 replicas | 10.4 s, 20.9 s | 23.2 s, 35.7 s |
+| 910f039, two-core servers, only the scattered layout, also with a replaced machine and a decommission | 30 minutes, 62,066 families, 1.4 million requests | None | Clean | 2.0 s, 25.7 s | 20.0 s, 24.2 s |
+
+Every cascade was confirmed within the promised 60 s, outages included.
+
+On commit 464276d, all 100,000 simulator seeds from 14000001 passed. They covered 5.9 million simulated seconds, 101 million
+operations, 1.5 million moves, 3.1 million cascade steps during a move, 7.3 million fence refusals and 625,000 commit recoveries.
+Seed 14000001 had the same trace hash in two JVMs. The later fix in bac2999 has a scripted test, but no large sweep.
+
+Known exceptions: none. However, [earlier sweeps](simulation.md#the-large-sweeps) found faults that appeared in one seed of
+20,000 to 100,000, so others that are as rare may remain.

@@ -1,6 +1,6 @@
 # What broke between 8 and 1,000 nodes
 
-All runs were on virtual machines with a tunnelled network; [Scale](../docs/scale.md) has the hardware and the results. Each comparison
+All runs were on virtual machines with a tunnelled network; [Scale](first-release-scale.md) has the hardware and the results. Each comparison
 here is one run against one run, on machines whose speed varies, so only large differences mean anything.
 
 ## Packets, not requests, bound 48 nodes

@@ -73,3 +73,21 @@ each followed by `fdatasync`, on ext4 without a journal, in three alternating ru
 | The same, with an `fstat` before each sync (my first version) | 447; 398; 470 | 143; 147; 155 |
 | Reused | 269; 287; 311 | 84; 105; 105 |
 | Reused, with direct I/O. Not built: frames would need block alignment | 205; 261; 213 | 53; 85; 56 |
+
+## Replication alone, in release 0.1.0
+
+The figures are from one run of commit 0501f22 on five virtual CPUs of a busy AMD EPYC machine with one ext4
+disk, with 4,096 groups, one loop a node and 100-byte commands. A `write` phase warmed it up. CPU is the sum
+over all nodes, including the kernel.
+
+| Phase | Result |
+|---|---|
+| `write=3000` | 9.1 to 9.3 microseconds of CPU per entry (3.1 per replica); 307,000 to 328,000 entries/s |
+| `write=3000` with 48 groups | 1.7 to 1.9 microseconds per entry; 1,000,000 entries/s |
+| `rate=30000` | 63 microseconds per entry, mostly the fixed cost of syncs, packets and wake-ups |
+| `read=768` | 1.6 microseconds per confirmation; 1,020,000 a second |
+| `idle=0` | 0.02 cores for four nodes |
+| `restart=2` | All groups have a leader 0.05 s after a node's connections close |
+| `moves=100` | 7 ms per move of an empty group, one move at a time |
+| `move=2200000` with 48 groups | 5.3 s for 2.2 million keys (250 MB) |
+| `large=200` with 48 groups | 0.9 s for one 200 MiB command |

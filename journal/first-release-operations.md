@@ -1,6 +1,8 @@
-# Operations performance
+# Operations performance in release 0.1.0
 
-What schema changes, moves and node failures cost while a cluster serves [the mix](benchmarks.md#the-mix). All nodes and the
+These runs describe release 0.1.0. [Performance](../docs/performance.md) has the current figures.
+
+What schema changes, moves and node failures cost while a cluster serves [the mix](../docs/benchmarks.md#the-mix). All nodes and the
 generator share one virtual machine with 32 vCPUs of an AMD EPYC and one disk, so there is no network delay. Each script
 checks every answer against a model. "p99" is that of all requests; the slowest request type's follows in parentheses.
 Every figure is from one run. The rarest types occur only about ten times in a phase, so their p99 is their maximum.
@@ -33,7 +35,7 @@ random parents. The metadata-only changes add and drop a column and change delet
 
 The last column shows what I15 and I16 held back. Those deletes are on the changed edge, and follow the delete of their
 child. Three-copy PostgreSQL 15, without traffic, adds the key in 4.8 s and its index in 3.1 s more. KinDB always builds
-that index, on every replica; [the journal](../journal/backfill.md) has the profile.
+that index, on every replica; [the journal](backfill.md) has the profile.
 
 A backfill slows to its minimum pace when its requests take over 5 ms, and with thousands of partitions that is very slow.
 With one loop a node and oversubscribed CPUs, 1 million rows on 4,096 partitions were unfinished after two minutes.

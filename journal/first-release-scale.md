@@ -1,4 +1,6 @@
-# Scale
+# Scale in release 0.1.0
+
+These runs describe release 0.1.0. [Performance](../docs/performance.md) has the current figures.
 
 KinDB has run with 200 million rows on 48 machines, and with 1,000 nodes on 250 machines. No run showed a wrong
 answer. It holds 2,000 deletes/s on 48 nodes, but misses the latency limit by far, and most other speed targets.
@@ -24,7 +26,7 @@ round trip takes 3.0 ms (p99 6.5 ms), and a packet costs about 130 µs of CPU. A
 sequence, so no trial on 12 to 48 nodes met the 50 ms limit, even at 1,000 requests/s. The figures may not carry over to a physical network.
 
 Every cluster has 4,096 partitions, three replicas in three zones, and the scattered layout. Each figure is from one run,
-unless several are listed. [Benchmarks](benchmarks.md) defines the mix. Generators run on their own two-core
+unless several are listed. [Benchmarks](../docs/benchmarks.md) defines the mix. Generators run on their own two-core
 machines, with a `cascade_wait` of 2 s or more, so a delete's latency includes its cascade. Giant deletes use 60 s.
 
 ```sh
@@ -148,7 +150,7 @@ Both trees lost every row. No request failed, and the final scan equalled the mo
 71 s after its delete was scheduled, at the loss of the zone; that time includes the client's timeouts. `kindb check` was not run.
 
 **A giant cascade saturated these machines for about 10 s**, and requests queued in the generator. The current
-[congestion control](internals/transactions.md#routing) sends more slowly, and **has been measured only in the simulator**: on 1,000
+[congestion control](../docs/internals/transactions.md#routing) sends more slowly, and **has been measured only in the simulator**: on 1,000
 nodes that need 400 µs for each frame, the tree takes 17 s, and the p99 of other writes is at most 30 ms in every second.
 
 ## Sizing for 3 billion rows
@@ -163,4 +165,4 @@ nodes that need 400 µs for each frame, the tree takes 17 s, and the p99 of othe
 | Replacing one of 48 nodes | About 35 minutes | Two replicas of 8 MB a second to one node |
 | Nodes for 50,000 requests/s | 48 two-core or more | Held with 200 million rows, with p99 far above 50 ms |
 
-Reads from disk were not measured: each node's data was smaller than its memory. [The journal](../journal/scale.md) lists the bottlenecks.
+Reads from disk were not measured: each node's data was smaller than its memory. [The journal](scale.md) lists the bottlenecks.

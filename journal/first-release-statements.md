@@ -1,4 +1,6 @@
-# Statements beside PostgreSQL
+# Statements beside PostgreSQL in release 0.1.0
+
+These runs describe release 0.1.0. [Performance](../docs/performance.md) has the current figures.
 
 KinDB reads by key about as fast as three-copy PostgreSQL 15 or faster, and writes single rows 1.1 to 2.5 times as fast when they
 are prepared. It is slower at prepared lists of children, scans, small cascades and schema changes. `scripts/compare-statements` runs
