@@ -251,6 +251,19 @@ class RowLockTest extends RowLockTestBase {
   }
 
   @Test
+  void locksOnUniqueValuesCountTowardsTheTransactionLimit() {
+    client.query(
+        "CREATE TABLE codes (id int PRIMARY KEY, a int UNIQUE, b int UNIQUE, c int UNIQUE, d int UNIQUE, e int UNIQUE)");
+
+    client.query("BEGIN; INSERT INTO codes (id) SELECT generate_series(1, 12000); ROLLBACK");
+    SqlResult result =
+        client.awaitResult(
+            "BEGIN; INSERT INTO codes SELECT n, n, n, n, n, n FROM generate_series(1, 12000) n");
+
+    assertThat(format(result)).isEqualTo("54000");
+  }
+
+  @Test
   void lockTimeoutEndsTheWaitAndLeavesTheQueue() {
     client.query("BEGIN; " + LOCK_PROJECT + "SHARE");
     otherClient.query("SET lock_timeout = 500");

@@ -22,11 +22,16 @@ public final class TransactionSize {
 
   private static final long HEAP_BYTES_PER_ROW = 400;
   private static final long HEAP_BYTES_PER_ENCODED_BYTE = 3;
+
+  /** At the gateway and the leader together. The estimate for a row includes one lock. */
+  private static final long HEAP_BYTES_PER_LOCK = 300;
+
   private static final long MAX_WAIT_MILLIS = 30_000;
 
   private final EventLoop loop;
   private @Nullable MemoryReservation reservation;
   private long heapBytes;
+  private long lockCount;
   private long heapBytesAtLastWait;
   private long largestBatchBytes;
   private boolean released;
@@ -62,7 +67,10 @@ public final class TransactionSize {
       throw createLimitError("%d bytes".formatted(MAX_BYTE_COUNT));
     }
     heapBytes =
-        rowCount * HEAP_BYTES_PER_ROW + byteCount * HEAP_BYTES_PER_ENCODED_BYTE + oldRowBytes;
+        rowCount * HEAP_BYTES_PER_ROW
+            + byteCount * HEAP_BYTES_PER_ENCODED_BYTE
+            + oldRowBytes
+            + Math.max(0, lockCount - rowCount) * HEAP_BYTES_PER_LOCK;
     if (heapBytes > Math.max(MemoryReservation.UNRESERVED_BYTES, getReservedBytes()) && !released) {
       MemoryRefusals.resizeOrRefuse(getReservation(), heapBytes);
     }
@@ -93,6 +101,11 @@ public final class TransactionSize {
 
   long getReservedBytes() {
     return reservation == null ? 0 : reservation.getSizeBytes();
+  }
+
+  /** Sets the number of row locks that later calls of {@link #reserve} count. */
+  void setLockCount(long count) {
+    lockCount = count;
   }
 
   /** A statement that is still unwinding reserves nothing afterwards. */

@@ -156,6 +156,15 @@ public final class WriteBuffer {
     checkCapacity(extraRowCount, extraByteCount, 0);
   }
 
+  /**
+   * Throws unless the transaction may hold {@code lockCount} row locks. It counts until a
+   * truncation.
+   */
+  public void reserveLocks(long lockCount) {
+    transactionSize.setLockCount(lockCount);
+    checkCapacity(0, 0);
+  }
+
   /** Also counts {@code extraOldRowBytes}, the heap of stored rows that the transaction holds. */
   public void checkCapacity(long extraRowCount, long extraByteCount, long extraOldRowBytes) {
     transactionSize.reserve(
@@ -262,6 +271,7 @@ public final class WriteBuffer {
 
   /** Undoes all changes after the first {@code size}. */
   public void truncate(int size) {
+    transactionSize.setLockCount(0);
     while (log.size() > size) {
       RowChange change = log.removeLast();
       RowChange previous = change.previous();

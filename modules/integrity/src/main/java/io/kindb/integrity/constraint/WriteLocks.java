@@ -50,6 +50,7 @@ final class WriteLocks {
   Promise<Boolean> tryLockAll() {
     List<LockTarget> targets =
         Stream.of(rowTargets, keyTargets, parentTargets).flatMap(List::stream).toList();
+    scope.buffer().reserveLocks(scope.locks().countLocksWith(targets));
     return scope
         .locks()
         .acquireLocks(targets, OnConflict.STOP)

@@ -217,7 +217,9 @@ final class BodyAttempt implements RowAccess {
     if (key == null) {
       return getRows(table, List.<Object[]>of(keyValues));
     }
-    var target = new LockTarget(key, sharesPatchLock() ? RowLockMode.PATCH : mode);
+    var target =
+        new LockTarget(
+            key, sharesPatchLock() ? RowLockMode.PATCH : mode, LockTarget.ANY_VERSION, 0);
     return prepareRead(table)
         .then(
             _ ->

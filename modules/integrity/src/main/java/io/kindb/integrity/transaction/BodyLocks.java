@@ -83,7 +83,8 @@ final class BodyLocks {
             new LockTarget(
                 row.row().key(),
                 row.mode(),
-                needsVersion ? row.row().version() : LockTarget.ANY_VERSION));
+                needsVersion ? row.row().version() : LockTarget.ANY_VERSION,
+                row.row().version()));
       }
     }
     hasLockedRows = true;

@@ -338,7 +338,7 @@ public final class TransactionLocks {
             && answer.request.mode() != RowLockMode.DUPLICATE_CHECK) {
           int partitionId = Keys.getPartitionId(answer.request.key());
           held.checkToken(partitionId, answer.token);
-          held.addLock(answer.request, result, answer.token);
+          held.addLock(answer.request, window.get(index).trimResult(result), answer.token);
         }
         results.add(result);
       }
