@@ -51,6 +51,14 @@ class DifferentialTest {
   }
 
   @Test
+  void interleavedTransactionsWaitAndRespondAsInPostgres() throws IOException {
+    JsonNode summary = runComparison("interleavings --cases 200");
+
+    assertThat(summary.get("wait_count").asInt()).isGreaterThan(200);
+    assertThat(countExplainedDifferences(summary)).as(summary.toString()).isLessThan(20);
+  }
+
+  @Test
   void mutexPatternsNeedNoRetryBesideSchemaChanges() throws IOException {
     JsonNode trials =
         cluster.runBenchmark("contention --rows 3 --duration 2 --schema-changes").get("trials");

@@ -70,6 +70,10 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
         orders.putIfAbsent(order, WaitExplanation.WAKEUP_ORDER);
       }
     }
+    if (trace.entries().get(index).reference().deadlocked()) {
+      listSelections(waiters)
+          .forEach(order -> orders.putIfAbsent(order, WaitExplanation.QUEUE_DEADLOCK));
+    }
     if (commitsKeyChange(index)) {
       orders.putIfAbsent(waiters, WaitExplanation.ROW_IDENTITY);
     }

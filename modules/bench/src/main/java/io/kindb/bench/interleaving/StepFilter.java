@@ -43,7 +43,9 @@ record StepFilter(Trace trace, Set<Integer> openSessions) {
             || rechecksReference(step)
             || dependsOnUpdateChain(step)
             || dependsOnUndoneWrite(step)
+            || releasesAwaitedSavepoint(step)
             || dependsOnReinsertedRow(step)
+            || mayDuplicateOwnKey(step)
             || mayReadKeyTwice(step));
   }
 
@@ -193,6 +195,14 @@ record StepFilter(Trace trace, Set<Integer> openSessions) {
             .anyMatch(WRITE_AFTER_SAVEPOINT.asPredicate());
   }
 
+  /**
+   * After RELEASE, PostgreSQL's waiters wait for the whole transaction, even if the write is
+   * undone.
+   */
+  private boolean releasesAwaitedSavepoint(Step step) {
+    return !listWaiters().isEmpty() && step.sql().startsWith("RELEASE");
+  }
+
   private Set<Integer> listWaiters() {
     return trace.entries().isEmpty()
         ? Set.of()
@@ -210,6 +220,15 @@ record StepFilter(Trace trace, Set<Integer> openSessions) {
         && transaction.stream().anyMatch(this::writesContendedKey)
         && trace.listSteps().stream()
             .anyMatch(other -> other.session() != step.session() && other.freesKey());
+  }
+
+  /**
+   * KinDB reports a duplicate of the block's own row without waiting for the arbiter's inserter.
+   */
+  private boolean mayDuplicateOwnKey(Step step) {
+    return step.kind() == Step.Kind.UNORDERED
+        && step.sql().contains("ON CONFLICT (")
+        && listSteps(step.session()).stream().anyMatch(this::writesContendedKey);
   }
 
   private boolean writesContendedKey(Step step) {

@@ -15,7 +15,8 @@ import java.util.concurrent.locks.LockSupport;
  * difference costs a timeout.
  */
 record SubjectSystem(SessionGroup sessions) {
-  static final List<String> SETTINGS = List.of("SET deadlock_timeout = '10ms'");
+  /** Above the 100 ms in which KinDB's REPEATABLE READ waiter notices that it must fail. */
+  static final List<String> SETTINGS = List.of("SET deadlock_timeout = '200ms'");
 
   private static final Duration SHORT_POLL_INTERVAL = Duration.ofMillis(2);
   private static final Duration LONG_POLL_INTERVAL = Duration.ofMillis(100);

@@ -4,6 +4,7 @@ import io.kindb.bench.comparison.Outcome;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     }
     if (isReproducedByRace(FIRST_RACE_COUNT)) {
       return Optional.of(WaitExplanation.WAKEUP_RACE);
+    }
+    if (ignoresWaitPolicy()) {
+      return Optional.of(WaitExplanation.IGNORED_WAIT_POLICY);
     }
     if (isCheckOfNewestRows()) {
       return Optional.of(WaitExplanation.CHECK_OF_NEWEST_ROWS);
@@ -76,6 +80,14 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     return false;
   }
 
+  private boolean ignoresWaitPolicy() {
+    Trace.Entry last = trace.entries().getLast();
+    return last.step().sql().matches(".* FOR KEY SHARE (NOWAIT|SKIP LOCKED)")
+        && last.reference()
+            .findDelayedSession(last.subject())
+            .equals(OptionalInt.of(last.step().session()));
+  }
+
   private boolean isCheckOfNewestRows() throws SQLException {
     Trace.Entry last = trace.entries().getLast();
     for (var response : last.subject().responses().entrySet()) {
@@ -96,20 +108,32 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
 
   /** Excludes a statement that may meet another session's write to its own row: a lost update. */
   private boolean canConflictOnlyInCheck(Step step) {
-    String children = trace.tables().getChildren();
-    boolean hasOtherWriter =
-        trace.listSteps().stream()
-            .filter(other -> other.session() != step.session())
-            .anyMatch(
-                other ->
-                    other.sql().matches("(DELETE FROM|INSERT INTO|UPDATE) " + children + ".*")
-                        ? other.mayNameSameRow(step)
-                        : (other.freesKey()
-                            && trace.tables().changesChildrenOnDelete()
-                            && other.sql().startsWith("DELETE")));
+    boolean changesKey = step.freesKey() && step.sql().startsWith("UPDATE");
     return step.kind() == Step.Kind.CHECKED_COMMIT
-        || (step.sql().startsWith("INSERT INTO " + children) && !step.sql().contains("ON CONFLICT"))
-        || (step.sql().contains("SET parent_id") && !hasOtherWriter);
+        || (step.sql().startsWith("INSERT INTO " + trace.tables().getChildren())
+            && !step.sql().contains("ON CONFLICT"))
+        || (changesKey
+            && trace.listSteps().stream()
+                .noneMatch(
+                    other -> other.session() != step.session() && mayWriteSameRow(step, other)));
+  }
+
+  /** A write to a parent may also write its children, by an action. */
+  private boolean mayWriteSameRow(Step keyChange, Step other) {
+    if (!other.sql().matches("(INSERT|UPDATE|DELETE).*")) {
+      return false;
+    }
+    boolean writesChildren = writesChildren(keyChange);
+    if (writesChildren == writesChildren(other)) {
+      return keyChange.mayNameSameRow(other);
+    }
+    return trace.tables().changesChildrenOnDelete() && (!writesChildren || other.freesKey());
+  }
+
+  private boolean writesChildren(Step write) {
+    return write
+        .sql()
+        .matches("(INSERT INTO|UPDATE|DELETE FROM) " + trace.tables().getChildren() + ".*");
   }
 
   private boolean isAutocommitWithoutEffect() {

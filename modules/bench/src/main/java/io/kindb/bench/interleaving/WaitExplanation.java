@@ -22,6 +22,16 @@ public enum WaitExplanation {
   EARLY_DEADLOCK,
 
   /**
+   * PostgreSQL has a cycle only because a session queues behind another waiter, which it can
+   * overtake in the subject. It gives exactly the subject's trace when earlier waiters are
+   * restarted.
+   */
+  QUEUE_DEADLOCK,
+
+  /** PostgreSQL waits in FOR KEY SHARE despite NOWAIT or SKIP LOCKED, and the subject does not. */
+  IGNORED_WAIT_POLICY,
+
+  /**
    * The subject's autocommit statement holds no lock while it waits, and then starts again.
    * PostgreSQL gives exactly the subject's trace when that statement is restarted.
    */

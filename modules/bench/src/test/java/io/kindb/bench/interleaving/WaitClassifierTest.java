@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -132,6 +133,14 @@ class WaitClassifierTest {
   }
 
   @Test
+  void deadlockAmongHoldersNeedsAVictim() throws Exception {
+    var steps =
+        List.of(createUpdate(0, 0), createUpdate(1, 1), createUpdate(0, 1), createUpdate(1, 0));
+
+    assertThat(classifyLastStep(steps, Map.of(), 0, 1)).isEmpty();
+  }
+
+  @Test
   void onlyAnAutocommitWaiterMayHoldNothing() throws Exception {
     Function<Integer, List<Step>> createWait =
         session ->
@@ -225,9 +234,18 @@ class WaitClassifierTest {
     Trace.Entry last = entries.removeLast();
     var observation =
         new Observation(new TreeMap<>(responses), new TreeSet<>(List.of(waitingSessions)), false);
-    entries.add(new Trace.Entry(last.step(), last.inTransaction(), last.reference(), observation));
+    // Without the subject's victim, the reference stays deadlocked.
+    boolean lacksVictim =
+        responses.isEmpty()
+            && ReferenceSystem.findVictim(last.reference().responses(), Set.of(waitingSessions))
+                .isPresent();
+    Observation reference =
+        lacksVictim
+            ? new Observation(new TreeMap<>(), observation.waitingSessions(), true)
+            : last.reference();
+    entries.add(new Trace.Entry(last.step(), last.inTransaction(), reference, observation));
     int session = last.step().session();
-    Outcome expected = last.reference().responses().get(session);
+    Outcome expected = reference.responses().get(session);
     Outcome actual = responses.get(session);
     var delayed =
         (expected == null) == (actual == null)
