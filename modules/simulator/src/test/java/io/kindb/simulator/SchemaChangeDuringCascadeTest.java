@@ -187,6 +187,22 @@ class SchemaChangeDuringCascadeTest {
     assertThat(client.query("SELECT id FROM pins")).isEmpty();
   }
 
+  /** A version may be retired between the step of a card and the lock of its transaction. */
+  @Test
+  void stepTransactionThatAFenceRefusesIsNoFailure() {
+    client.query("INSERT INTO cards SELECT -id, 'card ' || id, 1, id FROM revisions");
+    startCascade();
+
+    for (int index = 0; index < 30; index++) {
+      client.query("CREATE TABLE labels_%d (id int)".formatted(index));
+    }
+
+    assertThat(client.query("SELECT error IS NULL FROM kindb.cascades"))
+        .containsExactly(List.of(true));
+    client.query("DELETE FROM cards WHERE id < 0");
+    assertCompletion();
+  }
+
   @Test
   void newLeadersResumeACascadeWhoseVersionIsRetired() {
     startCascade();

@@ -3,6 +3,8 @@ package io.kindb.integrity.cascade;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -16,6 +18,7 @@ import io.kindb.runtime.WorkPriority;
 import io.kindb.runtime.WorkScheduler;
 import io.kindb.txn.BackgroundRequest;
 import io.kindb.txn.Gateway;
+import io.kindb.txn.RetryException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -288,8 +291,14 @@ final class CascadeLevel {
         Collections.nCopies(resultCount, status), 0, List.of(), 0, description);
   }
 
+  /** Returns null for a refusal or an outage, after which a step is repeated at once. */
   private static @Nullable String describeDefect(@Nullable RuntimeException failure) {
-    return failure == null || failure instanceof UnreachableException ? null : failure.toString();
+    return switch (failure) {
+      case null -> null;
+      case UnreachableException _, RetryException _ -> null;
+      case SqlException error when error.getSqlState() == SqlState.SERIALIZATION_FAILURE -> null;
+      default -> failure.toString();
+    };
   }
 
   private void handleResults(
