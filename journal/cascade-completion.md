@@ -33,8 +33,7 @@ The price: a small delete that overlaps a giant one waits for all of it, and its
 
 **What remains.** Within one cascade, a step still skips a tombstone that another path created. So tombstone T can finish while
 rows below it remain, and a second delete that would have reached T through another foreign key finds nothing to wait for.
-The first delete is unacknowledged until those rows are gone. In the simulator, such a second delete was acknowledged while 1,472 of 2,000 rows below T remained.
-They were as readable before it, since the first delete had already separated them from its row. Closing it means
+The first delete is unacknowledged until those rows are gone. In the simulator, such a second delete was acknowledged while 1,472 of 2,000 rows below T remained. Closing it means
 keeping every such T until its cascade ends. Diamonds are common, so tombstones would grow with the cascade instead of its window.
 
 The wait also skipped its leadership confirmation if it found every tombstone. A deposed leader can hold an earlier tombstone of the
