@@ -86,7 +86,7 @@ final class ConstraintStatements {
   }
 
   /** Returns {@code target}, one of its parents or one of its children. */
-  Target drawNeighbor(Target target) {
+  private Target drawNeighbor(Target target) {
     var neighbors = new ArrayList<>(List.of(target, drawParent(target)));
     for (Reference reference : schema.getReferences()) {
       if (reference.parent() == target.table) {
@@ -114,6 +114,26 @@ final class ConstraintStatements {
         "SELECT",
         "SELECT uid FROM %s t WHERE %s%s".formatted(table, drawPredicate(target), lock),
         NO_TAG);
+  }
+
+  /** Returns the statements of a block, which mostly follow references from one row to the next. */
+  List<Statement> drawBlock() {
+    var block = new ArrayList<Statement>();
+    Target target = drawTarget(drawTable());
+    if (choices.drawChance(15)) {
+      // The delete's cascade must not count as reaching the children of the key that is gone.
+      Target parent = drawParent(target);
+      String column = choices.drawElement(schema.getKeys(parent.table)).getLast();
+      String value = Integer.toString(valueCount + 1 + choices.drawIndex(valueCount));
+      block.add(createUpdate("UPDATE of keys", parent, new TreeMap<>(Map.of(column, value))));
+      block.add(drawDelete(drawParent(parent)));
+      return block;
+    }
+    for (int count = 2 + choices.drawIndex(5); count > 0; count--) {
+      block.add(drawStatement(target));
+      target = choices.drawChance(70) ? drawNeighbor(target) : drawTarget(drawTable());
+    }
+    return block;
   }
 
   Statement drawDelete(Target target) {
@@ -192,6 +212,10 @@ final class ConstraintStatements {
       assignments.putAll(
           choices.drawChance(70) ? Map.of("total", "total + 1") : Map.of("body", drawBody()));
     }
+    return createUpdate(kind, target, assignments);
+  }
+
+  private Statement createUpdate(String kind, Target target, Map<String, String> assignments) {
     long tag = nextId++;
     assignments.put("tag", Long.toString(tag));
     return new Statement(

@@ -100,11 +100,8 @@ final class ConstraintWorkload implements Workload {
     if (choices.drawChance(blockPercent)) {
       return runBlock(client);
     }
-    return runAutocommitStatement(client, statements.drawStatement(drawTarget()));
-  }
-
-  private Target drawTarget() {
-    return statements.drawTarget(statements.drawTable());
+    return runAutocommitStatement(
+        client, statements.drawStatement(statements.drawTarget(statements.drawTable())));
   }
 
   private Promise<Unit> runAutocommitStatement(Client client, Statement statement) {
@@ -120,7 +117,6 @@ final class ConstraintWorkload implements Workload {
             });
   }
 
-  /** The statements of a block mostly follow references from one row to the next. */
   private Promise<Unit> runBlock(Client client) {
     var keptStatements = new ArrayList<Statement>();
     Promise<SqlResult> lastResult =
@@ -131,16 +127,13 @@ final class ConstraintWorkload implements Workload {
                 "BEGIN",
                 "BEGIN; SET CONSTRAINTS ALL DEFERRED",
                 "BEGIN ISOLATION LEVEL REPEATABLE READ"));
-    Target target = drawTarget();
-    for (int count = 2 + choices.drawIndex(5); count > 0; count--) {
-      Statement statement = statements.drawStatement(target);
+    for (Statement statement : statements.drawBlock()) {
       lastResult =
           lastResult.then(
               previous ->
                   previous.error() != null
                       ? Promise.of(previous)
                       : runBlockStatement(client, statement, keptStatements));
-      target = choices.drawChance(70) ? statements.drawNeighbor(target) : drawTarget();
     }
     return lastResult
         .then(result -> execute(client, result.error() == null ? "COMMIT" : "ROLLBACK"))
