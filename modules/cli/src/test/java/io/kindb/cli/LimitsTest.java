@@ -1,5 +1,7 @@
 package io.kindb.cli;
 
+import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
@@ -82,6 +84,14 @@ class LimitsTest {
 
       assertThat(statement.executeQuery("TABLE notes").next()).isFalse();
     }
+  }
+
+  @Test
+  void servesConcurrentStatementsOnRowsOfAllSizes() throws IOException {
+    JsonNode counts = cluster.runBenchmark("stress --clients 16 --duration 6").get("counts");
+
+    assertThat(counts.findValues("SUCCEEDED")).isNotEmpty();
+    cluster.assertClean();
   }
 
   /** Each call would run for hours. The last query needs the worker that the call has used. */

@@ -56,6 +56,7 @@ final class TestCluster {
     simulation = new Simulation(seed);
     schemas.install(catalog.build(1), null, PARTITION_COUNT);
     NODE_IDS.forEach(_ -> nodes.add(simulation.addNode(1)));
+ nodes.forEach(node -> node.setMemoryBudgetBytes(1L << 30));
     NODE_IDS.forEach(this::startNode);
     simulation.runFor(1_000);
   }
@@ -84,7 +85,7 @@ final class TestCluster {
             loop,
             schemas,
             services,
-            new PartitionHost.MemoryLimits(64 << 20, 64 << 20),
+            
             CascadeThresholds.DEFAULT);
     hostsByNodeId.put(nodeId, host);
     ReplicationNode replication =

@@ -58,15 +58,6 @@ public final class PartitionHost implements StateMachine.Factory {
       CascadeExecutor cascadeExecutor,
       FollowedTerms followedTerms) {}
 
-  /**
-   * One loop's shares of the heap.
-   *
-   * @param historyBytes bounds the before-images, and also the stale entries of the partitions that
-   *     the loop leads
-   * @param preparedBytes bounds the writes of large prepared transactions
-   */
-  public record MemoryLimits(long historyBytes, long preparedBytes) {}
-
   /** The unfinished work that the replicas hold. All counts return to 0 in an idle cluster. */
   public record Backlog(
       int preparedCount, int tombstoneCount, int outcomeCount, int staleEntryCount) {}
@@ -89,8 +80,10 @@ public final class PartitionHost implements StateMachine.Factory {
       EventLoop loop,
       SchemaRegistry schemas,
       Services services,
-      MemoryLimits limits,
+      
       CascadeThresholds thresholds) {
+ int loopCount = runtime.getEventLoops().size();
+ long historyBytes = runtime.getMemoryBudget().getCacheBytes() / loopCount;
     context =
         new LoopContext(
             loop,
@@ -100,8 +93,8 @@ public final class PartitionHost implements StateMachine.Factory {
             services.resolver,
             services.cascadeExecutor,
             thresholds,
-            new HistoryBudget(limits.historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
-            new PreparedBudget(limits.preparedBytes),
+            new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
+            new PreparedBudget(runtime.getMemoryBudget(), loopCount),
             new PinRegistry(loop),
             new ClockHistory(loop, runtime.getClock()),
             new CascadeAdmission(loop::getMonotonicMillis),
@@ -109,7 +102,7 @@ public final class PartitionHost implements StateMachine.Factory {
                 loop,
                 services.cascadeExecutor,
                 this::listStaleEntryQueues,
-                limits.historyBytes / STALE_ENTRY_BYTES),
+                historyBytes / STALE_ENTRY_BYTES),
             new OutcomeHorizon(),
             new LongAdder());
     startTimestamp = runtime.getClock().nextTimestamp();

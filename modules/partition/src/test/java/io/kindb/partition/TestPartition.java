@@ -1,5 +1,6 @@
 package io.kindb.partition;
 
+import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
@@ -46,7 +47,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   final PartitionHost host;
 
   boolean leadershipConfirmed = true;
-  private final SimulatedProcess process = simulation.addNode(1).start();
+  private final SimulatedProcess process = startProcess(simulation);
   private final ArrayDeque<byte[]> unappliedCommands = new ArrayDeque<>();
   private final List<Integer> childKeyColumnIds;
   private StateMachine machine;
@@ -62,7 +63,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
             getEventLoop(),
             schemas,
             new PartitionHost.Services(_ -> {}, this, this, new FollowedTerms()),
-            new PartitionHost.MemoryLimits(1 << 20, 1 << 20),
+            
             CascadeThresholds.DEFAULT);
     machine = host.createStateMachine(this, null);
     machine.onLeadershipGained();
@@ -242,5 +243,12 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
             .toList();
     return new Table(
         id, "t" + id, columns, "pk" + id, keyColumnIds, indexes, List.of(), ElementState.PUBLIC);
+  }
+
+/** The share of prepared transactions is 1 MiB. */
+  private static SimulatedProcess startProcess(Simulation simulation) {
+    SimulatedNode node = simulation.addNode(1);
+    node.setMemoryBudgetBytes(10 << 20);
+    return node.start();
   }
 }

@@ -51,6 +51,14 @@ public final class MemoryBudget {
     return capacityBytes;
   }
 
+  /**
+   * Returns the size of each structure that bounds itself by eviction or by pausing its producer:
+   * before-images, stale entries and a backfill's buffer. They use the quarter that is not granted.
+   */
+  public long getCacheBytes() {
+    return capacityBytes / 16;
+  }
+
   /** Returns the class's share, which also limits one reservation unless it is guaranteed. */
   public long getShareBytes(MemoryClass memoryClass) {
     return (long) (capacityBytes * memoryClass.getShare());

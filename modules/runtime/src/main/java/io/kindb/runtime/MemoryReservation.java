@@ -1,5 +1,6 @@
 package io.kindb.runtime;
 
+import java.util.function.Supplier;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,12 @@ public final class MemoryReservation {
       }
     }
     return grant;
+  }
+
+  /** Starts {@code work} after {@link #awaitSize}, and closes the reservation when it has ended. */
+  public <T> Promise<T> runWithSize(
+      EventLoop loop, long byteCount, @Nullable Runnable waitCheck, Supplier<Promise<T>> work) {
+    return awaitSize(loop, byteCount, waitCheck).then(_ -> work.get()).andFinally(this::close);
   }
 
   /** Releases the memory. Work that is still unwinding reserves nothing afterwards. */

@@ -82,7 +82,7 @@ public final class Node implements AutoCloseable {
               loop,
               schemas,
               services,
-              options.computePartitionLimits(runtime.getEventLoops().size()),
+              
               options.cascades()));
       sessionFactories.add(sql.createSessionFactory(gateway));
     }
@@ -171,7 +171,7 @@ public final class Node implements AutoCloseable {
 
   private Promise<Unit> startControl(ReplicationNode opened) {
     replication = opened;
-    return control.start(opened, gateways, sql.getRowEvaluator(), options.getBackfillBytes());
+    return control.start(opened, gateways, sql.getRowEvaluator(), runtime.getMemoryBudget().getCacheBytes());
   }
 
   private StateMachine createStateMachine(Replica replica, byte @Nullable [] state) {

@@ -164,6 +164,19 @@ class WideRowTest extends TwoClientTestBase {
   }
 
   @Test
+  void schemaChangesReadRowsOfAnyWidth() {
+    insertFiles(ROW_COUNT);
+    client.query("UPDATE files SET body = repeat('y', 3000000) WHERE id IN (7, 8)");
+
+    executeConcurrently(1, "CREATE INDEX ON files (view_count)").getFirst().requireSuccess();
+    SqlResult unique = executeConcurrently(1, "CREATE UNIQUE INDEX ON files (owner_id)").getFirst();
+
+    assertThat(countRows("files WHERE view_count = 0")).isEqualTo(ROW_COUNT);
+    assertThat(unique.getSqlState()).isEqualTo(SqlState.UNIQUE_VIOLATION);
+    assertThat(peakBytes.get(MemoryClass.READS)).isBetween(1L, 18L << 20);
+  }
+
+  @Test
   void antiJoinReleasesTheRowsThatItAbandons() {
     client.query("INSERT INTO users SELECT generate_series FROM generate_series(2, 1001)");
     client.query("INSERT INTO files VALUES (1, 0, repeat('x', 50000), 1)");

@@ -21,7 +21,7 @@ record EntryConfirmer(PartitionAccess access, TableSchema table) {
   /**
    * The entries, sorted by what was found at their rows.
    *
-   * @param rows the row of each entry that is valid
+   * @param rows the row of each entry that is valid, with only its indexed and primary key columns
    * @param staleEntryKeys the other entries
    * @param anyTombstone whether the row of some stale entry has a tombstone
    */
@@ -30,31 +30,21 @@ record EntryConfirmer(PartitionAccess access, TableSchema table) {
   Promise<Confirmation> confirmEntries(List<byte[]> entryKeys) {
     var rows = new ArrayList<Row>();
     var staleEntryKeys = new ArrayList<byte[]>();
-    var responses = new ArrayList<PartitionResponse.Rows>();
+    boolean[] anyTombstone = {false};
     return access
         .runInBatches(
             entryKeys,
             this::getRowKey,
             batch ->
-                access
-                    .getRows(batch.stream().map(this::getRowKey).toList())
-                    .map(
-                        response -> {
-                          responses.add(response);
-                          for (int index = 0; index < batch.size(); index++) {
-                            byte[] entryKey = batch.get(index);
-                            findValidRow(entryKey, response.values().get(index))
-                                .ifPresentOrElse(rows::add, () -> staleEntryKeys.add(entryKey));
-                          }
-                          return Unit.VALUE;
-                        }))
-        .map(
-            _ ->
-                new Confirmation(
-                    rows,
-                    staleEntryKeys,
-                    responses.stream()
-                        .anyMatch(response -> response.tombstoneIndexes().length > 0)));
+                access.visitRows(
+                    batch.stream().map(this::getRowKey).toList(),
+                    (stored, index) -> {
+                      byte[] entryKey = batch.get(index);
+                      anyTombstone[0] |= stored.tombstone();
+                      findValidRow(entryKey, stored.value())
+                          .ifPresentOrElse(rows::add, () -> staleEntryKeys.add(entryKey));
+                    }))
+        .map(_ -> new Confirmation(rows, staleEntryKeys, anyTombstone[0]));
   }
 
   Promise<Unit> removeStaleEntries(List<byte[]> entryKeys) {
@@ -66,7 +56,16 @@ record EntryConfirmer(PartitionAccess access, TableSchema table) {
     IndexSchema index = table.getIndex(Keys.getRelationId(entryKey));
     return Optional.ofNullable(storedValue)
         .map(value -> table.getRowCodec().decodeRow(getRowKey(entryKey), value))
-        .filter(row -> index.confirmEntry(entryKey, row));
+        .filter(row -> index.confirmEntry(entryKey, row))
+        .map(row -> retainKeyColumns(index, row));
+  }
+
+  /** The other columns may be megabytes, and a page of rows is held together. */
+  private Row retainKeyColumns(IndexSchema index, Row row) {
+    @Nullable Object[] values = new Object[row.values().length];
+    index.getIndex().columnIds().forEach(id -> values[id] = row.values()[id]);
+    table.getTable().primaryKeyColumnIds().forEach(id -> values[id] = row.values()[id]);
+    return new Row(row.key(), row.version(), row.keyStamp(), row.creationStamp(), row.columnStamps(), values);
   }
 
   private byte[] getRowKey(byte[] entryKey) {

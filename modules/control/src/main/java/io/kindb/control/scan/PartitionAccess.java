@@ -1,5 +1,12 @@
 package io.kindb.control.scan;
 
+import java.util.function.Predicate;
+import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
+import io.kindb.partition.protocol.StoredRow;
+import io.kindb.catalog.RowCodec;
+import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.MemoryClass;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -46,6 +53,9 @@ final class PartitionAccess {
   private static final int MAX_ATTEMPT_COUNT = 40;
   private static final long RETRY_DELAY_MILLIS = 25;
 
+  private static final int LARGE_PAGE_BYTES = 1 << 20;
+  private static final int MAX_ROW_BYTES = RowCodec.MAX_PAYLOAD_LENGTH + LARGE_PAGE_BYTES;
+
   private final Gateway gateway;
   private final FenceTag tag;
 
@@ -53,6 +63,9 @@ final class PartitionAccess {
 
   /** The estimated size of the next page. It is small while the partitions hold few keys. */
   private int lastPageSize = PAGE_SIZE;
+
+ /** The limit on the rows of a response. It grows once a response has reached it. */
+ private int responseBytes = MemoryReservation.UNRESERVED_BYTES;
 
   PartitionAccess(Gateway gateway, long catalogVersion, long bufferBytes) {
     this.bufferBytes = bufferBytes;
@@ -103,9 +116,23 @@ final class PartitionAccess {
   }
 
   Promise<Page> scanRows(byte[] startKey, byte[] endKey) {
+    return scanRows(startKey, endKey, responseBytes);
+  }
+
+  private Promise<Page> scanRows(byte[] startKey, byte[] endKey, int maxBytes) {
     var request =
-        new PartitionRequest.ScanRows(tag, ReadTime.LATEST, startKey, endKey, false, PAGE_SIZE);
-    return readPage(Keys.getPartitionId(startKey), request);
+        new PartitionRequest.ScanRows(tag, ReadTime.LATEST, startKey, endKey, false, PAGE_SIZE, maxBytes);
+    return readWithMemory(maxBytes, () -> readPage(Keys.getPartitionId(startKey), request))
+        .then(
+            page -> {
+              boolean lacksRows = !page.keys().isEmpty() && page.values().getFirst() == null;
+              if (lacksRows || (page.hasMore() && page.keys().size() < PAGE_SIZE)) {
+                responseBytes = LARGE_PAGE_BYTES;
+              }
+              return lacksRows
+                  ? scanRows(startKey, endKey, maxBytes < LARGE_PAGE_BYTES ? LARGE_PAGE_BYTES : Math.max(MAX_ROW_BYTES, 2 * maxBytes))
+                  : Promise.of(page);
+            });
   }
 
   Promise<Page> scanEntries(int indexId, Cursor cursor) {
@@ -121,13 +148,44 @@ final class PartitionAccess {
     return readPage(Keys.getPartitionId(prefix), request);
   }
 
-  /** Reads {@code keys}, which are not empty and are in one partition. */
-  Promise<Rows> getRows(List<byte[]> keys) {
-    return send(
-        Keys.getPartitionId(keys.getFirst()),
-        new PartitionRequest.GetRows(tag, ReadTime.LATEST, keys),
-        keys.size(),
-        Rows.class);
+  /**
+   * Reads {@code keys}, which are in one partition, and passes each row with its index to {@code
+   * visitor}. Large rows arrive a few at a time.
+   */
+  Promise<Unit> visitRows(List<byte[]> keys, ObjIntConsumer<StoredRow> visitor) {
+    int[] visitedCount = {0};
+    return Promise.repeatWhile(
+        () ->
+            visitedCount[0] == keys.size()
+                ? Promise.of(false)
+                : getFirstRows(keys.subList(visitedCount[0], keys.size()), responseBytes)
+                    .map(
+                        rows -> {
+                          for (int index = 0; index < rows.values().size(); index++) {
+                            boolean tombstone = Arrays.binarySearch(rows.tombstoneIndexes(), index) >= 0;
+                            visitor.accept(new StoredRow(rows.values().get(index), tombstone), visitedCount[0]++);
+                          }
+                          return true;
+                        }));
+  }
+
+  private Promise<Rows> getFirstRows(List<byte[]> keys, int maxBytes) {
+    var request = new PartitionRequest.GetRows(tag, ReadTime.LATEST, keys, maxBytes);
+    int partitionId = Keys.getPartitionId(keys.getFirst());
+    return readWithMemory(
+            maxBytes, () -> sendUntil(partitionId, request, keys.size(), response -> response instanceof Rows || response instanceof PartitionResponse.TooLarge))
+        .then(
+            response -> {
+              if (response instanceof PartitionResponse.TooLarge(int requiredBytes)) {
+                responseBytes = LARGE_PAGE_BYTES;
+                return getFirstRows(keys, Math.max(requiredBytes, LARGE_PAGE_BYTES));
+              }
+              return Promise.of((Rows) response);
+            });
+  }
+
+  private <T> Promise<T> readWithMemory(int maxBytes, Supplier<Promise<T>> read) {
+    return gateway.loop().getMemoryBudget().createReservation(MemoryClass.READS).runWithSize(gateway.loop(), maxBytes, null, read);
   }
 
   Promise<Unit> removeEntries(List<byte[]> entryKeys) {
@@ -204,20 +262,17 @@ final class PartitionAccess {
 
   private Promise<List<Write.PutRow>> findAbsentRows(
       List<Write.PutRow> rows, BiConsumer<Write.PutRow, byte[]> conflictHandler) {
-    return getRows(rows.stream().map(Write.PutRow::key).toList())
-        .map(
-            response -> {
-              var absentRows = new ArrayList<Write.PutRow>();
-              for (int index = 0; index < rows.size(); index++) {
-                byte[] storedValue = response.values().get(index);
-                if (storedValue != null) {
-                  conflictHandler.accept(rows.get(index), storedValue);
-                } else {
-                  absentRows.add(rows.get(index));
-                }
+    var absentRows = new ArrayList<Write.PutRow>();
+    return visitRows(
+            rows.stream().map(Write.PutRow::key).toList(),
+            (stored, index) -> {
+              if (stored.value() != null) {
+                conflictHandler.accept(rows.get(index), stored.value());
+              } else {
+                absentRows.add(rows.get(index));
               }
-              return absentRows;
-            });
+            })
+        .map(_ -> absentRows);
   }
 
   private static Optional<Boolean> interpretOutcome(CommitOutcome outcome) {
@@ -243,6 +298,11 @@ final class PartitionAccess {
 
   private <R extends PartitionResponse> Promise<R> send(
       int partitionId, PartitionRequest request, int keyCount, Class<R> expectedType) {
+    return sendUntil(partitionId, request, keyCount, expectedType::isInstance).map(expectedType::cast);
+  }
+
+  private Promise<PartitionResponse> sendUntil(
+      int partitionId, PartitionRequest request, int keyCount, Predicate<PartitionResponse> isExpected) {
     WorkClass workClass =
         request instanceof PartitionRequest.RemoveEntries ? WorkClass.CLEANUP : WorkClass.BACKFILL;
     return retry(
@@ -258,8 +318,7 @@ final class PartitionAccess {
                             "catalog version %d is closed".formatted(tag.version()));
                       }
                       return Optional.of(response)
-                          .filter(expectedType::isInstance)
-                          .map(expectedType::cast);
+                          .filter(isExpected);
                     }));
   }
 

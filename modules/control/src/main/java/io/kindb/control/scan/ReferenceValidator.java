@@ -116,21 +116,13 @@ final class ReferenceValidator implements PageProcessor {
     int parentId = edge.getParent().getId();
     List<byte[]> parentKeys =
         prefixes.stream().map(prefix -> Keys.replaceRelation(prefix, parentId)).toList();
-    return access
-        .getRows(parentKeys)
-        .map(
-            parents -> {
-              IntStream.range(0, prefixes.size())
-                  .filter(index -> isParentPresent(parents, index))
-                  .forEach(index -> entriesByPrefix.remove(prefixes.get(index)));
-              return Unit.VALUE;
-            });
-  }
-
-  private boolean isParentPresent(Rows parents, int index) {
-    return parents.values().get(index) != null
-        || (tombstonesAct
-            && Arrays.stream(parents.tombstoneIndexes()).anyMatch(tombstone -> tombstone == index));
+    return access.visitRows(
+        parentKeys,
+        (parent, index) -> {
+          if (parent.value() != null || (tombstonesAct && parent.tombstone())) {
+            entriesByPrefix.remove(prefixes.get(index));
+          }
+        });
   }
 
   /** A UNIQUE index encodes its key differently, so the key's values are taken from a child row. */

@@ -109,7 +109,7 @@ final class TestNode {
               loop,
               schemas,
               services,
-              new PartitionHost.MemoryLimits(8 << 20, 8 << 20),
+              
               CascadeThresholds.DEFAULT));
     }
     gateway = gateways.getLast();

@@ -68,15 +68,13 @@ final class SetNullTransaction {
     MemoryReservation reservation =
         gateway.loop().getMemoryBudget().createReservation(MemoryClass.READS);
     return reservation
-        .awaitSize(gateway.loop(), (long) ROW_COPY_COUNT * rowBytes, null)
-        .then(
-            _ -> {
+        .runWithSize(gateway.loop(), (long) ROW_COPY_COUNT * rowBytes, null, () -> {
               var transaction = new SetNullTransaction(gateway, catalogVersion);
               return transaction
                   .lockAndUpdate(edge, rowKey, step.referenceId())
                   .andFinally(transaction.locks::close);
             })
-        .andFinally(reservation::close);
+        ;
   }
 
   private Promise<Boolean> lockAndUpdate(Edge edge, byte[] rowKey, long referenceId) {

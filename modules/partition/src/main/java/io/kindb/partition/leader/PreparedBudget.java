@@ -1,5 +1,8 @@
 package io.kindb.partition.leader;
 
+import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryBudget;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.TransactionId;
@@ -11,7 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the heap that large prepared transactions occupy on one event loop. It counts followers as
+ * Decides which large prepared transactions get one event loop's part of {@link MemoryClass#PREPARED}. They cannot wait for it, since they hold memory on other nodes meanwhile. It counts followers as
  * well as leaders, because a node replicates the writes of every gateway.
  *
  * <p>Invariant: only one transaction, the <em>exempt</em> one, is admitted beyond the capacity, and
@@ -35,7 +38,8 @@ public final class PreparedBudget {
   /** The exemption of a transaction that has stopped retrying ends after this time. */
   private static final long EXEMPTION_MILLIS = 3_000;
 
-  private final long capacityBytes;
+  private final MemoryReservation reservation;
+ private final long capacityBytes;
   private final Map<ShareKey, Long> bytesByShare = new LinkedHashMap<>();
   private final Map<TransactionId, Long> bytesById = new HashMap<>();
   private long usedBytes;
@@ -43,14 +47,15 @@ public final class PreparedBudget {
   private @Nullable TransactionId exemptId;
   private long exemptionEndMillis;
 
-  public PreparedBudget(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+  public PreparedBudget(MemoryBudget budget, int loopCount) {
+ reservation = budget.createReservation(MemoryClass.PREPARED);
+ capacityBytes = budget.getShareBytes(MemoryClass.PREPARED) / loopCount;
   }
 
   /** Follows the log of the replica that has {@code state}. */
   public void recordEffect(PartitionState state, Effect effect) {
     if (effect instanceof Effect.Prepare prepare) {
-      addShare(state, prepare.id(), computeCountedBytes(prepare));
+      addShare(state, prepare.id(), computeCountedBytes(prepare, 0));
     } else if (usedBytes > 0 && effect instanceof Effect.Resolve resolve) {
       removeShare(new ShareKey(state, resolve.id()));
       if (resolve.commitTimestamp() != PartitionRequest.Resolve.ABORT
@@ -83,12 +88,12 @@ public final class PreparedBudget {
    * Returns whether {@code prepare} belongs to a transaction that is large enough to be counted.
    */
   static boolean isCounted(Effect.Prepare prepare) {
-    return computeCountedBytes(prepare) > 0;
+    return computeCountedBytes(prepare, 0) > 0;
   }
 
-  /** Returns whether the leader may propose {@code prepare}, and counts it if so. */
-  boolean admitPrepare(PartitionState state, Effect.Prepare prepare, long nowMillis) {
-    long sizeBytes = computeCountedBytes(prepare);
+  /** Returns whether the leader may propose {@code prepare}, and counts it if so, with the {@code beforeImageBytes} that only the leader holds. */
+  boolean admitPrepare(PartitionState state, Effect.Prepare prepare, long beforeImageBytes, long nowMillis) {
+ long sizeBytes = computeCountedBytes(prepare, beforeImageBytes);
     if (sizeBytes > 0 && usedBytes + sizeBytes > capacityBytes) {
       long otherBytes = usedBytes - bytesById.getOrDefault(prepare.id(), 0L);
       if (!claimExemption(prepare, nowMillis) || otherBytes > capacityBytes) {
@@ -117,6 +122,7 @@ public final class PreparedBudget {
     if (sizeBytes > 0 && bytesByShare.putIfAbsent(new ShareKey(state, id), sizeBytes) == null) {
       bytesById.merge(id, sizeBytes, Long::sum);
       usedBytes += sizeBytes;
+ reservation.forceResize(usedBytes);
     }
   }
 
@@ -126,14 +132,14 @@ public final class PreparedBudget {
       bytesById.merge(
           key.id, -sizeBytes, (total, delta) -> total + delta == 0 ? null : total + delta);
       usedBytes -= sizeBytes;
+ reservation.forceResize(usedBytes);
     }
   }
 
-  private static long computeCountedBytes(Effect.Prepare prepare) {
+  private static long computeCountedBytes(Effect.Prepare prepare, long beforeImageBytes) {
     int keyCount = prepare.content().getKeyCount();
     long sizeBytes =
-        prepare.content().getDataBytes()
-            + Math.max(
+        beforeImageBytes + prepare.content().getDataBytes() + Math.max(
                 HEAP_BYTES_PER_DECODED_KEY * Math.min(keyCount, MAX_DECODED_KEY_COUNT),
                 HEAP_BYTES_PER_ENCODED_KEY * keyCount);
     int participantCount = ParticipantLists.getParticipantCount(prepare.participantIds());

@@ -39,7 +39,7 @@ public record ResourceBudget(long memoryBytes, int loopCount, int maxPacketRate)
     return (memoryBytes - getHeapBytes() - FIXED_OVERHEAD_BYTES) * 2 / 3;
   }
 
-  /** Returns the part of the heap that the node's caches and buffers take their shares of. */
+  /** Returns the capacity of the node's {@link io.kindb.runtime.MemoryBudget}. */
   long getBufferHeapBytes() {
     return getHeapBytes() - RESERVED_HEAP_BYTES;
   }

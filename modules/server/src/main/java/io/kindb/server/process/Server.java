@@ -76,8 +76,7 @@ final class Server implements AutoCloseable {
               new NodeOptions(
                   options.control(),
                   ReplicationOptions.DEFAULT.withCheckpointWalBytes(budget.getCheckpointWalBytes()),
-                  CascadeThresholds.DEFAULT,
-                  budget.getBufferHeapBytes()));
+                  CascadeThresholds.DEFAULT));
     } catch (RuntimeException exception) {
       runtime.close();
       storage.close();

@@ -54,14 +54,10 @@ final class ReadWindow {
     if (byteCount <= UNRESERVED_BYTES) {
       return round.get();
     }
-    MemoryReservation reservation = loop.getMemoryBudget().createReservation(MemoryClass.READS);
-    return reservation
-        .awaitSize(loop, byteCount, reader::throwIfCancelled)
-        .then(_ -> round.get())
-        .andFinally(reservation::close);
-  }
+    return loop.getMemoryBudget().createReservation(MemoryClass.READS).runWithSize(loop, byteCount, reader::throwIfCancelled, round);
+ }
 
-  /** Records that a row has {@code sizeBytes}, and was not sent. */
+/** Records that a row has {@code sizeBytes}, and was not sent. */
   void recordLargeRow(int sizeBytes) {
     expectedRowBytes = Math.max(expectedRowBytes, addMargin(sizeBytes));
   }
