@@ -56,7 +56,7 @@ final class TestCluster {
     simulation = new Simulation(seed);
     schemas.install(catalog.build(1), null, PARTITION_COUNT);
     NODE_IDS.forEach(_ -> nodes.add(simulation.addNode(1)));
- nodes.forEach(node -> node.setMemoryBudgetBytes(1L << 30));
+    nodes.forEach(node -> node.setMemoryBudgetBytes(1L << 30));
     NODE_IDS.forEach(this::startNode);
     simulation.runFor(1_000);
   }
@@ -79,14 +79,8 @@ final class TestCluster {
     var services =
         new PartitionHost.Services(
             _ -> {}, new ParticipantRecovery(gateway), new CascadeDriver(gateway), followedTerms);
-    var host =
-        new PartitionHost(
-            process,
-            loop,
-            schemas,
-            services,
-            
-            CascadeThresholds.DEFAULT);
+    var host = new PartitionHost(process, loop, schemas, services, CascadeThresholds.DEFAULT);
+
     hostsByNodeId.put(nodeId, host);
     ReplicationNode replication =
         ReplicationNode.open(

@@ -80,10 +80,9 @@ public final class PartitionHost implements StateMachine.Factory {
       EventLoop loop,
       SchemaRegistry schemas,
       Services services,
-      
       CascadeThresholds thresholds) {
- int loopCount = runtime.getEventLoops().size();
- long historyBytes = runtime.getMemoryBudget().getCacheBytes() / loopCount;
+    int loopCount = runtime.getEventLoops().size();
+    long historyBytes = runtime.getMemoryBudget().getCacheBytes() / loopCount;
     context =
         new LoopContext(
             loop,

@@ -1,6 +1,5 @@
 package io.kindb.partition;
 
-import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
@@ -24,6 +23,7 @@ import io.kindb.replication.StateMachine;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
 import io.kindb.storage.StorageSession;
@@ -63,7 +63,6 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
             getEventLoop(),
             schemas,
             new PartitionHost.Services(_ -> {}, this, this, new FollowedTerms()),
-            
             CascadeThresholds.DEFAULT);
     machine = host.createStateMachine(this, null);
     machine.onLeadershipGained();
@@ -245,7 +244,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
         id, "t" + id, columns, "pk" + id, keyColumnIds, indexes, List.of(), ElementState.PUBLIC);
   }
 
-/** The share of prepared transactions is 1 MiB. */
+  /** The share of prepared transactions is 1 MiB. */
   private static SimulatedProcess startProcess(Simulation simulation) {
     SimulatedNode node = simulation.addNode(1);
     node.setMemoryBudgetBytes(10 << 20);

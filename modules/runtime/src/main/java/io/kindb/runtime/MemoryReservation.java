@@ -1,8 +1,8 @@
 package io.kindb.runtime;
 
-import java.util.function.Supplier;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -76,14 +76,8 @@ public final class Node implements AutoCloseable {
               new CascadeDriver(gateway),
               followedTerms);
       gateways.add(gateway);
-      partitionHosts.add(
-          new PartitionHost(
-              runtime,
-              loop,
-              schemas,
-              services,
-              
-              options.cascades()));
+      partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
+
       sessionFactories.add(sql.createSessionFactory(gateway));
     }
   }
@@ -171,7 +165,8 @@ public final class Node implements AutoCloseable {
 
   private Promise<Unit> startControl(ReplicationNode opened) {
     replication = opened;
-    return control.start(opened, gateways, sql.getRowEvaluator(), runtime.getMemoryBudget().getCacheBytes());
+    return control.start(
+        opened, gateways, sql.getRowEvaluator(), runtime.getMemoryBudget().getCacheBytes());
   }
 
   private StateMachine createStateMachine(Replica replica, byte @Nullable [] state) {

@@ -1,9 +1,9 @@
 package io.kindb.server;
 
 import io.kindb.control.ControlOptions;
-import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.replication.ReplicationOptions;
 
 /** The configuration of a {@link Node}. */
-public record NodeOptions(ControlOptions control, ReplicationOptions replication, CascadeThresholds cascades) {}
+public record NodeOptions(
+    ControlOptions control, ReplicationOptions replication, CascadeThresholds cascades) {}

@@ -4,7 +4,6 @@ import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
-import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
@@ -65,7 +64,8 @@ record EntryConfirmer(PartitionAccess access, TableSchema table) {
     @Nullable Object[] values = new Object[row.values().length];
     index.getIndex().columnIds().forEach(id -> values[id] = row.values()[id]);
     table.getTable().primaryKeyColumnIds().forEach(id -> values[id] = row.values()[id]);
-    return new Row(row.key(), row.version(), row.keyStamp(), row.creationStamp(), row.columnStamps(), values);
+    return new Row(
+        row.key(), row.version(), row.keyStamp(), row.creationStamp(), row.columnStamps(), values);
   }
 
   private byte[] getRowKey(byte[] entryKey) {

@@ -1,13 +1,7 @@
 package io.kindb.control.scan;
 
-import java.util.function.Predicate;
-import java.util.Arrays;
-import java.util.function.ObjIntConsumer;
-import io.kindb.partition.protocol.StoredRow;
-import io.kindb.catalog.RowCodec;
-import io.kindb.runtime.MemoryReservation;
-import io.kindb.runtime.MemoryClass;
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.async.Tasks;
@@ -21,9 +15,12 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.PartitionResponse.Page;
 import io.kindb.partition.protocol.PartitionResponse.Rows;
 import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.StoredRow;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnreachableException;
@@ -33,12 +30,15 @@ import io.kindb.txn.CommitRequest;
 import io.kindb.txn.Gateway;
 import io.kindb.txn.RetryException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -64,8 +64,8 @@ final class PartitionAccess {
   /** The estimated size of the next page. It is small while the partitions hold few keys. */
   private int lastPageSize = PAGE_SIZE;
 
- /** The limit on the rows of a response. It grows once a response has reached it. */
- private int responseBytes = MemoryReservation.UNRESERVED_BYTES;
+  /** The limit on the rows of a response. It grows once a response has reached it. */
+  private int responseBytes = MemoryReservation.UNRESERVED_BYTES;
 
   PartitionAccess(Gateway gateway, long catalogVersion, long bufferBytes) {
     this.bufferBytes = bufferBytes;
@@ -121,7 +121,8 @@ final class PartitionAccess {
 
   private Promise<Page> scanRows(byte[] startKey, byte[] endKey, int maxBytes) {
     var request =
-        new PartitionRequest.ScanRows(tag, ReadTime.LATEST, startKey, endKey, false, PAGE_SIZE, maxBytes);
+        new PartitionRequest.ScanRows(
+            tag, ReadTime.LATEST, startKey, endKey, false, PAGE_SIZE, maxBytes);
     return readWithMemory(maxBytes, () -> readPage(Keys.getPartitionId(startKey), request))
         .then(
             page -> {
@@ -130,7 +131,12 @@ final class PartitionAccess {
                 responseBytes = LARGE_PAGE_BYTES;
               }
               return lacksRows
-                  ? scanRows(startKey, endKey, maxBytes < LARGE_PAGE_BYTES ? LARGE_PAGE_BYTES : Math.max(MAX_ROW_BYTES, 2 * maxBytes))
+                  ? scanRows(
+                      startKey,
+                      endKey,
+                      maxBytes < LARGE_PAGE_BYTES
+                          ? LARGE_PAGE_BYTES
+                          : Math.max(MAX_ROW_BYTES, 2 * maxBytes))
                   : Promise.of(page);
             });
   }
@@ -162,8 +168,11 @@ final class PartitionAccess {
                     .map(
                         rows -> {
                           for (int index = 0; index < rows.values().size(); index++) {
-                            boolean tombstone = Arrays.binarySearch(rows.tombstoneIndexes(), index) >= 0;
-                            visitor.accept(new StoredRow(rows.values().get(index), tombstone), visitedCount[0]++);
+                            boolean tombstone =
+                                Arrays.binarySearch(rows.tombstoneIndexes(), index) >= 0;
+                            visitor.accept(
+                                new StoredRow(rows.values().get(index), tombstone),
+                                visitedCount[0]++);
                           }
                           return true;
                         }));
@@ -173,7 +182,14 @@ final class PartitionAccess {
     var request = new PartitionRequest.GetRows(tag, ReadTime.LATEST, keys, maxBytes);
     int partitionId = Keys.getPartitionId(keys.getFirst());
     return readWithMemory(
-            maxBytes, () -> sendUntil(partitionId, request, keys.size(), response -> response instanceof Rows || response instanceof PartitionResponse.TooLarge))
+            maxBytes,
+            () ->
+                sendUntil(
+                    partitionId,
+                    request,
+                    keys.size(),
+                    response ->
+                        response instanceof Rows || response instanceof PartitionResponse.TooLarge))
         .then(
             response -> {
               if (response instanceof PartitionResponse.TooLarge(int requiredBytes)) {
@@ -185,7 +201,11 @@ final class PartitionAccess {
   }
 
   private <T> Promise<T> readWithMemory(int maxBytes, Supplier<Promise<T>> read) {
-    return gateway.loop().getMemoryBudget().createReservation(MemoryClass.READS).runWithSize(gateway.loop(), maxBytes, null, read);
+    return gateway
+        .loop()
+        .getMemoryBudget()
+        .createReservation(MemoryClass.READS)
+        .runWithSize(gateway.loop(), maxBytes, null, read);
   }
 
   Promise<Unit> removeEntries(List<byte[]> entryKeys) {
@@ -298,11 +318,15 @@ final class PartitionAccess {
 
   private <R extends PartitionResponse> Promise<R> send(
       int partitionId, PartitionRequest request, int keyCount, Class<R> expectedType) {
-    return sendUntil(partitionId, request, keyCount, expectedType::isInstance).map(expectedType::cast);
+    return sendUntil(partitionId, request, keyCount, expectedType::isInstance)
+        .map(expectedType::cast);
   }
 
   private Promise<PartitionResponse> sendUntil(
-      int partitionId, PartitionRequest request, int keyCount, Predicate<PartitionResponse> isExpected) {
+      int partitionId,
+      PartitionRequest request,
+      int keyCount,
+      Predicate<PartitionResponse> isExpected) {
     WorkClass workClass =
         request instanceof PartitionRequest.RemoveEntries ? WorkClass.CLEANUP : WorkClass.BACKFILL;
     return retry(
@@ -317,8 +341,7 @@ final class PartitionAccess {
                         throw new UnreachableException(
                             "catalog version %d is closed".formatted(tag.version()));
                       }
-                      return Optional.of(response)
-                          .filter(isExpected);
+                      return Optional.of(response).filter(isExpected);
                     }));
   }
 

@@ -104,13 +104,7 @@ final class TestNode {
               followedTerms);
       gateways.add(loopGateway);
       partitionHosts.add(
-          new PartitionHost(
-              process,
-              loop,
-              schemas,
-              services,
-              
-              CascadeThresholds.DEFAULT));
+          new PartitionHost(process, loop, schemas, services, CascadeThresholds.DEFAULT));
     }
     gateway = gateways.getLast();
     database = new ClusterDatabase(gateway, new NodeResources(EVALUATOR));

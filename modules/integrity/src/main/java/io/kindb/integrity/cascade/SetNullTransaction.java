@@ -67,14 +67,16 @@ final class SetNullTransaction {
     byte[] rowKey = Keys.createRowKey(partitionId, edge.getChild().getId(), step.primaryKey());
     MemoryReservation reservation =
         gateway.loop().getMemoryBudget().createReservation(MemoryClass.READS);
-    return reservation
-        .runWithSize(gateway.loop(), (long) ROW_COPY_COUNT * rowBytes, null, () -> {
-              var transaction = new SetNullTransaction(gateway, catalogVersion);
-              return transaction
-                  .lockAndUpdate(edge, rowKey, step.referenceId())
-                  .andFinally(transaction.locks::close);
-            })
-        ;
+    return reservation.runWithSize(
+        gateway.loop(),
+        (long) ROW_COPY_COUNT * rowBytes,
+        null,
+        () -> {
+          var transaction = new SetNullTransaction(gateway, catalogVersion);
+          return transaction
+              .lockAndUpdate(edge, rowKey, step.referenceId())
+              .andFinally(transaction.locks::close);
+        });
   }
 
   private Promise<Boolean> lockAndUpdate(Edge edge, byte[] rowKey, long referenceId) {

@@ -308,7 +308,11 @@ final class Participant {
 
   private void proposeYesVote(Attempt attempt, Effect.Prepare prepare) {
     PreparedBudget budget = leadership.context.preparedBudget();
-    if (!budget.admitPrepare(leadership.state, prepare, attempt.pending.getRowBytes(), leadership.getMonotonicMillis())) {
+    if (!budget.admitPrepare(
+        leadership.state,
+        prepare,
+        attempt.pending.getRowBytes(),
+        leadership.getMonotonicMillis())) {
       voteNo(attempt, new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1));
       return;
     }

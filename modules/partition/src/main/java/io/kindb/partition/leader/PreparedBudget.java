@@ -1,21 +1,22 @@
 package io.kindb.partition.leader;
 
-import io.kindb.runtime.MemoryReservation;
-import io.kindb.runtime.MemoryClass;
-import io.kindb.runtime.MemoryBudget;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionState;
+import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which large prepared transactions get one event loop's part of {@link MemoryClass#PREPARED}. They cannot wait for it, since they hold memory on other nodes meanwhile. It counts followers as
- * well as leaders, because a node replicates the writes of every gateway.
+ * Decides which large prepared transactions get one event loop's part of {@link
+ * MemoryClass#PREPARED}. They cannot wait for it, since they hold memory on other nodes meanwhile.
+ * It counts followers as well as leaders, because a node replicates the writes of every gateway.
  *
  * <p>Invariant: only one transaction, the <em>exempt</em> one, is admitted beyond the capacity, and
  * only while the others fit. So a transaction of any size can commit. The exemption goes to the
@@ -39,7 +40,7 @@ public final class PreparedBudget {
   private static final long EXEMPTION_MILLIS = 3_000;
 
   private final MemoryReservation reservation;
- private final long capacityBytes;
+  private final long capacityBytes;
   private final Map<ShareKey, Long> bytesByShare = new LinkedHashMap<>();
   private final Map<TransactionId, Long> bytesById = new HashMap<>();
   private long usedBytes;
@@ -48,8 +49,8 @@ public final class PreparedBudget {
   private long exemptionEndMillis;
 
   public PreparedBudget(MemoryBudget budget, int loopCount) {
- reservation = budget.createReservation(MemoryClass.PREPARED);
- capacityBytes = budget.getShareBytes(MemoryClass.PREPARED) / loopCount;
+    reservation = budget.createReservation(MemoryClass.PREPARED);
+    capacityBytes = budget.getShareBytes(MemoryClass.PREPARED) / loopCount;
   }
 
   /** Follows the log of the replica that has {@code state}. */
@@ -91,9 +92,13 @@ public final class PreparedBudget {
     return computeCountedBytes(prepare, 0) > 0;
   }
 
-  /** Returns whether the leader may propose {@code prepare}, and counts it if so, with the {@code beforeImageBytes} that only the leader holds. */
-  boolean admitPrepare(PartitionState state, Effect.Prepare prepare, long beforeImageBytes, long nowMillis) {
- long sizeBytes = computeCountedBytes(prepare, beforeImageBytes);
+  /**
+   * Returns whether the leader may propose {@code prepare}, and counts it if so, with the {@code
+   * beforeImageBytes} that only the leader holds.
+   */
+  boolean admitPrepare(
+      PartitionState state, Effect.Prepare prepare, long beforeImageBytes, long nowMillis) {
+    long sizeBytes = computeCountedBytes(prepare, beforeImageBytes);
     if (sizeBytes > 0 && usedBytes + sizeBytes > capacityBytes) {
       long otherBytes = usedBytes - bytesById.getOrDefault(prepare.id(), 0L);
       if (!claimExemption(prepare, nowMillis) || otherBytes > capacityBytes) {
@@ -122,7 +127,7 @@ public final class PreparedBudget {
     if (sizeBytes > 0 && bytesByShare.putIfAbsent(new ShareKey(state, id), sizeBytes) == null) {
       bytesById.merge(id, sizeBytes, Long::sum);
       usedBytes += sizeBytes;
- reservation.forceResize(usedBytes);
+      reservation.forceResize(usedBytes);
     }
   }
 
@@ -132,14 +137,16 @@ public final class PreparedBudget {
       bytesById.merge(
           key.id, -sizeBytes, (total, delta) -> total + delta == 0 ? null : total + delta);
       usedBytes -= sizeBytes;
- reservation.forceResize(usedBytes);
+      reservation.forceResize(usedBytes);
     }
   }
 
   private static long computeCountedBytes(Effect.Prepare prepare, long beforeImageBytes) {
     int keyCount = prepare.content().getKeyCount();
     long sizeBytes =
-        beforeImageBytes + prepare.content().getDataBytes() + Math.max(
+        beforeImageBytes
+            + prepare.content().getDataBytes()
+            + Math.max(
                 HEAP_BYTES_PER_DECODED_KEY * Math.min(keyCount, MAX_DECODED_KEY_COUNT),
                 HEAP_BYTES_PER_ENCODED_KEY * keyCount);
     int participantCount = ParticipantLists.getParticipantCount(prepare.participantIds());

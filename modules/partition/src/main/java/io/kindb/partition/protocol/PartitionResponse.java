@@ -42,7 +42,8 @@ public sealed interface PartitionResponse {
    */
   @Tag(7)
   record Rows(
-      long timestamp, long observedClock, List<byte @Nullable []> values, int[] tombstoneIndexes) implements PartitionResponse {}
+      long timestamp, long observedClock, List<byte @Nullable []> values, int[] tombstoneIndexes)
+      implements PartitionResponse {}
 
   /** The first result of a read needs a {@code maxBytes} of at least {@code requiredBytes}. */
   @Tag(70)

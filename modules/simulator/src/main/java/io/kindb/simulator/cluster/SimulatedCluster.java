@@ -53,7 +53,6 @@ public final class SimulatedCluster {
   private static final ReplicationOptions REPLICATION_OPTIONS =
       new ReplicationOptions(64 << 10, 128 << 10, 5_000, 256 << 10, 100, 700, 4 << 10, 4);
 
-  
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final int MAX_JOIN_ADDRESS_COUNT = 5;
 
@@ -215,8 +214,7 @@ public final class SimulatedCluster {
         machines.stream().limit(MAX_JOIN_ADDRESS_COUNT).map(SimulatedNode::getAddress).toList();
     SimulatedProcess process = machine.start();
     var options =
-        new NodeOptions(
-            new ControlOptions(joinAddresses, ""), REPLICATION_OPTIONS, thresholds);
+        new NodeOptions(new ControlOptions(joinAddresses, ""), REPLICATION_OPTIONS, thresholds);
     var running = new RunningNode(process, new Node(process, process.getStorage(), options));
     runningNodes.put(nodeIndex, running);
     for (EventLoop loop : process.getEventLoops()) {

@@ -54,10 +54,12 @@ final class ReadWindow {
     if (byteCount <= UNRESERVED_BYTES) {
       return round.get();
     }
-    return loop.getMemoryBudget().createReservation(MemoryClass.READS).runWithSize(loop, byteCount, reader::throwIfCancelled, round);
- }
+    return loop.getMemoryBudget()
+        .createReservation(MemoryClass.READS)
+        .runWithSize(loop, byteCount, reader::throwIfCancelled, round);
+  }
 
-/** Records that a row has {@code sizeBytes}, and was not sent. */
+  /** Records that a row has {@code sizeBytes}, and was not sent. */
   void recordLargeRow(int sizeBytes) {
     expectedRowBytes = Math.max(expectedRowBytes, addMargin(sizeBytes));
   }
