@@ -100,3 +100,26 @@ row, and the statement fails in either order of the keys. KinDB finds the childr
 
 I kept KinDB's behaviour, with a script test. I added no rule: I found no experiment that makes PostgreSQL produce those rows, and "the
 result satisfies the constraints" would also excuse wrong rows. So the tester still reports this seed.
+
+## Migrations
+
+The generators and the experiments need the current schema, which DDL, savepoints and errors change. A model of that in the tester would
+repeat the logic under test. Instead the schema is read back from PostgreSQL's catalog after each change, with the same queries that compare the two
+catalogs. Before DDL was transactional, each of six cases failed at its first change in a block, and was reduced to two statements.
+
+- A second KinDB connection reads the schema and the rows after each change, and must see the committed ones. PostgreSQL would block it.
+- `ADD PRIMARY KEY` on a column with a NULL and a duplicate gives 23502 or 23505. Temporary tables lack the constraint names that such a statement may use, so this
+  experiment runs on the reference's own connection, under a savepoint, with one or two rows.
+- KinDB runs each statement first. After a documented 0A000, PostgreSQL gets `SELECT 1 / 0` instead, and the case goes on to show that nothing changed.
+- PostgreSQL refuses DDL on a table with pending deferred checks, so a migration begins with `SET CONSTRAINTS ALL IMMEDIATE`. That combination is therefore not compared.
+
+On 4c0e04e, seeds 1001 to 1420 compared 210,000 statements, of which 19,400 were DDL, without an unexplained difference. One cluster runs about 250 such statements a
+second, since it applies one schema change at a time, so the run used three.
+
+The random test has one writer, and missed what the Flyway test under the mix then found: a fill that copies a reference failed with 23503 whenever a parent was deleted during it.
+
+## Excuses that hid coverage
+
+An excused difference used to end its case unless both systems refused the statement, so more excuses silently meant fewer comparisons: 2,430 cases of 500 statements
+had compared 1,020,274. Now the transaction is rolled back, or PostgreSQL takes over KinDB's rows, and the suite asserts the number of statements and a bound on the excuses.
+`CASCADE_BEFORE_RESTRICT` matched any key with the right SQLSTATE, and now only the one that KinDB's error names.

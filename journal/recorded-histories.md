@@ -170,3 +170,12 @@ Seed 14000001 had the same trace hash in two JVMs. The later fix in bac2999 has 
 
 Known exceptions: none. However, [earlier sweeps](simulation.md#the-large-sweeps) found faults that appeared in one seed of
 20,000 to 100,000, so others that are as rare may remain.
+
+## Mutual exclusion
+
+A client holds a row lock at least from the response to its locking read until it sends COMMIT. Two such intervals with conflicting strengths must not overlap
+if both transactions commit. That needs no search and also covers transactions that write nothing. A counter in another partition adds the check that a holder sees
+its predecessor's write. One transaction in 200 holds its lock for up to 4 s, since a failover would otherwise rarely fall inside one.
+
+On 62c4925, `scripts/measure-operations history` ran 300 s with 9 kills, 15 pauses and 163 moves. Of 17,597 such transactions, 17,548 committed, 15 got 40001 and 34 lost
+or had no connection. No guarantee was violated, and `kindb check` was clean.

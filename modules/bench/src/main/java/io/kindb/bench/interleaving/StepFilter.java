@@ -228,7 +228,8 @@ record StepFilter(Trace trace, Set<Integer> openSessions) {
   private boolean mayDuplicateOwnKey(Step step) {
     return step.kind() == Step.Kind.UNORDERED
         && step.sql().contains("ON CONFLICT (")
-        && listSteps(step.session()).stream().anyMatch(this::writesContendedKey);
+        && listSteps(step.session()).stream()
+            .anyMatch(earlier -> earlier.sql().matches("(INSERT|UPDATE).*"));
   }
 
   private boolean writesContendedKey(Step step) {

@@ -73,6 +73,24 @@ record Trace(
         .anyMatch(entry -> entry.step().sql().contains("REPEATABLE READ"));
   }
 
+  /**
+   * Returns the steps of the other sessions' transactions that overlap the last one of {@code
+   * session}.
+   */
+  List<Step> listConcurrentSteps(int session) {
+    int beginIndex = entries.lastIndexOf(listTransaction(session, entries.size() - 1).getFirst());
+    var concurrent = new ArrayList<>(entries.subList(beginIndex, entries.size()));
+    for (int other = 0; other < SessionGroup.SIZE; other++) {
+      List<Entry> transaction = listTransaction(other, beginIndex);
+      boolean isOpen =
+          entries.get(beginIndex).reference().waitingSessions().contains(other)
+              || (transaction.size() > 1
+                  && !transaction.getLast().step().sql().matches("COMMIT|ROLLBACK"));
+      concurrent.addAll(isOpen ? transaction : List.of());
+    }
+    return concurrent.stream().map(Entry::step).filter(step -> step.session() != session).toList();
+  }
+
   /** Returns the index of the last step of {@code session} that is not after {@code maxIndex}. */
   int findLastStepIndex(int session, int maxIndex) {
     int index = maxIndex;

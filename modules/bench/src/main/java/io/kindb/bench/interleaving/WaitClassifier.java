@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Tests a trace against the rules of {@link WaitExplanation}, by replaying it on the reference. */
@@ -33,7 +34,9 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     if (isAutocommitWithoutEffect()) {
       return Optional.of(WaitExplanation.AUTOCOMMIT_WITHOUT_EFFECT);
     }
-    if (waitsBeforeStop() || conflictsBeforeViolation() || stopsBeforeWait()) {
+    if (waitsBeforeStop()
+        || IntStream.range(0, SessionGroup.SIZE).anyMatch(this::conflictsBeforeViolation)
+        || stopsBeforeWait()) {
       return Optional.of(WaitExplanation.ORDER_OF_CHECKS);
     }
     Optional<WaitExplanation> explanation = new RestartSearch(reference, trace).findExplanation();
@@ -90,6 +93,7 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
 
   private boolean isCheckOfNewestRows() throws SQLException {
     Trace.Entry last = trace.entries().getLast();
+    Trace readCommitted = trace;
     for (var response : last.subject().responses().entrySet()) {
       int session = response.getKey();
       if (last.reference().getStatus(session).equals(SERIALIZATION_FAILURE)
@@ -97,13 +101,13 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
           && (isViolation(response.getValue())
               || canConflictOnlyInCheck(getLastEntry(session).step()))) {
         Step begin = trace.listTransaction(session, trace.entries().size() - 1).getFirst().step();
-        Trace readCommitted =
-            trace.replaceStep(begin, new Step(session, Step.Kind.LOCK_FREE, "BEGIN"));
-        return isReproduced(readCommitted)
-            || new RestartSearch(reference, readCommitted).findExplanation().isPresent();
+        readCommitted =
+            readCommitted.replaceStep(begin, new Step(session, Step.Kind.LOCK_FREE, "BEGIN"));
       }
     }
-    return false;
+    return !readCommitted.equals(trace)
+        && (isReproduced(readCommitted)
+            || new RestartSearch(reference, readCommitted).findExplanation().isPresent());
   }
 
   /** Excludes a statement that may meet another session's write to its own row: a lost update. */
@@ -113,9 +117,8 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
         || (step.sql().startsWith("INSERT INTO " + trace.tables().getChildren())
             && !step.sql().contains("ON CONFLICT"))
         || (changesKey
-            && trace.listSteps().stream()
-                .noneMatch(
-                    other -> other.session() != step.session() && mayWriteSameRow(step, other)));
+            && trace.listConcurrentSteps(step.session()).stream()
+                .noneMatch(other -> mayWriteSameRow(step, other)));
   }
 
   /** A write to a parent may also write its children, by an action. */
@@ -158,18 +161,19 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
    * A lock that the subject takes before its check can close a cycle, or meet a row that is newer
    * than the snapshot.
    */
-  private boolean conflictsBeforeViolation() {
+  private boolean conflictsBeforeViolation(int session) {
     Trace.Entry last = trace.entries().getLast();
-    int session = last.step().session();
     Outcome expected = last.reference().responses().get(session);
     int lastIndex = trace.entries().size() - 1;
     boolean isPossible =
         switch (last.subject().getStatus(session)) {
           case ReferenceSystem.DEADLOCK_DETECTED ->
-              lastIndex > 0
+              session == last.step().session()
+                  && lastIndex > 0
                   && !trace.entries().get(lastIndex - 1).subject().waitingSessions().isEmpty();
           case SERIALIZATION_FAILURE ->
-              last.step().kind() == Step.Kind.UNORDERED && trace.isRepeatableRead(session);
+              getLastEntry(session).step().kind() == Step.Kind.UNORDERED
+                  && trace.isRepeatableRead(session);
           default -> false;
         };
     if (expected == null || !isViolation(expected) || !isPossible) {

@@ -1,0 +1,56 @@
+# Comparing row locks with PostgreSQL
+
+## Problem
+
+Row locks must behave as PostgreSQL's: who waits, what a statement returns after its wait, and which rows remain. Scripted
+tests cover the cases that their author thought of. A random test needs tens of thousands of interleavings, so it cannot
+detect a wait by a timeout, and PostgreSQL itself is not deterministic once two sessions wait.
+
+## Options
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who waits | No response within a timeout | A wait per case at 200 ms or more, and wrong on a loaded machine. Kept only for waits that the server does not report |
+| | `pg_blocking_pids`, read twice, without blockers whose transaction has ended | Chosen. 20,000 interleavings take 4 to 5 minutes with 16 workers on a loaded machine |
+| Isolation of cases | Tables for each case | DDL runs one statement at a time across the cluster; not built |
+| | 14 pairs of tables, and a key range for each seed | Chosen |
+| Deadlock victim | Predict it | Depends on timers in both systems; not built |
+| | Run both in lockstep, turn PostgreSQL's detection off, and cancel there the session that KinDB chose | Chosen. The victim must be in PostgreSQL's cycle, and the case continues |
+| Races between waiters | Allow one waiter | Loses queue order and most deadlocks; not built |
+| | Ask PostgreSQL to reproduce KinDB's trace | Chosen |
+
+## Calibration
+
+PostgreSQL was first compared with itself. My first experiment canceled the waiters and sent them again in each order. It left 10
+of 4,000 cases unexplained, because a restart is not a wakeup: a waiter whose filter the holder has falsified still follows the row
+to its newest version, waits there and keeps the lock, while a restarted statement never matches the row. Plain replays, up to 300,
+closed that gap: 10,000 cases, 129 explained, none unexplained.
+
+On the release without row locks, 57 of 60 cases differed. `bench contention` found there all three known faults: workspaces over
+their limit, 23505 for a task number, and tasks deleted with an "empty" project. The last needed a change: while each client removed its
+task with its next request, the task was always gone before the faulty delete committed. `bench history` reported 296 violations of
+mutual exclusion in 5 s.
+
+## What it found
+
+No run showed a wrong row or two holders of one lock. These were fixed:
+
+| Defect | Frequency |
+|---|---|
+| Under REPEATABLE READ, inserting a key that was freed after the snapshot gave 40001 | 1 case in 200 |
+| A REPEATABLE READ waiter whose row had changed kept waiting for the next holder, and could deadlock | 1 in 130 |
+| `ON CONFLICT (code)` gave 23505 for the primary key after a wait, although `code` conflicted by then | 1 in 2,000 |
+| An insert of a freed UNIQUE value waited for the next holder of the value's old row | 1 in 10,000 |
+
+With a `deadlock_timeout` of 10 ms, 2 of 20,000 cases gave 40P01 for a cycle through a REPEATABLE READ waiter that failed a moment later. Such a
+waiter notices its changed row within 100 ms, so the default of 1 s is not affected. The test now sets 200 ms, and the docs state the limit.
+
+Several differences were PostgreSQL's. `FOR KEY SHARE SKIP LOCKED` waits when it follows a row to a newer version. After such a wait it
+can return the old version. A second update of a child locks the parent again. After `RELEASE`, a waiter waits for the whole transaction, even if an
+error then undoes the write.
+
+## Limits
+
+Every batch of fresh seeds has shown a few combinations that no rule covered: 13 in 6,000, then 6 in 10,000, 8 in 12,000, 7 in 20,000 and 5 in 15,000. I read each one. It became
+a fix, a rule with an experiment, or a combination that is no longer drawn. The last kind is a real loss of coverage, and the conditions are
+supersets: deadlocks fell from 75 to 36 in 1,000 cases, and waits from 1.36 to 1.27 in a case. A difference also ends its case, which about 3.5% of cases do.
