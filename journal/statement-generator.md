@@ -30,7 +30,7 @@ Each fix was reverted in turn. The first generator that could express all seven 
 | A complete acknowledgement covers overlapping cascades | Survived 250 seeds | A second client deletes a doomed project, as soon as it sees that the tenant is gone | Seed 49 |
 | The orphan under a deferrable key | Not measured; the fuzzer needed about 15,000 seeds for each find | A block's statements follow references from one row to the next | Seed 74 of `RACES` with only the constraint workload |
 | The same, once row locks excluded its variant with two clients | Survived 1,500 seeds | 15% of the blocks change a row's key and then delete its parent | 3 of 100 seeds of `RACES` with only the constraint workload |
-| A cascade that survives ROLLBACK TO | Seed 181, and 585 with row locks | A third of the undone writes delete a parent, and the failing query reads one of its child tables. Doing the same to a whole tenant found nothing in 120 seeds | Seed 4 |
+| A cascade that survives ROLLBACK TO | Seed 181, and 585 with row locks | A third of the undone writes delete a parent, and the failing query reads one of its child tables. Doing the same to a whole tenant found nothing in 120 seeds | Seed 4, but none of 90 seeds a few commits later, so the gain is uncertain |
 
 Uniformly drawn SQL mostly failed: one seed had 128 successful inserts and 317 violations, and a seed's cascades deleted 15 rows on average.
 Statements now name rows from recent scans and redraw keys that are taken, and half of the schemas keep references out of keys.
