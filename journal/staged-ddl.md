@@ -76,7 +76,26 @@ With the key added *after* the fill, a parent that is deleted in between still g
 
 `ADD new; UPDATE SET new = old; DROP old` is safe there, because the first statement excludes writers. Here a concurrent update of `old` would be lost without a trace, and so would an insert between
 `RENAME`, `INSERT ... SELECT` and `DROP TABLE`. Locking at the read would block every fill, since the drop is not known yet. So the commit scans for newer row versions and refuses, and `LOCK TABLE` exists for
-running it anyway. The check is by table, so it also refuses the drop of an unrelated column. It cannot see deletes.
+running it anyway. The check is by table, so it also refuses the drop of an unrelated column.
+
+The first version of that check compared row versions only, and a review found six ways past it. Each is now a case of `CopyMigrationTest`:
+
+| Case | Cause | Now |
+|---|---|---|
+| A delete or a cascade step was undone by the copy | A deleted row has no version | The first read's snapshot stays pinned, and the commit compares row counts |
+| A row was inserted, copied by a later statement, and deleted | Neither count has it | Reads report the versions that they meet |
+| The block also rewrote the table | A rewrite ended the check, although it carries over the old column and not the copied value | The check follows the table to its copy |
+| The original was renamed, and the copy took its name | Nothing was dropped | Losing the name counts as a drop |
+| REPEATABLE READ | The check used the statement's start, which follows the snapshot | It uses the snapshot |
+| A row was larger than a page | The scan expected a value with each key, and threw | It fetches such rows |
+
+Counting at the read would need no pin, but would make a lookup of one key scan the table. A timestamp of the last delete, kept by each leader, would be lost at every move.
+Deletes are not checked when only a column is discarded: the order "migration, then delete" explains the result.
+
+The same review read cents under the name `price` during the commit of `UPDATE SET price = price * 100; RENAME price TO cents`. A written table with a new name or default is now locked too.
+
+A row that gets a new primary key between a fill's snapshot and its batch is not filled, like an inserted one. The fill cannot tell it from a deleted row. A leader remembers moves for 5 s only
+and not across a transfer, so refusing every possible move would fail long fills that meet an ordinary delete.
 
 ## Do the tests notice a missing rule?
 

@@ -62,9 +62,6 @@ public interface SchemaStaging {
    */
   Promise<Unit> runValidation(Supplier<Promise<Unit>> validation);
 
-  /** States that a rewrite has carried the rows of a table over, with every write so far. */
-  void recordRewrite(int tableId);
-
   /**
    * Returns the changed tables that the transaction may have copied from while others wrote them.
    */
@@ -72,10 +69,10 @@ public interface SchemaStaging {
 
   /**
    * Fails with SQLSTATE 40001 if another session has written one of {@link #listCopySourceIds}
-   * since the transaction read it. Called after {@link #setCommitCatalog}, while the table is
-   * locked.
+   * since the transaction read it. A delete counts only with {@code checksDeletes}. Called after
+   * {@link #setCommitCatalog}, while the table is locked.
    */
-  Promise<Unit> checkCopySource(int tableId, Cancellation cancellation);
+  Promise<Unit> checkCopySource(int tableId, boolean checksDeletes, Cancellation cancellation);
 
   SortedSet<Integer> listWrittenTableIds();
 

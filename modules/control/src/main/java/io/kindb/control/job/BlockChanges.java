@@ -180,12 +180,7 @@ final class BlockChanges implements StagedChanges {
               return getJob()
                   .runBatch(plan.batch(), cancellation)
                   .then(
-                      _ -> staging.runValidation(() -> runLocalWorks(plan, previousView, settings)))
-                  .map(
-                      unit -> {
-                        stage.listRewrittenTableIds().forEach(staging::recordRewrite);
-                        return unit;
-                      });
+                      _ -> staging.runValidation(() -> runLocalWorks(plan, previousView, settings)));
             });
   }
 
@@ -244,7 +239,7 @@ final class BlockChanges implements StagedChanges {
               return Tasks.runForEach(
                   stage.getDroppedSourceIds(),
                   1,
-                  tableId -> staging.checkCopySource(tableId, settings.cancellation()));
+                  tableId -> staging.checkCopySource(tableId, stage.discardsTable(tableId), settings.cancellation()));
             });
   }
 

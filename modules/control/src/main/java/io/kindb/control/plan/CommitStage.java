@@ -11,6 +11,7 @@ import io.kindb.catalog.Index;
 import io.kindb.catalog.Table;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -21,14 +22,15 @@ import java.util.stream.Stream;
  * which its rows are committed, and the versions that publish its view.
  *
  * <p>The rows are committed while other sessions still have the shared catalog. They fit that
- * catalog too, except in a table that the block has replaced, or from which it has removed a rule
- * and which it has written. Such a table is <i>locked</i> from before the decision until the
+ * catalog too, except in a table that the block has replaced, or from which it has removed a rule,
+ * name or default and which it has written. Such a table is <i>locked</i> from before the decision until the
  * publication: nobody reads or writes it, and its foreign keys are suspended, so its definition can
  * change in one version.
  */
 public final class CommitStage {
   private final StagedCatalog staged;
   private final Set<Integer> writtenTableIds;
+  private final NavigableMap<Integer, Table> baseTables;
   private final NavigableMap<Integer, Table> viewTables;
   private final NavigableMap<Integer, ForeignKey> viewKeys;
   private final List<Integer> droppedSourceIds;
@@ -39,6 +41,7 @@ public final class CommitStage {
       StagedCatalog staged, Set<Integer> writtenTableIds, Set<Integer> copySourceIds) {
     this.staged = staged;
     this.writtenTableIds = writtenTableIds;
+    baseTables = Elements.mapById(staged.base().tables(), Table::id);
     viewTables = Elements.mapById(staged.view().tables(), Table::id);
     viewKeys = Elements.mapById(staged.view().foreignKeys(), ForeignKey::id);
     droppedSourceIds =
@@ -55,6 +58,15 @@ public final class CommitStage {
    */
   public List<Integer> getDroppedSourceIds() {
     return droppedSourceIds;
+  }
+
+  /** Returns whether a table of the base is dropped or truncated, or loses its name to another. */
+  public boolean discardsTable(int tableId) {
+    String name = requireNonNull(baseTables.get(tableId)).name();
+    int viewedId = staged.resolveTableId(tableId);
+    return !viewTables.containsKey(viewedId)
+        || viewTables.values().stream()
+            .anyMatch(other -> other.id() != viewedId && other.name().equals(name));
   }
 
   /**
@@ -129,15 +141,32 @@ public final class CommitStage {
   }
 
   private boolean dropsData(Table base) {
-    Table viewed = viewTables.get(base.id());
-    return viewed == null
-        || base.columns().stream()
-            .anyMatch(column -> column.state() != viewed.columns().get(column.id()).state());
+    if (discardsTable(base.id())) {
+      return true;
+    }
+    List<Column> columns =
+        requireNonNull(viewTables.get(staged.resolveTableId(base.id()))).columns();
+    return base.columns().stream()
+        .filter(column -> column.state() != ElementState.DROPPED)
+        .anyMatch(
+            column ->
+                columns.get(column.id()).state() != column.state()
+                    || columns.stream().anyMatch(other -> takesName(other, column)));
   }
 
-  /** Returns whether a row of {@code viewed} may be invalid, or unindexed, in {@code base}. */
+  private static boolean takesName(Column other, Column column) {
+    return other.id() != column.id()
+        && other.state() != ElementState.DROPPED
+        && other.name().equals(column.name());
+  }
+
+  /**
+   * Returns whether a row of {@code viewed} may be invalid or unindexed in {@code base}, or have
+   * another meaning under its names and defaults.
+   */
   private static boolean removesRule(Table base, Table viewed) {
-    return !Elements.mapById(viewed.indexes(), Index::id)
+    return !base.name().equals(viewed.name())
+        || !Elements.mapById(viewed.indexes(), Index::id)
             .keySet()
             .containsAll(base.indexes().stream().map(Index::id).toList())
         || !Elements.mapById(viewed.checks(), CheckConstraint::id)
@@ -149,6 +178,8 @@ public final class CommitStage {
 
   private static boolean removesRule(Column base, Column viewed) {
     return base.state() != viewed.state()
+        || !base.name().equals(viewed.name())
+        || !Objects.equals(base.defaultExpression(), viewed.defaultExpression())
         || !base.type().equals(viewed.type())
         || (base.notNull() && !viewed.notNull());
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Table;
 import java.util.ArrayList;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 
@@ -24,16 +25,18 @@ import java.util.Set;
  *     only in the block's write buffer.
  * @param changedTableIds the tables whose definition, or a foreign key at either end of which,
  *     differs
+ * @param copyIdsBySourceId for each rewritten table, the table that has taken over its rows
  */
 public record StagedCatalog(
     Catalog base,
     Catalog view,
     Catalog shared,
     Set<Integer> copiedTableIds,
-    Set<Integer> changedTableIds) {
+    Set<Integer> changedTableIds,
+    Map<Integer, Integer> copyIdsBySourceId) {
   /** Returns the catalogs of a block that has not changed {@code base}. */
   public static StagedCatalog create(Catalog base) {
-    return new StagedCatalog(base, base, base, Set.of(), Set.of());
+    return new StagedCatalog(base, base, base, Set.of(), Set.of(), Map.of());
   }
 
   /**
@@ -43,7 +46,13 @@ public record StagedCatalog(
   public StagedCatalog reserveIdsOf(StagedCatalog later) {
     Catalog restored = reserveIds(shared, later.shared);
     return new StagedCatalog(
-        base, reserveIds(view, restored), restored, copiedTableIds, changedTableIds);
+        base, reserveIds(view, restored), restored, copiedTableIds, changedTableIds, copyIdsBySourceId);
+  }
+
+  /** Returns the id that the table has after the block's rewrites. */
+  int resolveTableId(int tableId) {
+    Integer copyId = copyIdsBySourceId.get(tableId);
+    return copyId == null ? tableId : resolveTableId(copyId);
   }
 
   boolean hasStoredRows(int tableId) {

@@ -55,6 +55,7 @@ public final class StatementStage {
   private final NavigableMap<Integer, Table> sharedTables;
   private final NavigableMap<Integer, ForeignKey> sharedKeys;
   private final Set<Integer> copiedTableIds;
+  private final NavigableMap<Integer, Integer> copyIdsBySourceId;
   private final Set<Integer> writtenTableIds = new TreeSet<>();
   private final List<Work> copies = new ArrayList<>();
 
@@ -68,6 +69,7 @@ public final class StatementStage {
     sharedTables = Elements.mapById(previous.shared().tables(), Table::id);
     sharedKeys = Elements.mapById(previous.shared().foreignKeys(), ForeignKey::id);
     copiedTableIds = new TreeSet<>(previous.copiedTableIds());
+    copyIdsBySourceId = new TreeMap<>(previous.copyIdsBySourceId());
   }
 
   /**
@@ -106,14 +108,6 @@ public final class StatementStage {
     return tableIds;
   }
 
-  /** Returns the tables whose rows the statement copies to new storage. */
-  public List<Integer> listRewrittenTableIds() {
-    return change.works().stream()
-        .filter(Work.CopyRows.class::isInstance)
-        .map(work -> ((Work.CopyRows) work).sourceTableId())
-        .toList();
-  }
-
   /** Called once. {@code bufferedTableIds} are the tables that the block has written so far. */
   public Plan planStatement(Set<Integer> bufferedTableIds, ColumnRenamer renamer) {
     writtenTableIds.addAll(bufferedTableIds);
@@ -142,7 +136,7 @@ public final class StatementStage {
     Catalog shared = createShared(sharedTables.values(), sharedKeys.values());
     var staged =
         new StagedCatalog(
-            previous.base(), change.view(), shared, copiedTableIds, listChangedTableIds());
+            previous.base(), change.view(), shared, copiedTableIds, listChangedTableIds(), copyIdsBySourceId);
     List<BatchPlan.Stage> stages =
         List.of(
             new BatchPlan.Stage(createDeleteOnlyCatalog(), List.of()),
@@ -168,6 +162,7 @@ public final class StatementStage {
     if (!(work instanceof Work.CopyRows copy)) {
       return;
     }
+    copyIdsBySourceId.put(copy.sourceTableId(), copy.targetTableId());
     if (writtenTableIds.contains(copy.sourceTableId())) {
       writtenTableIds.add(copy.targetTableId());
     } else if (hasStoredRows(copy.sourceTableId())) {

@@ -161,17 +161,14 @@ public final class RowReader {
     if (buffer.getSize() == 0) {
       return new ProjectedCursor(keys, range, projection);
     }
-    RowCursor cursor = openCursor(range);
-    return ValueCursor.of(
-        () -> cursor.fetchRows().map(rows -> rows.stream().map(Row::values).toList()),
-        cursor::getHeldBytes);
+    return openCursor(range).toValueCursor();
   }
 
   /**
    * Yields the rows of the first {@code items}: of all unless they are large, and of at least one.
    * Those that did not come with their item are read by {@code rowKeyFunction} of its key.
    */
-  static Promise<List<StoredRow>> fetchFirstRows(
+  public static Promise<List<StoredRow>> fetchFirstRows(
       KeyReader keys, List<KeyValue> items, UnaryOperator<byte[]> rowKeyFunction) {
     var missingKeys = new ArrayList<byte[]>();
     for (KeyValue item : items) {

@@ -36,6 +36,7 @@ import io.kindb.txn.read.Snapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -89,16 +90,28 @@ final class BodyAttempt implements RowAccess {
     for (@Nullable Object[] values : keyValues) {
       rowKeys.add(table.getPrimaryKeyCodec().encodePrefix(values));
     }
-    return prepareRead(table).then(_ -> reader.getRows(table, rowKeys));
+    Promise<List<@Nullable Row>> read = prepareRead(table).then(_ -> reader.getRows(table, rowKeys));
+    return !isCopySource(table)
+        ? read
+        : read.map(
+            rows -> {
+              rows.stream().filter(Objects::nonNull).forEach(row -> recordCopiedRow(table, row));
+              return rows;
+            });
   }
 
   @Override
   public RowCursor scanRows(ScanRange range) {
-    return RowCursor.defer(prepareRead(range.table()).map(_ -> reader.openCursor(range)));
+    TableSchema table = range.table();
+    RowCursor cursor = RowCursor.defer(prepareRead(table).map(_ -> reader.openCursor(range)));
+    return isCopySource(table) ? cursor.observeRows(row -> recordCopiedRow(table, row)) : cursor;
   }
 
   @Override
   public ValueCursor scanValues(ScanRange range, RowProjection projection) {
+    if (isCopySource(range.table())) {
+      return scanRows(range).toValueCursor();
+    }
     Promise<ValueCursor> cursor =
         prepareRead(range.table()).map(_ -> reader.openValueCursor(range, projection));
     return ValueCursor.of(
@@ -333,8 +346,18 @@ final class BodyAttempt implements RowAccess {
   }
 
   private Promise<Unit> prepareRead(TableSchema table) {
-
+    if (isCopySource(table)) {
+      state.getTransactionSchema().getCopySources().recordRead(table.getId(), snapshot);
+    }
     return state.prepareRead(schema, table, cancellation);
+  }
+
+  private boolean isCopySource(TableSchema table) {
+    return state.getTransactionSchema().isCopySource(table.getId());
+  }
+
+  private void recordCopiedRow(TableSchema table, Row row) {
+    state.getTransactionSchema().getCopySources().recordRow(table.getId(), row);
   }
 
   private boolean sharesPatchLock() {

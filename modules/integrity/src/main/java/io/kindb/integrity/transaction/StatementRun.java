@@ -97,7 +97,7 @@ final class StatementRun<T> {
     var attempt = new BodyAttempt(state, schema, snapshot, settings.cancellation(), mode.access());
     bodyAttempt = attempt;
     Promise<Unit> ready =
-        isRepeatableRead() && kind == StatementKind.IN_BLOCK
+        kind == StatementKind.IN_BLOCK && (isRepeatableRead() || state.getTransactionSchema().hasUnreadCopySource())
             ? attempt.getKeyReader().requireCertainty()
             : Promise.done();
     return ready

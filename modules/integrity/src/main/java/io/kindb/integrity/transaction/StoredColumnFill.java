@@ -245,7 +245,7 @@ final class StoredColumnFill implements ColumnFill {
       if (declinesChangedRows && row.version() != assignment.row.version()) {
         declined.add(assignment);
       } else {
-        getSources().recordOverwrite(table.getId(), row.version());
+        getSources().recordRow(table.getId(), row);
         @Nullable Object[] values = row.values().clone();
         Arrays.stream(columnIds).forEach(id -> values[id] = assignment.values[id]);
         validator.accept(values);

@@ -28,7 +28,6 @@ final class TransactionBlock implements Transaction {
 
   @Override
   public <T> Promise<T> executeStatement(StatementSettings settings, StatementBody<T> body) {
-    state.getTransactionSchema().recordStatementStart();
     return statementQueue.executeStatement(
         () -> new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute());
   }

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -63,7 +64,6 @@ final class TransactionSchema implements SchemaStaging {
   private final Map<Integer, Integer> savedColumnCountsByTableId = new HashMap<>(0);
 
   private @Nullable CopySources copySources;
-  private long statementTimestamp;
   private boolean validating;
 
   /** For a batch of a block's {@link ColumnFill}, that block's version; otherwise 0. */
@@ -128,12 +128,6 @@ final class TransactionSchema implements SchemaStaging {
     if (table.getTable().state() == ElementState.LOCKED) {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
-    if (base != null
-        && !validating
-        && changedTableIds.contains(table.getId())
-        && isWritableByOthers(table.getId())) {
-      getCopySources().recordRead(table.getId(), statementTimestamp);
-    }
     Schema published = base != null ? base : schema;
     if (state.getRepeatableSnapshot() != null
         && requireNonNull(snapshotSchema).getVersion() != published.getVersion()) {
@@ -154,9 +148,24 @@ final class TransactionSchema implements SchemaStaging {
     blockVersion = version;
   }
 
-  void recordStatementStart() {
-    if (isStaging()) {
-      statementTimestamp = state.getGateway().clock().nextTimestamp();
+  /** Returns whether a read of the table belongs in {@link CopySources}. */
+  boolean isCopySource(int tableId) {
+    return base != null
+        && !validating
+        && changedTableIds.contains(tableId)
+        && isWritableByOthers(tableId);
+  }
+
+  /** Returns whether the next statement needs a certain snapshot, for {@link CopySources}. */
+  boolean hasUnreadCopySource() {
+    return isStaging()
+        && changedTableIds.stream()
+            .anyMatch(id -> isCopySource(id) && !getCopySources().getTableIds().contains(id));
+  }
+
+  void close() {
+    if (copySources != null) {
+      copySources.close();
     }
   }
 
@@ -290,11 +299,6 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   @Override
-  public void recordRewrite(int tableId) {
-    getCopySources().forgetTable(tableId);
-  }
-
-  @Override
   public Set<Integer> listCopySourceIds() {
     return state.getBuffer().getSize() > 0 || getCopySources().hasOwnCommits()
         ? getCopySources().getTableIds()
@@ -302,10 +306,17 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   @Override
-  public Promise<Unit> checkCopySource(int tableId, Cancellation cancellation) {
+  public Promise<Unit> checkCopySource(int tableId, boolean checksDeletes, Cancellation cancellation) {
     Table table = requireNonNull(base).getTable(tableId).getTable();
-    KeyReader keys = state.createWriteScope(requireNonNull(commitSchema), cancellation).keys();
-    return retryReads(() -> getCopySources().checkTable(table, keys), cancellation);
+    Function<@Nullable Snapshot, KeyReader> readerFactory =
+        snapshot ->
+            new KeyReader(
+                state.getGateway(),
+                requireNonNull(commitSchema),
+                snapshot,
+                state.createCancellationCheck(cancellation));
+    return retryReads(
+        () -> getCopySources().checkTable(table, checksDeletes, readerFactory), cancellation);
   }
 
   @Override

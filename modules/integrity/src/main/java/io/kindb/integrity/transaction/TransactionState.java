@@ -268,6 +268,7 @@ final class TransactionState {
   Promise<Unit> close() {
     closed = true;
     buffer.close();
+    transactionSchema.close();
     if (repeatableSnapshot != null) {
       repeatableSnapshot.close();
     }

@@ -1,6 +1,7 @@
 package io.kindb.txn.read;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Promise;
@@ -54,6 +55,15 @@ public final class Snapshot {
 
   public boolean retainsCatalog() {
     return retainsCatalog;
+  }
+
+  /** Returns a repeatable copy of this certain snapshot, which is readable until its own close. */
+  public Snapshot createCopy() {
+    var copy = new Snapshot(gateway, true);
+    copy.timestamp = timestamp;
+    copy.pin = requireNonNull(pin);
+    pin.addOwner(copy);
+    return copy;
   }
 
   /** Releases the pins that a long read has taken. */
@@ -112,6 +122,7 @@ public final class Snapshot {
   void becomeCertain(long certainTimestamp, int partitionCount) {
     timestamp = certainTimestamp;
     pin = new SnapshotPin(gateway, timestamp, partitionCount);
+    pin.addOwner(this);
     if (closed) {
       releasePin();
     }
@@ -142,7 +153,7 @@ public final class Snapshot {
 
   private void releasePin() {
     if (pin != null) {
-      pin.release();
+      pin.release(this);
     }
   }
 }

@@ -11,6 +11,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.txn.Gateway;
 import io.kindb.txn.Parallel;
 import io.kindb.txn.PartitionRouter;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class SnapshotPin {
   /** By partition id, the node that holds the pin. */
   private final int[] nodeIds;
 
+  private final List<Snapshot> owners = new ArrayList<>(1);
   private EventLoop.Timer timer;
   private @Nullable Promise<Unit> acquisition;
   private boolean released;
@@ -68,8 +70,14 @@ final class SnapshotPin {
     return acquisition;
   }
 
-  void release() {
-    if (!released) {
+  void addOwner(Snapshot owner) {
+    owners.add(owner);
+  }
+
+  /** Releases the pin once it has no other owner. */
+  void release(Snapshot owner) {
+    owners.remove(owner);
+    if (!released && owners.isEmpty()) {
       released = true;
       timer.cancel();
       sendToHolders(new PartitionRequest.Unpin(pinId));

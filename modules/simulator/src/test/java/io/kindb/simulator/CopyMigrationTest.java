@@ -1,0 +1,209 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Blocks that copy or convert data while other sessions write the original. */
+class CopyMigrationTest {
+  private static final long TASK_COUNT = 100;
+  private static final String CREATE_COPY =
+      "ALTER TABLE tasks RENAME TO old; CREATE TABLE tasks (id int PRIMARY KEY, points int)";
+  private static final String COPY_ROWS = "INSERT INTO tasks SELECT id, points FROM old";
+
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 8);
+  private final Simulation simulation = cluster.getSimulation();
+  private final SimulatedConnection migration = cluster.connect(0);
+  private final SimulatedConnection other = cluster.connect(1);
+
+  @BeforeEach
+  void createTables() {
+    migration.query(
+        """
+        CREATE TABLE projects (id int PRIMARY KEY);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int REFERENCES projects ON DELETE CASCADE, points int, body text);
+        INSERT INTO projects SELECT generate_series(0, 9);
+        INSERT INTO tasks SELECT n, n %% 10, 1 FROM generate_series(1, %d) n"""
+            .formatted(TASK_COUNT));
+  }
+
+  @AfterEach
+  void checkAudit() {
+    simulation.runFor(2_000);
+    assertThat(other.query("SELECT * FROM kindb.check")).isEmpty();
+    assertThat(cluster.listAbandonedRelationIds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM tasks WHERE id = 1", "DELETE FROM projects WHERE id = 1"})
+  void concurrentDeleteIsNotUndoneByTheCopy(String delete) {
+    migration.query("BEGIN; %s; %s".formatted(CREATE_COPY, COPY_ROWS));
+    other.query(delete);
+    migration.query("DROP TABLE old");
+
+    assertCommitIsRefused();
+    assertThat(other.query("SELECT FROM tasks WHERE id = 1")).isEmpty();
+  }
+
+  @Test
+  void deleteOfRowThatOnlyALaterStatementCopiedIsDetected() {
+    migration.query("BEGIN; %s; SELECT count(*) FROM old".formatted(CREATE_COPY));
+    other.query("INSERT INTO tasks VALUES (0, 0, 1)");
+    migration.query(COPY_ROWS);
+    other.query("DELETE FROM tasks WHERE id = 0");
+    migration.query("DROP TABLE old");
+
+    assertCommitIsRefused();
+  }
+
+  @Test
+  void longCopyOfLargeRowsCommitsIfOnlyOtherTablesAreWritten() {
+    migration.query("UPDATE tasks SET body = repeat('x', 2000000) WHERE id < 3");
+    migration.query("BEGIN; %s; %s".formatted(CREATE_COPY, COPY_ROWS));
+    for (int projectId = 10; projectId < 20; projectId++) {
+      other.query("INSERT INTO projects VALUES (%d)".formatted(projectId));
+      simulation.runFor(9_000);
+    }
+    migration.query("DROP TABLE old; COMMIT");
+
+    assertThat(other.query("SELECT count(*) FROM tasks")).containsExactly(List.of(TASK_COUNT));
+  }
+
+  @Test
+  void concurrentDeleteDoesNotFailTheReplacementOfAColumn() {
+    migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
+    other.query("DELETE FROM projects WHERE id = 1");
+    migration.query("ALTER TABLE tasks DROP points, ALTER id TYPE text; COMMIT");
+
+    assertThat(other.query("SELECT sum(score) FROM tasks"))
+        .containsExactly(List.of(TASK_COUNT * 9 / 10));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks ALTER id TYPE text; ALTER TABLE tasks DROP points
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks DROP points; ALTER TABLE tasks ALTER id TYPE text
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | SAVEPOINT s; ALTER TABLE tasks ALTER id TYPE text; ROLLBACK TO s; ALTER TABLE tasks DROP points
+          ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points | ALTER TABLE tasks RENAME points TO old; ALTER TABLE tasks RENAME score TO points
+          ALTER TABLE tasks RENAME TO old; CREATE TABLE new (id int, points int); INSERT INTO new SELECT id, points FROM old | ALTER TABLE new RENAME TO tasks
+          """)
+  void updateOfReplacedDataIsNotLost(String copy, String replacement) {
+    String copyBlock = "BEGIN; " + copy;
+    migration.query(copyBlock);
+    other.query("UPDATE tasks SET points = 2 WHERE id = 1");
+    migration.query(replacement);
+
+    assertCommitIsRefused();
+    migration.query("%s; %s; COMMIT".formatted(copyBlock, replacement));
+  }
+
+  @Test
+  void updateAfterTheRepeatableSnapshotIsNotLost() {
+    migration.query(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; %s; SELECT FROM projects".formatted(CREATE_COPY));
+    other.query("UPDATE tasks SET points = 2 WHERE id = 1");
+    simulation.runFor(1_000);
+    migration.query(COPY_ROWS + "; DROP TABLE old");
+
+    assertCommitIsRefused();
+  }
+
+  /** The rows commit before the schema is published, and must not be used under the old names. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE tasks RENAME points TO centipoints",
+        "ALTER TABLE tasks RENAME TO scaled_tasks",
+        "ALTER TABLE tasks RENAME TO t; ALTER TABLE projects RENAME TO tasks; ALTER TABLE t RENAME TO projects"
+      })
+  void convertedRowsAreNeverReadUnderTheirOldName(String rename) {
+    migration.query("BEGIN; UPDATE tasks SET points = points * 100; " + rename);
+    Promise<SqlResult> commit = migration.execute("COMMIT");
+    var reads = new ArrayList<Promise<SqlResult>>();
+    while (!commit.isDone()) {
+      reads.add(cluster.connect(1).execute("SELECT FROM tasks WHERE id = 1 AND points = 100"));
+      simulation.runFor(1);
+    }
+
+    commit.getValue().requireSuccess();
+    assertThat(reads).allMatch(read -> simulation.await(read).rows().isEmpty());
+  }
+
+  @Test
+  void rowThatGetsANewPrimaryKeyDuringTheFillFailsSetNotNull() {
+    migration.query("BEGIN; ALTER TABLE tasks ADD score int");
+    Promise<SqlResult> fill =
+        migration.execute(
+            "UPDATE tasks SET score = points WHERE id <> 7 OR pg_sleep(1) IS NOT NULL");
+    simulation.runFor(500);
+    other.query("UPDATE tasks SET id = 0 WHERE id = 7");
+    simulation.await(fill).requireSuccess();
+
+    assertThat(migration.awaitResult("ALTER TABLE tasks ALTER score SET NOT NULL").getSqlState())
+        .isEqualTo(SqlState.NOT_NULL_VIOLATION);
+    migration.query("ROLLBACK");
+  }
+
+  @Test
+  void concurrentWritesKeepTheFilledValues() {
+    migration.query(
+        """
+        BEGIN; ALTER TABLE tasks ADD score int, ADD code varchar(1);
+        ALTER TABLE tasks ALTER score TYPE bigint, ALTER code TYPE text; CREATE INDEX ON tasks (score, code);
+        UPDATE tasks SET score = points * 10000000000, code = 'long'""");
+    other.query("UPDATE tasks SET points = points + 1 WHERE id = 1");
+    other.query("UPDATE tasks SET id = 0, project_id = 5 WHERE id = 2");
+    other.query("INSERT INTO tasks VALUES (3, 3, 3) ON CONFLICT (id) DO UPDATE SET points = 3");
+    migration.query("COMMIT");
+
+    assertThat(
+            other.query("SELECT count(*) FROM tasks WHERE score = 10000000000 AND code = 'long'"))
+        .containsExactly(List.of(TASK_COUNT));
+  }
+
+  @Test
+  void rowInsertedAfterTheFillFailsSetNotNull() {
+    migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
+    other.query("INSERT INTO tasks VALUES (0, 0, 1)");
+
+    assertThat(migration.awaitResult("ALTER TABLE tasks ALTER score SET NOT NULL").getSqlState())
+        .isEqualTo(SqlState.NOT_NULL_VIOLATION);
+    migration.query("ROLLBACK");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uncommittedInsertDoesNotEscapeSetNotNull(boolean commitsFirst) {
+    migration.query("BEGIN; ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points");
+    other.query("BEGIN; INSERT INTO tasks VALUES (0, 0, 1)");
+    migration.query("ALTER TABLE tasks ALTER score SET NOT NULL");
+    Promise<SqlResult> early = commitsFirst ? other.execute("COMMIT") : null;
+    simulation.runFor(500);
+    migration.query("COMMIT");
+
+    assertThat(simulation.await(early != null ? early : other.execute("COMMIT")).getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(other.query("SELECT count(*) FROM tasks")).containsExactly(List.of(TASK_COUNT));
+  }
+
+  private void assertCommitIsRefused() {
+    assertThat(migration.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+}
