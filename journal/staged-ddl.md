@@ -94,6 +94,13 @@ Deletes are not checked when only a column is discarded: the order "migration, t
 
 The same review read cents under the name `price` during the commit of `UPDATE SET price = price * 100; RENAME price TO cents`. A written table with a new name or default is now locked too.
 
+Two more faults involved another session's open block (`MigrationLockTest`):
+
+- Its buffered write is not stored, so the scan cannot see it, and it then committed into the dropped column or the renamed original. It now fails when it adopts the new catalog. An update of
+  other columns survives, as does a plain rename.
+- `LOCK TABLE` does not wait for open blocks. Their commits waited for the migration, whose `UPDATE` waited for their rows, until the 70 s timeout. The migration's deadlock search now ends such waits.
+  By the usual rule the later wait is the victim, but that is nearly always the migration's, which would then never finish on a busy table.
+
 A row that gets a new primary key between a fill's snapshot and its batch is not filled, like an inserted one. The fill cannot tell it from a deleted row. A leader remembers moves for 5 s only
 and not across a transfer, so refusing every possible move would fail long fills that meet an ordinary delete.
 

@@ -44,4 +44,19 @@ public record Table(
     }
     throw new IllegalArgumentException("table %s has no indexId=%d".formatted(name, indexId));
   }
+
+  /**
+   * Returns whether {@code earlier}, a public column of an earlier definition of this table, is
+   * dropped or has lost its name to another column.
+   */
+  public boolean discardsColumn(Column earlier) {
+    return earlier.state() == ElementState.PUBLIC
+        && (columns.get(earlier.id()).state() != ElementState.PUBLIC
+            || columns.stream()
+                .anyMatch(
+                    other ->
+                        other.id() != earlier.id()
+                            && other.state() == ElementState.PUBLIC
+                            && other.name().equals(earlier.name())));
+  }
 }

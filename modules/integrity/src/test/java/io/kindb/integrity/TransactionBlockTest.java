@@ -178,6 +178,19 @@ class TransactionBlockTest extends IntegrityTestBase {
   }
 
   @Test
+  void conflictAfterLossOfLocksIsReportedWithoutRetryingUntilTheTimeout() {
+    startTracker();
+    client.begin();
+    client.execute(insertRow("workspaces", 3, 0));
+    client.execute(deleteRow("workspaces", 3));
+    overtakeBlock(insertRow("workspaces", 3, 0));
+
+    long startMillis = cluster.simulation.getNowMillis();
+    assertBlockFails(Statements.upsertCounter("workspaces", 3));
+    assertThat(cluster.simulation.getNowMillis() - startMillis).isLessThan(1_000);
+  }
+
+  @Test
   void deleteSeesEarlierWritesOfItsTransaction() {
     startTracker();
     client.execute(insertRow("holds", 1, 111));

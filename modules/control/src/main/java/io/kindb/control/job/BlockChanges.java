@@ -180,7 +180,8 @@ final class BlockChanges implements StagedChanges {
               return getJob()
                   .runBatch(plan.batch(), cancellation)
                   .then(
-                      _ -> staging.runValidation(() -> runLocalWorks(plan, previousView, settings)));
+                      _ ->
+                          staging.runValidation(() -> runLocalWorks(plan, previousView, settings)));
             });
   }
 
@@ -239,7 +240,9 @@ final class BlockChanges implements StagedChanges {
               return Tasks.runForEach(
                   stage.getDroppedSourceIds(),
                   1,
-                  tableId -> staging.checkCopySource(tableId, stage.discardsTable(tableId), settings.cancellation()));
+                  tableId ->
+                      staging.checkCopySource(
+                          tableId, stage.discardsTable(tableId), settings.cancellation()));
             });
   }
 

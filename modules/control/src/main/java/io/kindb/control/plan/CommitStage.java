@@ -23,9 +23,9 @@ import java.util.stream.Stream;
  *
  * <p>The rows are committed while other sessions still have the shared catalog. They fit that
  * catalog too, except in a table that the block has replaced, or from which it has removed a rule,
- * name or default and which it has written. Such a table is <i>locked</i> from before the decision until the
- * publication: nobody reads or writes it, and its foreign keys are suspended, so its definition can
- * change in one version.
+ * name or default and which it has written. Such a table is <i>locked</i> from before the decision
+ * until the publication: nobody reads or writes it, and its foreign keys are suspended, so its
+ * definition can change in one version.
  */
 public final class CommitStage {
   private final StagedCatalog staged;
@@ -141,23 +141,9 @@ public final class CommitStage {
   }
 
   private boolean dropsData(Table base) {
-    if (discardsTable(base.id())) {
-      return true;
-    }
-    List<Column> columns =
-        requireNonNull(viewTables.get(staged.resolveTableId(base.id()))).columns();
-    return base.columns().stream()
-        .filter(column -> column.state() != ElementState.DROPPED)
-        .anyMatch(
-            column ->
-                columns.get(column.id()).state() != column.state()
-                    || columns.stream().anyMatch(other -> takesName(other, column)));
-  }
-
-  private static boolean takesName(Column other, Column column) {
-    return other.id() != column.id()
-        && other.state() != ElementState.DROPPED
-        && other.name().equals(column.name());
+    Table viewed = viewTables.get(staged.resolveTableId(base.id()));
+    return discardsTable(base.id())
+        || base.columns().stream().anyMatch(requireNonNull(viewed)::discardsColumn);
   }
 
   /**

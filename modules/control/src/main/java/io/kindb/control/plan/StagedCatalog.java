@@ -46,7 +46,12 @@ public record StagedCatalog(
   public StagedCatalog reserveIdsOf(StagedCatalog later) {
     Catalog restored = reserveIds(shared, later.shared);
     return new StagedCatalog(
-        base, reserveIds(view, restored), restored, copiedTableIds, changedTableIds, copyIdsBySourceId);
+        base,
+        reserveIds(view, restored),
+        restored,
+        copiedTableIds,
+        changedTableIds,
+        copyIdsBySourceId);
   }
 
   /** Returns the id that the table has after the block's rewrites. */

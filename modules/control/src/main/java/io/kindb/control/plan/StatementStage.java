@@ -136,7 +136,12 @@ public final class StatementStage {
     Catalog shared = createShared(sharedTables.values(), sharedKeys.values());
     var staged =
         new StagedCatalog(
-            previous.base(), change.view(), shared, copiedTableIds, listChangedTableIds(), copyIdsBySourceId);
+            previous.base(),
+            change.view(),
+            shared,
+            copiedTableIds,
+            listChangedTableIds(),
+            copyIdsBySourceId);
     List<BatchPlan.Stage> stages =
         List.of(
             new BatchPlan.Stage(createDeleteOnlyCatalog(), List.of()),

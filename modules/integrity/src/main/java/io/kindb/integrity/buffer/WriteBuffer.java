@@ -101,10 +101,10 @@ public final class WriteBuffer {
   }
 
   /** Visits every row that was written to the table, including those that were replaced since. */
-  public void forEachWrittenRow(int tableId, Consumer<Row> visitor) {
+  public void forEachPut(int tableId, Consumer<RowChange> visitor) {
     for (RowChange change : log) {
       if (change.tableId() == tableId && change.kind() == Kind.PUT) {
-        visitor.accept(requireNonNull(change.row()));
+        visitor.accept(change);
       }
     }
   }

@@ -80,7 +80,7 @@ final class SetNullTransaction {
   }
 
   private Promise<Boolean> lockAndUpdate(Edge edge, byte[] rowKey, long referenceId) {
-    var context = new LockContext(tag, LockSettings.DEFAULT, true, () -> {});
+    var context = new LockContext(tag, LockSettings.DEFAULT, true, false, () -> {});
     return locks
         .acquireLocks(context, List.of(new LockTarget(rowKey, RowLockMode.UPDATE)), OnConflict.WAIT)
         .then(

@@ -48,6 +48,7 @@ public record WriteScope(
                 FenceTag.forTransaction(schema.getVersion()),
                 LockSettings.DEFAULT,
                 false,
+                false,
                 cancellation::throwIfCancelled),
             false,
             _ -> false),

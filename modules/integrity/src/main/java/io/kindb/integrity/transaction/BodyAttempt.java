@@ -90,7 +90,8 @@ final class BodyAttempt implements RowAccess {
     for (@Nullable Object[] values : keyValues) {
       rowKeys.add(table.getPrimaryKeyCodec().encodePrefix(values));
     }
-    Promise<List<@Nullable Row>> read = prepareRead(table).then(_ -> reader.getRows(table, rowKeys));
+    Promise<List<@Nullable Row>> read =
+        prepareRead(table).then(_ -> reader.getRows(table, rowKeys));
     return !isCopySource(table)
         ? read
         : read.map(

@@ -1,9 +1,5 @@
 package io.kindb.integrity.transaction;
 
-import static java.util.Objects.requireNonNull;
-
-import io.kindb.catalog.KeyCodec;
-import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
@@ -12,10 +8,7 @@ import io.kindb.catalog.Table;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.txn.RetryException;
-import io.kindb.txn.read.KeyCursor;
-import io.kindb.txn.read.KeyRange;
 import io.kindb.txn.read.KeyReader;
-import io.kindb.txn.read.KeyValue;
 import io.kindb.txn.read.Snapshot;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -122,8 +115,6 @@ final class CopySources {
         .withField(
             SqlException.Field.DETAIL,
             "This transaction drops, truncates or replaces data that it may have copied, so that write could be lost.")
-        .withField(
-            SqlException.Field.HINT,
-            "Begin the transaction with LOCK TABLE.");
+        .withField(SqlException.Field.HINT, "Begin the transaction with LOCK TABLE.");
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.integrity.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Column;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
@@ -12,6 +13,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.BufferConverter;
+import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowDelta;
 import io.kindb.integrity.buffer.WriteBuffer;
 import io.kindb.integrity.constraint.WriteScope;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +33,9 @@ import org.jspecify.annotations.Nullable;
  * Moves a transaction's buffered writes to a catalog version that another session has published.
  *
  * <p>The commit checks unique keys and references under the new version anyway. So the transaction
- * fails, with SQLSTATE 40001, only if a table that it wrote is gone, if one of its rows violates a
- * new NOT NULL or CHECK constraint, or if a referential action that it relied on has changed.
+ * fails, with SQLSTATE 40001, only if a table or column that it wrote is gone or has lost its name
+ * to another, if one of its rows violates a new NOT NULL or CHECK constraint, or if a referential
+ * action that it relied on has changed.
  */
 final class SchemaAdoption {
   private static final Codec<Table> TABLE_CODEC = RecordCodec.create(Table.class);
@@ -49,6 +53,7 @@ final class SchemaAdoption {
         buffer.collectDeltas(previous, 0).stream().map(RowDelta::table).distinct().toList()) {
       TableSchema current = scope.schema().findTable(table.getId());
       if (current == null
+          || hasLostName(table, scope.schema())
           || !listActions(current.getParentEdges())
               .containsAll(listActions(table.getParentEdges()))) {
         throw createAlteredError(table);
@@ -63,17 +68,18 @@ final class SchemaAdoption {
           SqlState.SERIALIZATION_FAILURE,
           "a foreign key was changed during a transaction that deletes rows");
     }
+    alteredTables.forEach(table -> checkWrittenColumns(scope, table));
     alteredTables.forEach(table -> convertRows(scope, table));
   }
 
   /**
-   * Throws if a table with locked rows has been dropped, or has new storage, which has no locks
-   * (I17).
+   * Throws if a table with locked rows has been dropped, or its name now has other storage, which
+   * has no locks (I17).
    */
   static void checkLockedTables(Schema previous, Schema schema, IntSet relationIds) {
     for (int relationId : relationIds) {
       TableSchema table = previous.findTable(relationId);
-      if (table != null && schema.findTable(relationId) == null) {
+      if (table != null && (schema.findTable(relationId) == null || hasLostName(table, schema))) {
         throw createAlteredError(table);
       }
     }
@@ -92,13 +98,46 @@ final class SchemaAdoption {
     }
   }
 
+  /** The change may have copied a column before it discarded it, without the buffered values. */
+  private static void checkWrittenColumns(WriteScope scope, TableSchema table) {
+    Table current = scope.schema().getTable(table.getId()).getTable();
+    List<Column> discardedColumns =
+        table.getTable().columns().stream().filter(current::discardsColumn).toList();
+    if (discardedColumns.isEmpty()) {
+      return;
+    }
+    scope
+        .buffer()
+        .forEachPut(
+            table.getId(),
+            change -> {
+              if (discardedColumns.stream().anyMatch(column -> writesColumn(change, column))) {
+                throw createAlteredError(table);
+              }
+            });
+  }
+
+  private static boolean hasLostName(TableSchema table, Schema schema) {
+    TableSchema namesake = schema.findTable(table.getTable().name());
+    return namesake != null && namesake.getId() != table.getId();
+  }
+
+  private static boolean writesColumn(RowChange change, Column column) {
+    return !Objects.deepEquals(
+        requireNonNull(change.row()).values()[column.id()],
+        change.base() == null ? null : change.base().values()[column.id()]);
+  }
+
   /** A rollback to a savepoint can bring any buffered row back, so all of them must be valid. */
   private static void convertRows(WriteScope scope, TableSchema previous) {
     TableSchema table = scope.schema().getTable(previous.getId());
     try {
       new BufferConverter(scope.buffer(), table).convertRows(previous, scope.random());
       Consumer<@Nullable Object[]> validator = scope.errors().createRowValidator(table.getTable());
-      scope.buffer().forEachWrittenRow(table.getId(), row -> validator.accept(row.values()));
+      scope
+          .buffer()
+          .forEachPut(
+              table.getId(), change -> validator.accept(requireNonNull(change.row()).values()));
     } catch (SqlException violation) {
       throw createAlteredError(table)
           .withField(SqlException.Field.DETAIL, requireNonNull(violation.getMessage()));

@@ -97,7 +97,8 @@ final class StatementRun<T> {
     var attempt = new BodyAttempt(state, schema, snapshot, settings.cancellation(), mode.access());
     bodyAttempt = attempt;
     Promise<Unit> ready =
-        kind == StatementKind.IN_BLOCK && (isRepeatableRead() || state.getTransactionSchema().hasUnreadCopySource())
+        kind == StatementKind.IN_BLOCK
+                && (isRepeatableRead() || state.getTransactionSchema().hasUnreadCopySource())
             ? attempt.getKeyReader().requireCertainty()
             : Promise.done();
     return ready
@@ -216,8 +217,15 @@ final class StatementRun<T> {
         .then(
             _ ->
                 blockedLock == null
-                    ? schedule.awaitRetry(retry, schema.getVersion())
+                    ? awaitRetry(schedule, retry, schema)
                     : awaitLock(schema, blockedLock));
+  }
+
+  private Promise<Unit> awaitRetry(RetrySchedule schedule, RetryException retry, Schema schema) {
+    Promise<Unit> wait = schedule.awaitRetry(retry, schema.getVersion());
+    return retry.getReason() == Reason.SCHEMA_CHANGING && state.holdsLocks()
+        ? state.getLocks().awaitSchemaChange(wait)
+        : wait;
   }
 
   private AttemptMode.Failure describeFailure(Reason reason) {

@@ -306,7 +306,8 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   @Override
-  public Promise<Unit> checkCopySource(int tableId, boolean checksDeletes, Cancellation cancellation) {
+  public Promise<Unit> checkCopySource(
+      int tableId, boolean checksDeletes, Cancellation cancellation) {
     Table table = requireNonNull(base).getTable(tableId).getTable();
     Function<@Nullable Snapshot, KeyReader> readerFactory =
         snapshot ->

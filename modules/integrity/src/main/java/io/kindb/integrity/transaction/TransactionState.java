@@ -202,6 +202,7 @@ final class TransactionState {
             FenceTag.forTransaction(schema.getVersion()),
             lockSettings,
             restartable,
+            transactionSchema.isStaging(),
             cancellationCheck);
     return new AttemptLocks(this::getLocks, context, locking, this::hasAwaitedRow);
   }

@@ -23,8 +23,11 @@ public final class LockRegistry {
   /** A transaction as its gateway knows it. The process id is 0 if it has ended. */
   record Status(int processId, @Nullable LockWait currentWait) {}
 
-  private static final Service<TransactionId, Status> STATUS_SERVICE =
-      new Service<>(37, RecordCodec.create(TransactionId.class), RecordCodec.create(Status.class));
+  /** With {@code endsSchemaWait}, the owner gives up if it is waiting for a schema change. */
+  record StatusQuery(TransactionId owner, boolean endsSchemaWait) {}
+
+  private static final Service<StatusQuery, Status> STATUS_SERVICE =
+      new Service<>(37, RecordCodec.create(StatusQuery.class), RecordCodec.create(Status.class));
   private static final Status ENDED = new Status(0, null);
   private static final long QUERY_TIMEOUT_MILLIS = 1_000;
 
@@ -36,7 +39,7 @@ public final class LockRegistry {
   public LockRegistry(EventLoop loop, PartitionRouter router) {
     this.loop = loop;
     this.router = router;
-    loop.getMessenger().serve(STATUS_SERVICE, (_, owner) -> Promise.of(getStatus(owner)));
+    loop.getMessenger().serve(STATUS_SERVICE, (_, query) -> Promise.of(answerStatusQuery(query)));
     loop.getMessenger().serve(HolderQuery.SERVICE, (_, query) -> Promise.of(answerQuery(query)));
   }
 
@@ -46,7 +49,7 @@ public final class LockRegistry {
       Status status = transaction.getStatus();
       if (status.processId == processId && status.currentWait != null) {
         return fetchBlockers(status.currentWait)
-            .then(blockers -> Parallel.map(blockers, this::fetchStatus))
+            .then(blockers -> Parallel.map(blockers, owner -> fetchStatus(owner, false)))
             .map(
                 statuses ->
                     statuses.stream().map(Status::processId).filter(id -> id != 0).toList());
@@ -64,7 +67,7 @@ public final class LockRegistry {
   }
 
   /** A transaction whose gateway does not answer counts as ended, since its locks will be. */
-  Promise<Status> fetchStatus(TransactionId owner) {
+  Promise<Status> fetchStatus(TransactionId owner, boolean endsSchemaWait) {
     return !owner.hasGateway()
         ? Promise.of(ENDED)
         : loop.getMessenger()
@@ -72,7 +75,7 @@ public final class LockRegistry {
                 STATUS_SERVICE,
                 owner.getNodeId(),
                 owner.getLoopIndex(),
-                owner,
+                new StatusQuery(owner, endsSchemaWait),
                 QUERY_TIMEOUT_MILLIS)
             .recover(_ -> Promise.of(ENDED));
   }
@@ -89,9 +92,15 @@ public final class LockRegistry {
             _ -> Promise.of(List.of()));
   }
 
-  private Status getStatus(TransactionId owner) {
-    TransactionLocks transaction = transactionsByOwner.get(owner);
-    return transaction == null ? ENDED : transaction.getStatus();
+  private Status answerStatusQuery(StatusQuery query) {
+    TransactionLocks transaction = transactionsByOwner.get(query.owner);
+    if (transaction == null) {
+      return ENDED;
+    }
+    if (query.endsSchemaWait) {
+      transaction.endSchemaWait();
+    }
+    return transaction.getStatus();
   }
 
   private HolderQuery.Answer answerQuery(HolderQuery query) {

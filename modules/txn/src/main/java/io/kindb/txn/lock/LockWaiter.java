@@ -119,7 +119,12 @@ final class LockWaiter {
                 nowMillis - startMillis,
                 MIN_DEADLOCK_INTERVAL_MILLIS,
                 MAX_DEADLOCK_INTERVAL_MILLIS);
-    return DeadlockSearch.isVictim(gateway.lockRegistry(), wait)
+    Promise<?> schemaWaitsEnded =
+        context.stagesSchema()
+            ? DeadlockSearch.endSchemaWaits(gateway.lockRegistry(), wait)
+            : Promise.done();
+    return schemaWaitsEnded
+        .then(_ -> DeadlockSearch.isVictim(gateway.lockRegistry(), wait))
         .then(
             victim ->
                 victim

@@ -64,6 +64,7 @@ public final class TransactionLocks {
   private long waitMillis;
   private int processId;
   private @Nullable LockWait currentWait;
+  private boolean schemaWaitEnded;
   private boolean closed;
 
   /** The caller must call {@link #close}. */
@@ -165,6 +166,25 @@ public final class TransactionLocks {
                       }
                       return Unit.VALUE;
                     }));
+  }
+
+  /**
+   * Follows {@code wait}, a short wait for a schema change. Fails with SQLSTATE 40P01 if the block
+   * of that change reports meanwhile that it waits for this transaction.
+   */
+  public Promise<Unit> awaitSchemaChange(Promise<Unit> wait) {
+    schemaWaitEnded = false;
+    return wait.then(
+        unit ->
+            schemaWaitEnded
+                ? Promise.failed(
+                    new RetryException(RetryException.Reason.DEADLOCK).toSqlException())
+                : Promise.of(unit));
+  }
+
+  /** Has no effect outside {@link #awaitSchemaChange}. */
+  void endSchemaWait() {
+    schemaWaitEnded = true;
   }
 
   /** Releases all locks. An acquisition in progress fails. The result never fails. */

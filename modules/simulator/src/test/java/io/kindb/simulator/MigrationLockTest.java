@@ -1,0 +1,169 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.cluster.SqlResult;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Migrations that meet the row locks and buffered writes of another session's open block. */
+class MigrationLockTest {
+  private static final String REPLACE_COLUMN =
+      "ALTER TABLE tasks ADD score int; UPDATE tasks SET score = points";
+  private static final String REPLACE_TABLE =
+      """
+      ALTER TABLE tasks RENAME TO old; CREATE TABLE tasks (id int PRIMARY KEY, points int);
+      INSERT INTO tasks SELECT id, points FROM old""";
+
+  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 8);
+  private final Simulation simulation = cluster.getSimulation();
+  private final SimulatedConnection migration = cluster.connect(0);
+  private final SimulatedConnection holder = cluster.connect(1);
+
+  @BeforeEach
+  void createTables() {
+    migration.query(
+        """
+        CREATE TABLE projects (id int PRIMARY KEY, name text);
+        CREATE TABLE tasks (id int PRIMARY KEY, project_id int, points int, title text);
+        INSERT INTO projects SELECT generate_series(0, 9);
+        INSERT INTO tasks SELECT n, n % 10, 1 FROM generate_series(1, 20) n""");
+  }
+
+  @AfterEach
+  void checkAudit() {
+    simulation.runFor(2_000);
+    assertThat(migration.query("SELECT * FROM kindb.check")).isEmpty();
+    assertThat(cluster.listAbandonedRelationIds()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          LOCK TABLE tasks                          | COMMIT
+          LOCK TABLE tasks                          | UPDATE tasks SET points = 3 WHERE id = 2
+          ALTER TABLE tasks ADD CHECK (points >= 0) | UPDATE tasks SET points = -1 WHERE id = 2
+          ALTER TABLE tasks ADD FOREIGN KEY (project_id) REFERENCES projects | DELETE FROM projects WHERE id = 5; COMMIT
+          """)
+  void holderThatWaitsForTheMigrationIsTheVictimOfTheirDeadlock(String change, String statement) {
+    holder.query("BEGIN; UPDATE tasks SET points = 2 WHERE id = 1");
+    migration.query("BEGIN; " + change);
+    Promise<SqlResult> blocked = holder.execute(statement);
+    Promise<SqlResult> update = migration.execute("UPDATE tasks SET points = points + 10; COMMIT");
+    simulation.runFor(3_000);
+
+    assertThat(List.of(blocked, update)).allMatch(Promise::isDone);
+    assertThat(blocked.getValue().getSqlState()).isEqualTo(SqlState.DEADLOCK_DETECTED);
+    update.getValue().requireSuccess();
+    assertThat(migration.query("SELECT DISTINCT points FROM tasks")).containsExactly(List.of(11L));
+  }
+
+  @Test
+  void deadlockWithTheMigrationIsFoundThroughAThirdSession() {
+    SimulatedConnection third = cluster.connect(2);
+    holder.query(
+        "BEGIN; UPDATE projects SET name = 'a' WHERE id = 1; UPDATE tasks SET points = 2 WHERE id = 1");
+    third.query("BEGIN; UPDATE projects SET name = 'b' WHERE id = 2");
+    migration.query("BEGIN; LOCK TABLE tasks");
+    Promise<SqlResult> commit = holder.execute("COMMIT");
+    Promise<SqlResult> update =
+        migration.execute("UPDATE projects SET name = 'c' WHERE id = 2; COMMIT");
+    simulation.runFor(100);
+    Promise<SqlResult> thirdUpdate =
+        third.execute("UPDATE projects SET name = 'b' WHERE id = 1; COMMIT");
+    simulation.runFor(3_000);
+
+    assertThat(List.of(commit, update, thirdUpdate)).allMatch(Promise::isDone);
+    assertThat(commit.getValue().getSqlState()).isEqualTo(SqlState.DEADLOCK_DETECTED);
+    thirdUpdate.getValue().requireSuccess();
+    update.getValue().requireSuccess();
+  }
+
+  @Test
+  void holderThatDoesNotBlockTheMigrationOutlastsIt() {
+    SimulatedConnection third = cluster.connect(2);
+    holder.query("BEGIN; UPDATE tasks SET points = 2 WHERE id = 1");
+    third.query("BEGIN; UPDATE projects SET name = 'b' WHERE id = 2");
+    migration.query("BEGIN; LOCK TABLE tasks");
+    Promise<SqlResult> commit = holder.execute("COMMIT");
+    Promise<SqlResult> update =
+        migration.execute("UPDATE projects SET name = 'c' WHERE id = 2; COMMIT");
+    simulation.runFor(5_000);
+    third.query("COMMIT");
+
+    simulation.await(update).requireSuccess();
+    simulation.await(commit).requireSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"UPDATE tasks SET points = 2 WHERE id = 1", "INSERT INTO tasks VALUES (0, 0, 2)"})
+  void bufferedWriteOfDroppedColumnFails(String write) {
+    assertWriteFails(REPLACE_COLUMN, write, "ALTER TABLE tasks DROP points");
+  }
+
+  @Test
+  void bufferedWriteOfColumnThatLosesItsNameFails() {
+    assertWriteFails(
+        REPLACE_COLUMN,
+        "UPDATE tasks SET points = 2 WHERE id = 1",
+        "ALTER TABLE tasks RENAME points TO old; ALTER TABLE tasks RENAME score TO points");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"UPDATE tasks SET points = 2 WHERE id = 1", "DELETE FROM tasks WHERE id = 1"})
+  void bufferedWriteOfTableThatLosesItsNameFails(String write) {
+    assertWriteFails(REPLACE_TABLE, write, "SELECT 1");
+  }
+
+  @Test
+  void bufferedWritesOfOtherColumnsSurviveADropAndRenames() {
+    holder.query(
+        "BEGIN; UPDATE tasks SET title = 'a' WHERE id = 1; INSERT INTO tasks (id, title) VALUES (0, 'a')");
+    migration.query(
+        "ALTER TABLE tasks DROP points; ALTER TABLE tasks RENAME title TO name; ALTER TABLE tasks RENAME TO items");
+    holder.query("COMMIT");
+
+    assertThat(migration.query("SELECT count(name) FROM items")).containsExactly(List.of(2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE tasks SET points = points + 1 WHERE id = 1",
+        "INSERT INTO tasks (id, points) VALUES (0, 1)",
+        "BEGIN; UPDATE tasks SET points = 2 WHERE id < 2; COMMIT",
+        "BEGIN; INSERT INTO tasks (id, points) VALUES (0, 1); COMMIT"
+      })
+  void writeThatWaitsForALockedTableReachesItsReplacement(String write) {
+    migration.query("BEGIN; LOCK TABLE tasks; " + REPLACE_TABLE);
+    Promise<SqlResult> blocked = holder.execute(write);
+    simulation.runFor(1_000);
+    migration.query("COMMIT");
+
+    simulation.await(blocked).requireSuccess();
+    assertThat(migration.query("SELECT sum(points) FROM tasks")).containsExactly(List.of(21L));
+  }
+
+  private void assertWriteFails(String copy, String write, String replacement) {
+    migration.query("BEGIN; " + copy);
+    holder.query("BEGIN; " + write);
+    migration.query(replacement + "; COMMIT");
+
+    assertThat(holder.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+}
