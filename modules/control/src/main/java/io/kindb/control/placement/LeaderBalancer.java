@@ -1,5 +1,6 @@
 package io.kindb.control.placement;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -39,31 +40,66 @@ final class LeaderBalancer {
   static List<List<Integer>> chooseLeaders(
       int nodeCount, List<List<Integer>> replicas, List<List<Integer>> currentReplicas) {
     var balancer = new LeaderBalancer(nodeCount, replicas);
-    balancer.assignInitialLeaders(currentReplicas);
-    boolean changed = true;
-    while (changed) {
-      changed = false;
-      for (int node = 0; node < nodeCount; node++) {
-        changed |= balancer.shedLeadership(node);
-      }
+    balancer.keepCurrentLeaders(currentReplicas);
+    if (nodeCount > PlacementPlanner.PEER_COUNT) {
+      balancer.assignByCopyset();
     }
+    balancer.assignInRuns(RUN_LENGTH);
+    balancer.equalizeLoads();
     return IntStream.range(0, replicas.size()).mapToObj(balancer::orderReplicas).toList();
   }
 
-  private void assignInitialLeaders(List<List<Integer>> currentReplicas) {
+  private void keepCurrentLeaders(List<List<Integer>> currentReplicas) {
     for (int partition = 0; partition < leaders.length; partition++) {
       List<Integer> current = currentReplicas.get(partition);
       if (!current.isEmpty() && replicas.get(partition).contains(current.getFirst())) {
         setLeader(partition, current.getFirst());
       }
     }
+  }
+
+  /**
+   * Gives the leaderless partitions of a copyset one leader. A node then leads in two of its six
+   * copysets, so its appends and confirmations share frames on few links.
+   */
+  private void assignByCopyset() {
+    var partitionsByCopyset = new LinkedHashMap<List<Integer>, List<Integer>>();
+    for (int partition = 0; partition < leaders.length; partition++) {
+      if (leaders[partition] < 0) {
+        partitionsByCopyset
+            .computeIfAbsent(replicas.get(partition), _ -> new ArrayList<>())
+            .add(partition);
+      }
+    }
+    var copysets =
+        new LeaderBalancer(partitionsByLeader.size(), List.copyOf(partitionsByCopyset.keySet()));
+    copysets.assignInRuns(1);
+    copysets.equalizeLoads();
+    int copysetIndex = 0;
+    for (List<Integer> partitions : partitionsByCopyset.values()) {
+      int leader = copysets.leaders[copysetIndex++];
+      partitions.forEach(partition -> setLeader(partition, leader));
+    }
+  }
+
+  private void assignInRuns(int runLength) {
     for (int partition = 0; partition < leaders.length; partition++) {
       if (leaders[partition] < 0) {
         setLeader(
             partition,
             Collections.min(
                 replicas.get(partition),
-                Comparator.comparingInt(node -> getLoad(node) / RUN_LENGTH)));
+                Comparator.comparingInt(node -> getLoad(node) / runLength)));
+      }
+    }
+  }
+
+  private void equalizeLoads() {
+    boolean changed = true;
+    while (changed) {
+      changed = false;
+      for (int node = 0; node < partitionsByLeader.size(); node++) {
+        changed |= shedLeadership(node);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.kindb.control.placement;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -59,6 +60,21 @@ class PlacementPlannerTest {
         3.0 * partitionCount * Math.abs(newCount - oldCount) / Math.max(oldCount, newCount);
     assertBalanced(createNodes(newCount), after);
     assertThat((double) countMoves(before, after)).isLessThan(1.7 * minimumMoveCount);
+  }
+
+  @Test
+  void nodeOfALargeClusterLeadsInFewCopysets() {
+    List<List<Integer>> partitions = planNewCluster(createNodes(48), 4096).subList(1, 4097);
+    long mainCopysetPartitionCount =
+        partitions.stream()
+            .collect(Collectors.groupingBy(replicas -> replicas, Collectors.counting()))
+            .values()
+            .stream()
+            .sorted(Comparator.reverseOrder())
+            .limit(2 * 48)
+            .mapToLong(Long::longValue)
+            .sum();
+    assertThat(mainCopysetPartitionCount).isGreaterThan(4_096 * 9 / 10);
   }
 
   @Test
