@@ -90,13 +90,6 @@ final class NodeCommand extends Subcommand {
   @Nullable String cpuList;
 
   @Option(
-      names = "--max-packet-rate",
-      paramLabel = "N",
-      description =
-          "Batch messages to stay below N packets per second to other nodes. Default: no limit.")
-  int maxPacketRate;
-
-  @Option(
       names = "--tls-cert-file",
       paramLabel = "FILE",
       description = "PEM certificate chain that enables TLS on all three ports.")
@@ -113,7 +106,6 @@ final class NodeCommand extends Subcommand {
   @Override
   void execute() {
     checkRange("--port", port, 1, Arguments.MAX_PORT);
-    checkRange("--max-packet-rate", maxPacketRate, 0, Integer.MAX_VALUE);
     checkRange("--loops", loopCount, 1, ResourceBudget.MAX_LOOP_COUNT);
     InetAddress advertisedAddress = resolveHost("--advertise", advertisedHost);
     if (advertisedAddress.isAnyLocalAddress()) {
@@ -132,7 +124,7 @@ final class NodeCommand extends Subcommand {
             new NodeAddress(advertisedHost, port),
             listenAddress,
             new ControlOptions(joinAddresses, zone),
-            new ResourceBudget(memoryBytes, loopCount, maxPacketRate),
+            new ResourceBudget(memoryBytes, loopCount),
             selectThreadPlacement(),
             credentials,
             createTlsContext()));

@@ -37,6 +37,7 @@ final class FaultScenario {
     this.isDiskRestored = isDiskRestored;
     cluster = new TestCluster(seed, NODE_COUNT, TestCluster.SMALL);
     simulation = cluster.simulation;
+    simulation.setPacingForced(seed % 3 == 0);
     random = simulation.getRandom();
     for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
       cluster.getHistory(groupId);

@@ -6,9 +6,10 @@ import java.util.function.IntConsumer;
  * One event loop's access to other loops and nodes. Not thread-safe.
  *
  * <p>Messages may be lost, duplicated and reordered, but are never corrupted. All messages of one
- * turn to one peer leave in one write. A message to the local node is passed by reference and is
- * never handled inside the sending call, so messages must not be modified after they are sent. A
- * message is handled by the destination's {@link NodeRuntime#getEventLoop loop for its shard}.
+ * turn to one peer leave in one write, which a busy loop with many peers may delay. A message to
+ * the local node is passed by reference and is never handled inside the sending call, so messages
+ * must not be modified after they are sent. A message is handled by the destination's {@link
+ * NodeRuntime#getEventLoop loop for its shard}.
  */
 public interface Messenger {
   /** Receives one-way messages. A reply sent to {@code sourceShard} reaches the sending loop. */
@@ -37,6 +38,13 @@ public interface Messenger {
   /** Calls shard 0 of the process at {@code address}. Neither side needs to have an identity. */
   <Q, R> Promise<R> callAddress(
       Service<Q, R> service, NodeAddress address, Q request, long timeoutMillis);
+
+  /**
+   * Returns the mean time that a round trip spends in queues if this loop delays frames to save
+   * packets, and 0 if it does not. Messages that are {@link Deferrable} wait only in the first
+   * case.
+   */
+  long getQueueDelayNanos();
 
   /** Calls {@code listener} with a peer's id when a connection to it is refused or closed. */
   void addDisconnectListener(IntConsumer listener);

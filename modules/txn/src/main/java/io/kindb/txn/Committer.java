@@ -1,5 +1,7 @@
 package io.kindb.txn;
 
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
@@ -62,6 +64,20 @@ public final class Committer {
     var attempt = new Attempt(createTransactionId(), request.getParticipants());
     attempt.sendPrepares(request, age);
     return attempt.outcome;
+  }
+
+  /**
+   * Returns whether {@code participant} only inserts, and locks the rows that are referenced. Other
+   * writers rarely wait for such locks, whereas they queue for a changed row, and a cascade starts
+   * with the outcome.
+   */
+  private static boolean isOutcomeDeferrable(Participant participant) {
+    for (Condition condition : participant.conditions()) {
+      if (condition instanceof Condition.RowLive && condition.mode() != LockMode.KEY_SHARE) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private ResolvedRange getResolvedRange(TransactionId id) {
@@ -149,10 +165,10 @@ public final class Committer {
 
     private void commit(long timestamp, boolean mayCascade) {
       if (participantIds.length > 1) {
-        var resolve = new Resolve(id, timestamp);
         var acknowledgements = new ArrayList<Promise<PartitionResponse>>(participantIds.length);
-        for (int partitionId : participantIds) {
-          acknowledgements.add(router.send(partitionId, resolve));
+        for (Participant participant : participants) {
+          var resolve = new Resolve(id, timestamp, isOutcomeDeferrable(participant));
+          acknowledgements.add(router.send(participant.partitionId(), resolve));
         }
         Promise.all(acknowledgements)
             .onComplete((_, failure) -> finishTracking(id, failure == null));

@@ -1,5 +1,6 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.runtime.Deferrable;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Sequence;
@@ -21,9 +22,14 @@ public sealed interface PartitionRequest {
           20, RecordCodec.create(Envelope.class), RecordCodec.create(PartitionResponse.class));
 
   /** A request with its destination. */
-  record Envelope(int partitionId, PartitionRequest request, WorkClass workClass) {
+  record Envelope(int partitionId, PartitionRequest request, WorkClass workClass) implements Deferrable {
     public Envelope(int partitionId, PartitionRequest request) {
       this(partitionId, request, WorkClass.FOREGROUND);
+    }
+
+    @Override
+    public boolean isDeferrable() {
+      return request instanceof Resolve resolve && resolve.isDeferrable();
     }
   }
 
@@ -221,10 +227,16 @@ public sealed interface PartitionRequest {
   /**
    * Delivers an outcome: the greatest vote timestamp, or {@link #ABORT} if a participant answered
    * {@code Aborted}. Yields {@code Done} when it is durable.
+   *
+   * @param isDeferrable whether the request may wait for another frame
    */
   @Tag(7)
-  record Resolve(TransactionId id, long commitTimestamp) implements PartitionRequest {
+  record Resolve(TransactionId id, long commitTimestamp, boolean isDeferrable) implements PartitionRequest {
     public static final long ABORT = 0;
+
+    public Resolve(TransactionId id, long commitTimestamp) {
+      this(id, commitTimestamp, /* isDeferrable= */ false);
+    }
   }
 
   /** Yields this partition's vote as {@code Prepare} does. If it has not voted, it votes no. */

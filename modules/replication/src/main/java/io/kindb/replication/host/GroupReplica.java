@@ -107,7 +107,7 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
       return Promise.of(false);
     }
     services.scheduler.flushQueue.add(this);
-    services.scheduler.confirmationQueue.add(this);
+    services.scheduler.overdueQueue.add(this);
     return requests.addConfirmation(servingLeader.getConfirmer().requestRound());
   }
 
@@ -207,6 +207,9 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
     Leader leader = raft.getLeader();
     if (leader != null) {
       leader.flush();
+      if (leader.hasDeferredEntries()) {
+        services.scheduler.overdueQueue.add(this);
+      }
     }
     processChanges();
   }
@@ -218,10 +221,14 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
     }
   }
 
-  void checkConfirmations() {
+  void checkOverdue() {
+    if (servingLeader != null && servingLeader.hasDeferredEntries()) {
+      servingLeader.checkOverdueEntries();
+      services.scheduler.overdueQueue.add(this);
+    }
     if (servingLeader != null && requests.hasConfirmations()) {
       servingLeader.getConfirmer().checkOverdue();
-      services.scheduler.confirmationQueue.add(this);
+      services.scheduler.overdueQueue.add(this);
     }
   }
 

@@ -60,8 +60,13 @@ final class ReplicaEffects implements RaftContext {
   }
 
   @Override
-  public long getConfirmationCost(int nodeId) {
-    return services.links.getConfirmationCost(nodeId);
+  public boolean areFramesCostly() {
+    return services.links.areFramesCostly();
+  }
+
+  @Override
+  public long getPeerCost(int nodeId) {
+    return services.links.getPeerCost(nodeId);
   }
 
   @Override

@@ -10,7 +10,10 @@ import java.util.function.Consumer;
  * one timer, which runs only while some replica has asked for it.
  */
 final class ReplicaScheduler {
-  private static final long CONFIRMATION_CHECK_MILLIS = 15;
+  private static final long MIN_OVERDUE_CHECK_MILLIS = 15;
+
+  /** A congested network delays every response, and asking more peers would congest it further. */
+  private static final int OVERDUE_CHECK_QUEUE_DELAYS = 3;
 
   /** Calls back at the end of the turn. */
   final WorkQueue flushQueue;
@@ -18,18 +21,23 @@ final class ReplicaScheduler {
   /** Calls back at the next tick. Ticks are half a heartbeat interval apart. */
   final WorkQueue tickQueue;
 
-  /** Calls back when a leadership confirmation could be overdue. */
-  final WorkQueue confirmationQueue;
+  /** Calls back when a leadership confirmation or a commit could be overdue. */
+  final WorkQueue overdueQueue;
 
   ReplicaScheduler(EventLoop loop, ReplicationOptions options) {
     long tickMillis = options.heartbeatIntervalMillis() / 2;
     flushQueue = new WorkQueue(1, loop::executeAtEndOfTurn, GroupReplica::flush);
     tickQueue = new WorkQueue(2, task -> loop.schedule(tickMillis, task), GroupReplica::tick);
-    confirmationQueue =
+    overdueQueue =
         new WorkQueue(
             4,
-            task -> loop.schedule(CONFIRMATION_CHECK_MILLIS, task),
-            GroupReplica::checkConfirmations);
+            task -> loop.schedule(computeOverdueCheckMillis(loop), task),
+            GroupReplica::checkOverdue);
+  }
+
+  private static long computeOverdueCheckMillis(EventLoop loop) {
+    long queueDelayMillis = loop.getMessenger().getQueueDelayNanos() / 1_000_000;
+    return Math.max(MIN_OVERDUE_CHECK_MILLIS, OVERDUE_CHECK_QUEUE_DELAYS * queueDelayMillis);
   }
 
   /** A set of replicas. Membership is a bit in {@link GroupReplica#queueMask}. */

@@ -1,6 +1,7 @@
 package io.kindb.replication.peer;
 
 import io.kindb.replication.NodeHealth;
+import io.kindb.runtime.Deferrable;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Topic;
 
@@ -16,6 +17,7 @@ import io.kindb.runtime.Topic;
  * @param isNeeded whether the sender has a group with the recipient
  * @param tick counts the sender's heartbeat intervals
  * @param echoedTick the latest {@code tick} that the sender has received from the recipient
+ * @param isDeferrable whether this is a periodic heartbeat on a link that is up
  */
 record Heartbeat(
     long sequence,
@@ -27,6 +29,8 @@ record Heartbeat(
     boolean isNeeded,
     long tick,
     long echoedTick,
-    NodeHealth health) {
+    NodeHealth health,
+    boolean isDeferrable)
+    implements Deferrable {
   static final Topic<Heartbeat> TOPIC = new Topic<>(1, RecordCodec.create(Heartbeat.class));
 }

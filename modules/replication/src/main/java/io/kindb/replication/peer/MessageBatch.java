@@ -6,13 +6,14 @@ import io.kindb.replication.raft.RaftMessageCodec;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.Deferrable;
 import io.kindb.runtime.Topic;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Raft messages of many groups, from one event loop to one event loop of a peer. */
-public final class MessageBatch {
+public final class MessageBatch implements Deferrable {
   static final Codec<MessageBatch> CODEC = new BatchCodec();
   static final Topic<MessageBatch> TOPIC = new Topic<>(2, CODEC);
 
@@ -28,15 +29,22 @@ public final class MessageBatch {
   long recipientBootId;
 
   private long payloadBytes;
+  private boolean isDeferrable = true;
 
   public void addMessage(int groupId, RaftMessage message) {
     groupIds.add(groupId);
     messages.add(message);
+    isDeferrable &= message.isDeferrable();
     if (message instanceof RaftMessage.Append append) {
       for (int i = 0; i < append.entries().size(); i++) {
         payloadBytes += append.entries().get(i).payload().length;
       }
     }
+  }
+
+  @Override
+  public boolean isDeferrable() {
+    return isDeferrable;
   }
 
   boolean isFull() {
@@ -62,7 +70,8 @@ public final class MessageBatch {
             append.previousTerm(),
             entries,
             append.commitIndex(),
-            append.replicatedIndex()));
+            append.replicatedIndex(),
+            append.isDeferrable()));
     return last.payload();
   }
 

@@ -10,7 +10,7 @@ final class PeerLink {
   final PeerBoot boot;
   boolean isFlushRequested;
 
-  /** When the peer was last slow to confirm leadership, or zero. */
+  /** When the peer was last slow to respond, or zero. */
   long slowAtMillis;
 
   private final @Nullable MessageBatch[] batches;

@@ -110,7 +110,7 @@ public final class PeerLinks {
    * Prefers a peer that is healthy and has not been slow lately, then one that gets a packet
    * anyway.
    */
-  public long getConfirmationCost(int nodeId) {
+  public long getPeerCost(int nodeId) {
     PeerLink link = liveLinks.get(nodeId);
     if (link == null) {
       return Long.MAX_VALUE;
@@ -119,6 +119,10 @@ public final class PeerLinks {
       return Long.MAX_VALUE - 1;
     }
     return link.slowAtMillis != 0 ? Math.abs(link.slowAtMillis) + 2 : link.isFlushRequested ? 0 : 1;
+  }
+
+  public boolean areFramesCostly() {
+    return loop.getMessenger().getQueueDelayNanos() > 0;
   }
 
   public void reportSlowPeer(int nodeId) {

@@ -105,7 +105,7 @@ public final class PeerMonitor {
           PeerState peer = findOrCreatePeer(nodeId);
           peer.referenceCount += delta;
           if (isRunning && peer.getLiveBoot() == null) {
-            sendHeartbeat(nodeId, peer);
+            sendHeartbeat(nodeId, peer, /* isDeferrable= */ false);
           }
         });
   }
@@ -122,7 +122,7 @@ public final class PeerMonitor {
       peer.unneededTicks = 0;
     }
     if (peer.handleHeartbeat(heartbeat, identity.getBootId())) {
-      sendHeartbeat(nodeId, peer);
+      sendHeartbeat(nodeId, peer, /* isDeferrable= */ false);
     }
     publishChange(nodeId, peer, /* hasFailed= */ false);
   }
@@ -184,7 +184,7 @@ public final class PeerMonitor {
     if (peer.countTick(timeoutTicks)) {
       handleDisconnect(nodeId);
     }
-    sendHeartbeat(nodeId, peer);
+    sendHeartbeat(nodeId, peer, /* isDeferrable= */ peer.getLiveBoot() != null);
   }
 
   private void publishChange(int nodeId, PeerState peer, boolean hasFailed) {
@@ -204,7 +204,7 @@ public final class PeerMonitor {
     return peers.computeIfAbsent(nodeId, _ -> new PeerState(StoreMark.NONE));
   }
 
-  private void sendHeartbeat(int nodeId, PeerState peer) {
+  private void sendHeartbeat(int nodeId, PeerState peer, boolean isDeferrable) {
     var heartbeat =
         new Heartbeat(
             ++heartbeatSequence,
@@ -216,7 +216,8 @@ public final class PeerMonitor {
             peer.referenceCount > 0,
             tickCount,
             peer.linkHealth.getReceivedTick(),
-            healthMonitor.getReportedHealth());
+            healthMonitor.getReportedHealth(),
+            isDeferrable);
     loop.getMessenger().send(Heartbeat.TOPIC, nodeId, 0, heartbeat);
   }
 }

@@ -52,7 +52,8 @@ final class Follower {
     }
     matchIndex = Math.max(matchIndex, Math.max(index, log.getCommitIndex()));
     advanceCommitIndex(append.commitIndex(), append.replicatedIndex());
-    state.context.sendWhenDurable(leaderNodeId, new AppendAccepted(state.getTerm(), matchIndex));
+    state.context.sendWhenDurable(
+        leaderNodeId, new AppendAccepted(state.getTerm(), matchIndex, append.isDeferrable()));
   }
 
   void advanceCommitIndex(long leaderCommitIndex, long replicatedIndex) {

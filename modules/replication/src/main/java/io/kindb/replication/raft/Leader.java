@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Entries go to the followers while the local disk is still writing them. The leader counts its
  * own copy only when its self-addressed acknowledgement arrives, like any other member's. A leader
  * that is not a voter hands the group over.
+ *
+ * <p>Where frames are costly, only the peers that a majority needs get new entries at once. The
+ * others are <i>standbys</i>: their appends wait for another frame, or until a commit is overdue.
  */
 public final class Leader {
   private static final int TRANSFER_TIMEOUT_TICKS = 10;
@@ -30,6 +33,7 @@ public final class Leader {
   private long servingIndex;
 
   private long flushedIndex;
+  private long checkedIndex;
   private @Nullable MemberProgress transferTarget;
   private int transferTicks;
 
@@ -62,11 +66,36 @@ public final class Leader {
       flushedIndex = log.getLastIndex();
       state.context.sendWhenDurable(
           state.localNodeId, new AppendAccepted(state.getTerm(), flushedIndex));
+      members.selectStandbys(
+          state.context.areFramesCostly() && isServing() && !log.hasUncommittedConfiguration());
       for (MemberProgress peer : members.getPeers()) {
         peer.sendEntries();
       }
     }
     confirmer.flush();
+  }
+
+  /** Returns whether an uncommitted entry may be waiting for a frame to or from a standby. */
+  public boolean hasDeferredEntries() {
+    for (MemberProgress peer : members.getPeers()) {
+      if (peer.hasDeferredEntries()) {
+        return log.getCommitIndex() < flushedIndex;
+      }
+    }
+    return false;
+  }
+
+  /** Turns to the standbys if an entry that was sent before the previous check is uncommitted. */
+  public void checkOverdueEntries() {
+    if (log.getCommitIndex() < checkedIndex) {
+      for (MemberProgress peer : members.getPeers()) {
+        if (!peer.isStandby && peer.matchIndex < checkedIndex) {
+          state.context.reportSlowPeer(peer.nodeId);
+        }
+        peer.expediteEntries();
+      }
+    }
+    checkedIndex = flushedIndex;
   }
 
   /** Starts a transfer if {@code nodeId} is a voter that has caught up. Returns whether it did. */
@@ -82,6 +111,8 @@ public final class Leader {
     }
     transferTarget = peer;
     transferTicks = 0;
+    peer.isStandby = false;
+    peer.expediteEntries();
     continueTransfer();
     return true;
   }

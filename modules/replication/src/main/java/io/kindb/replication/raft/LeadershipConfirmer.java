@@ -1,6 +1,5 @@
 package io.kindb.replication.raft;
 
-import org.jspecify.annotations.Nullable;
 
 /**
  * Proves that a leader's term was current at some moment after a read began (ReadIndex).
@@ -83,7 +82,7 @@ public final class LeadershipConfirmer {
     members.local.confirmedRound = ++sentRound;
     int requiredPeerCount = members.getRequiredPeerCount();
     for (int i = 0; i < requiredPeerCount; i++) {
-      MemberProgress peer = selectCheapestPeer();
+      MemberProgress peer = members.findCheapestPeer(member -> member.isVoter && member.requestedRound < sentRound);
       if (peer != null) {
         sendRequest(peer);
       }
@@ -104,21 +103,6 @@ public final class LeadershipConfirmer {
       state.context.reportSlowPeer(peer.nodeId);
     }
     sendRequest(peer);
-  }
-
-  private @Nullable MemberProgress selectCheapestPeer() {
-    MemberProgress cheapest = null;
-    long lowestCost = Long.MAX_VALUE;
-    for (MemberProgress peer : members.getPeers()) {
-      if (peer.isVoter && peer.requestedRound < sentRound) {
-        long cost = state.context.getConfirmationCost(peer.nodeId);
-        if (cost < lowestCost) {
-          cheapest = peer;
-          lowestCost = cost;
-        }
-      }
-    }
-    return cheapest;
   }
 
   private void sendRequest(MemberProgress peer) {

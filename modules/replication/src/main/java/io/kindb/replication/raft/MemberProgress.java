@@ -33,6 +33,9 @@ final class MemberProgress {
   long requestedRound;
   long confirmedRound;
 
+  /** Whether other members are expected to commit new entries, so that appends are deferrable. */
+  boolean isStandby;
+
   /** The first confirmation round since the member asked for a log report, or zero. */
   long restoreRound;
 
@@ -41,6 +44,10 @@ final class MemberProgress {
   private Mode mode = Mode.PIPELINING;
   private @Nullable CatchUp catchUp;
   private long nextIndex;
+
+  /** The last entry that was sent in a deferrable append with no probe after it, or zero. */
+  private long deferredIndex;
+
   private long sentCommitIndex;
   private long sentReplicatedIndex;
 
@@ -98,8 +105,9 @@ final class MemberProgress {
     if (entries.getLast().payload().length > MAX_IN_FLIGHT_BYTES) {
       state.context.sendEntries(beginCatchUp());
     } else {
-      state.context.send(nodeId, createAppend(entries));
+      state.context.send(nodeId, createAppend(entries, isStandby));
       nextIndex += entries.size();
+      deferredIndex = isStandby ? nextIndex - 1 : 0;
     }
   }
 
@@ -113,7 +121,25 @@ final class MemberProgress {
     }
     stalledTicks = 0;
     unansweredProbeCount++;
-    state.context.send(nodeId, createAppend(List.of()));
+    deferredIndex = 0;
+    state.context.send(nodeId, createAppend(List.of(), /* isDeferrable= */ false));
+  }
+
+  /** Returns whether a deferred append or its response may still be waiting for a frame. */
+  boolean hasDeferredEntries() {
+    return deferredIndex > matchIndex;
+  }
+
+  /** A probe and its response take the deferred messages before them along. */
+  void expediteEntries() {
+    if (hasDeferredEntries()) {
+      sendProbe();
+    }
+  }
+
+  /** Returns whether new entries would be sent at once, and count towards a majority. */
+  boolean canCommitEntries() {
+    return isVoter && mode == Mode.PIPELINING && isReachable();
   }
 
   private void sendCommitNotice() {
@@ -196,7 +222,9 @@ final class MemberProgress {
   }
 
   @Nullable Append createCatchUpAppend(List<LogEntry> entries) {
-    return nextIndex > log.getCompactedIndex() ? createAppend(entries) : null;
+    return nextIndex > log.getCompactedIndex()
+        ? createAppend(entries, /* isDeferrable= */ false)
+        : null;
   }
 
   void resumePipeline(long newNextIndex) {
@@ -212,6 +240,7 @@ final class MemberProgress {
   void resetToProbing() {
     catchUp = null;
     mode = Mode.PROBING;
+    deferredIndex = 0;
     nextIndex = log.getLastIndex() + 1;
     clearWindow();
   }
@@ -241,7 +270,7 @@ final class MemberProgress {
     return sentCommitIndex < log.getCommitIndex() || sentReplicatedIndex < log.getReplicatedIndex();
   }
 
-  private Append createAppend(List<LogEntry> entries) {
+  private Append createAppend(List<LogEntry> entries, boolean isDeferrable) {
     for (int i = 0; i < entries.size(); i++) {
       newerBytes += ENTRY_OVERHEAD_BYTES + (long) entries.get(i).payload().length;
     }
@@ -255,6 +284,7 @@ final class MemberProgress {
         log.getTerm(previousIndex),
         entries,
         sentCommitIndex,
-        sentReplicatedIndex);
+        sentReplicatedIndex,
+        isDeferrable);
   }
 }

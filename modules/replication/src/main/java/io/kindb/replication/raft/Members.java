@@ -2,6 +2,7 @@ package io.kindb.replication.raft;
 
 import io.kindb.replication.Configuration;
 import java.util.SortedSet;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,36 @@ final class Members {
         peer.sendProbe();
       }
     }
+  }
+
+  /**
+   * Makes standbys of all peers but the cheapest ones that a majority needs, or of none if {@code
+   * isAllowed} is false.
+   */
+  void selectStandbys(boolean isAllowed) {
+    for (MemberProgress peer : peers) {
+      peer.isStandby = isAllowed;
+    }
+    for (int count = 0; isAllowed && count < getRequiredPeerCount(); count++) {
+      MemberProgress cheapest = findCheapestPeer(peer -> peer.isStandby && peer.canCommitEntries());
+      if (cheapest != null) {
+        cheapest.isStandby = false;
+      }
+    }
+  }
+
+  /** Returns the reachable peer with the lowest cost among those that satisfy {@code filter}. */
+  @Nullable MemberProgress findCheapestPeer(Predicate<MemberProgress> filter) {
+    MemberProgress cheapest = null;
+    long lowestCost = Long.MAX_VALUE;
+    for (MemberProgress peer : peers) {
+      long cost = filter.test(peer) ? state.context.getPeerCost(peer.nodeId) : Long.MAX_VALUE;
+      if (cost < lowestCost) {
+        cheapest = peer;
+        lowestCost = cost;
+      }
+    }
+    return cheapest;
   }
 
   /** Returns the greatest number that {@code value} reaches on a majority of the voters. */

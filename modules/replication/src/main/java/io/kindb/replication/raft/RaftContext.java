@@ -21,10 +21,13 @@ public interface RaftContext {
 
   boolean isReachable(int nodeId);
 
-  /** Ranks a peer as the recipient of a leadership confirmation. Lower is better. */
-  long getConfirmationCost(int nodeId);
+  /** Returns whether deferrable messages wait for other frames. */
+  boolean areFramesCostly();
 
-  /** Reports that a peer was slow to confirm leadership, which raises its cost. */
+  /** Ranks a peer as a member of the majority for an entry or a confirmation. Lower is better. */
+  long getPeerCost(int nodeId);
+
+  /** Reports that a peer was slow to respond, which raises its cost. */
   void reportSlowPeer(int nodeId);
 
   /** Sends the entries that {@code catchUp} needs, which are not cached or are very large. */

@@ -1,11 +1,17 @@
 package io.kindb.replication.raft;
 
+import io.kindb.runtime.Deferrable;
 import java.util.List;
 
 /** A message between two replicas of one group. */
-public sealed interface RaftMessage {
+public sealed interface RaftMessage extends Deferrable {
   /** Returns the sender's current term. A pre-vote is about the term after it. */
   long term();
+
+  @Override
+  default boolean isDeferrable() {
+    return false;
+  }
 
   /** Returns whether a node without a replica answers this with {@link ReplicaAbsent}. */
   default boolean needsAbsenceReport() {
@@ -20,24 +26,40 @@ public sealed interface RaftMessage {
   /** A refusal is not sent: the candidate's timeout covers it. */
   record VoteGranted(long term, boolean isPreVote) implements RaftMessage {}
 
-  /** Carries the entries after {@code previousIndex}. Without entries it is a probe. */
+  /**
+   * Carries the entries after {@code previousIndex}. Without entries it is a probe. It is
+   * deferrable if other members are expected to commit the entries.
+   */
   record Append(
       long term,
       long previousIndex,
       long previousTerm,
       List<LogEntry> entries,
       long commitIndex,
-      long replicatedIndex)
+      long replicatedIndex,
+      boolean isDeferrable)
       implements RaftMessage {}
 
-  /** The sender's durable log agrees with the leader's up to {@code matchIndex}. */
-  record AppendAccepted(long term, long matchIndex) implements RaftMessage {}
+  /**
+   * The sender's durable log agrees with the leader's up to {@code matchIndex}. It is deferrable if
+   * the append was.
+   */
+  record AppendAccepted(long term, long matchIndex, boolean isDeferrable) implements RaftMessage {
+    public AppendAccepted(long term, long matchIndex) {
+      this(term, matchIndex, /* isDeferrable= */ false);
+    }
+  }
 
   /** The sender lacks {@code previousIndex}. The logs cannot agree beyond {@code hint}. */
   record AppendRejected(long term, long previousIndex, EntryId hint) implements RaftMessage {}
 
   /** Has no response: a follower that misses it sends a {@link LeaderQuery}. */
-  record CommitNotice(long term, long commitIndex, long replicatedIndex) implements RaftMessage {}
+  record CommitNotice(long term, long commitIndex, long replicatedIndex) implements RaftMessage {
+    @Override
+    public boolean isDeferrable() {
+      return true;
+    }
+  }
 
   record ConfirmRequest(long term, long round) implements RaftMessage {}
 

@@ -45,8 +45,10 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
   public void write(ByteWriter writer, RaftMessage message) {
     switch (message) {
       case Append append -> writeAppend(writer, append);
-      case AppendAccepted accepted ->
-          writeHeader(writer, APPEND_ACCEPTED, accepted.term()).writeVarLong(accepted.matchIndex());
+      case AppendAccepted accepted -> {
+        writeHeader(writer, APPEND_ACCEPTED, accepted.term()).writeVarLong(accepted.matchIndex());
+        writer.writeBoolean(accepted.isDeferrable());
+      }
       case CommitNotice notice -> {
         writeHeader(writer, COMMIT_NOTICE, notice.term()).writeVarLong(notice.commitIndex());
         writer.writeVarLong(notice.replicatedIndex());
@@ -86,7 +88,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
     long term = reader.readVarLong();
     return switch (tag) {
       case APPEND -> readAppend(reader, term);
-      case APPEND_ACCEPTED -> new AppendAccepted(term, reader.readVarLong());
+      case APPEND_ACCEPTED -> new AppendAccepted(term, reader.readVarLong(), reader.readBoolean());
       case APPEND_REJECTED -> new AppendRejected(term, reader.readVarLong(), EntryId.read(reader));
       case COMMIT_NOTICE -> new CommitNotice(term, reader.readVarLong(), reader.readVarLong());
       case CONFIRM_REQUEST -> new ConfirmRequest(term, reader.readVarLong());
@@ -118,6 +120,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
     LogEntry.writeList(writer, append.entries());
     writer.writeVarLong(append.commitIndex());
     writer.writeVarLong(append.replicatedIndex());
+    writer.writeBoolean(append.isDeferrable());
   }
 
   private static Append readAppend(ByteReader reader, long term) {
@@ -127,6 +130,7 @@ public enum RaftMessageCodec implements Codec<RaftMessage> {
         reader.readVarLong(),
         LogEntry.readList(reader),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.readBoolean());
   }
 }

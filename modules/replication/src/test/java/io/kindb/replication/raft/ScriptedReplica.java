@@ -14,6 +14,8 @@ final class ScriptedReplica implements RaftContext {
 
   final RaftLog log;
   final RaftGroup group;
+  final List<Integer> slowNodeIds = new ArrayList<>();
+  boolean areFramesCostly;
   private final List<Sent> sentMessages = new ArrayList<>();
   private final List<Sent> unsyncedMessages = new ArrayList<>();
   private final RandomGenerator random = new SplittableRandom(1);
@@ -44,7 +46,8 @@ final class ScriptedReplica implements RaftContext {
     EntryId last = log.getLastEntryId();
     group.handleMessage(
         leaderNodeId,
-        new RaftMessage.Append(term, last.index(), last.term(), List.of(entries), commitIndex, 0));
+        new RaftMessage.Append(
+            term, last.index(), last.term(), List.of(entries), commitIndex, 0, false));
   }
 
   /** Campaigns with the support of {@code nodeIds}. Returns the leadership, or null. */
@@ -115,12 +118,19 @@ final class ScriptedReplica implements RaftContext {
   }
 
   @Override
-  public long getConfirmationCost(int nodeId) {
+  public boolean areFramesCostly() {
+    return areFramesCostly;
+  }
+
+  @Override
+  public long getPeerCost(int nodeId) {
     return nodeId;
   }
 
   @Override
-  public void reportSlowPeer(int nodeId) {}
+  public void reportSlowPeer(int nodeId) {
+    slowNodeIds.add(nodeId);
+  }
 
   @Override
   public void sendEntries(CatchUp catchUp) {

@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One loop's end of a connection, in both directions. The messages of a turn form one frame, unless
- * it fills up: the sender's clock, followed by {@link Envelope envelopes}, each after its format
- * version.
+ * One loop's end of a connection, in both directions. Messages collect in a frame until the {@link
+ * FramePacer} releases it or it fills up. A frame has the sender's clock, the header of the {@link
+ * RoundTripMeter}, and {@link Envelope envelopes}, each after its format version.
  *
  * <p>A message is dropped when the peer does not keep up, so memory per connection is bounded.
  */
@@ -32,7 +32,8 @@ public final class Connection {
   private final LoopMessenger messenger;
   private final int peerNodeId;
   private final boolean accepted;
-  private final Runnable flushTask = this::flush;
+  private final RoundTripMeter meter = new RoundTripMeter();
+  private final FramePacer.Schedule schedule;
   private ByteWriter frame = new ByteWriter();
   private Transport.@Nullable Link link;
   private boolean closed;
@@ -41,12 +42,14 @@ public final class Connection {
     this.messenger = messenger;
     this.peerNodeId = peerNodeId;
     this.accepted = accepted;
+    schedule = messenger.getFramePacer().createSchedule(peerNodeId, meter, this::flush);
   }
 
   /** Handles a frame from the peer. The array must not be modified afterwards. */
   public void handleFrame(byte[] receivedFrame) {
     var reader = new ByteReader(receivedFrame);
     messenger.getContext().getClock().observeTimestamp(reader.readLong());
+    meter.readHeader(reader, messenger.getLoop().getMonotonicNanos());
     ClusterVersion clusterVersion = messenger.getContext().getClusterVersion();
     while (reader.getRemaining() > 0) {
       int formatVersion = reader.readFormatVersion();
@@ -86,12 +89,18 @@ public final class Connection {
 
   void attachLink(Transport.Link attachedLink) {
     link = attachedLink;
-    messenger.getLoop().executeAtFlush(flushTask);
+    messenger.getLoop().executeAtFlush(this::flush);
   }
 
-  /** Adds a message to this turn's frame. Returns false if the message was dropped. */
+  /** Adds a message to the next frame. Returns false if the message was dropped. */
   <T> boolean append(
-      Envelope.Kind kind, int id, int shard, long replyTag, Codec<T> codec, T payload) {
+      Envelope.Kind kind,
+      int id,
+      int shard,
+      long replyTag,
+      Codec<T> codec,
+      T payload,
+      boolean isDeferrable) {
     if (frame.getSize() >= FULL_FRAME_BYTES) {
       flush();
     }
@@ -104,7 +113,7 @@ public final class Connection {
     }
     if (previousSize == 0) {
       frame.writeLong(0);
-      messenger.getFramePacer().requestFlush(flushTask);
+      RoundTripMeter.reserveHeader(frame);
     }
     int validSize = previousSize;
     try {
@@ -120,6 +129,7 @@ public final class Connection {
         return false;
       }
       validSize = frame.getSize();
+      schedule.recordMessage(isDeferrable, validSize);
       return true;
     } finally {
       frame.truncate(validSize);
@@ -137,6 +147,9 @@ public final class Connection {
       return;
     }
     Bytes.setLong(frame.getBuffer(), 0, messenger.getContext().getClock().nextTimestamp());
+    long nowNanos = messenger.getLoop().getMonotonicNanos();
+    meter.writeHeader(frame.getBuffer(), Long.BYTES, nowNanos);
+    schedule.recordFrame(nowNanos);
     link.sendFrame(frame.getBuffer(), frame.getSize());
     if (frame.getBuffer().length > MAX_RETAINED_BUFFER_BYTES) {
       frame = new ByteWriter();

@@ -1,58 +1,168 @@
 package io.kindb.runtime.core;
 
+import io.kindb.runtime.Deferrable;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the frames that one loop sends per second. Below the limit a frame leaves at the end of
- * its turn. Above it connections queue, and their frames collect further messages while they wait.
+ * Decides when the frames of one loop leave. See journal/packets.md.
+ *
+ * <p>With few peers or few messages, a frame leaves at the end of its turn. Otherwise nearly every
+ * message would be a packet, and the loop <i>paces</i>. A frame then has a <i>cost</i>, the delay
+ * that it causes to other messages, which is estimated from its connection's queueing delay. It
+ * leaves once the time since the previous frame, multiplied by the number of its messages that are
+ * not {@link Deferrable}, reaches that cost. So a rarely used connection waits for nothing, a busy
+ * one sends batches, and all send fewer frames as the network's queues grow.
  */
 final class FramePacer {
-  /** An idle loop can send this much of its allowance at once. */
-  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MIN_MESSAGES_PER_SECOND = 1_000;
+
+  /** With fewer peers, the messages of one turn share frames without waiting. */
+  private static final int MIN_PEER_COUNT = 9;
+
+  private static final int COST_PER_QUEUE_DELAY = 4;
+  private static final int DEFERRAL_PER_QUEUE_DELAY = 16;
+  private static final long MAX_DEFERRAL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Deferrable.MAX_DELAY_MILLIS);
+
+  /** A frame can wait only for a timer, so a lower cost is ignored. */
+  private static final long TICK_MILLIS = 1;
+
+  /** The cost of a larger frame depends on its bytes more than on its packets. */
+  private static final int MAX_WAITING_FRAME_BYTES = 16 << 10;
 
   private final AbstractEventLoop loop;
-  private final long nanosPerFrame;
-  private final ArrayDeque<Runnable> queuedFlushes = new ArrayDeque<>();
-  private long nextFrameNanos;
-  private boolean started;
-  private boolean scheduled;
+  private final NodeContext context;
+  private final ArrayDeque<Schedule> waitingSchedules = new ArrayDeque<>();
+  private final IntOpenHashSet windowPeerNodeIds = new IntOpenHashSet();
+  private long windowStartNanos;
+  private long windowMessageCount;
+  private long windowFrameCount;
+  private long windowQueueDelayNanos;
+  private boolean isPacing;
+  private long meanQueueDelayNanos;
 
-  /**
-   * @param maxFramesPerSecond 0 for no limit
-   */
-  FramePacer(AbstractEventLoop loop, int maxFramesPerSecond) {
+  FramePacer(AbstractEventLoop loop, NodeContext context) {
     this.loop = loop;
-    this.nanosPerFrame =
-        maxFramesPerSecond == 0 ? 0 : TimeUnit.SECONDS.toNanos(1) / maxFramesPerSecond;
+    this.context = context;
   }
 
-  /** Runs {@code flush} at the end of the first turn in which the limit allows another frame. */
-  void requestFlush(Runnable flush) {
-    if (nanosPerFrame == 0) {
-      loop.executeAtFlush(flush);
-      return;
-    }
-    queuedFlushes.add(flush);
-    if (!scheduled) {
-      scheduled = true;
-      loop.executeAtFlush(this::runFlushes);
-    }
+  /** Returns the mean queueing delay of the last window's frames, or 0 unless the loop paces. */
+  long getQueueDelayNanos() {
+    return isPacing ? meanQueueDelayNanos : 0;
   }
 
-  private void runFlushes() {
+  /** {@code flush} sends the connection's frame, and then calls {@link Schedule#recordFrame}. */
+  Schedule createSchedule(int peerNodeId, RoundTripMeter meter, Runnable flush) {
+    return new Schedule(peerNodeId, meter, flush);
+  }
+
+  private void finishWindow(long nowNanos) {
+    long messagesPerSecond =
+        TimeUnit.SECONDS.toNanos(windowMessageCount) / (nowNanos - windowStartNanos);
+    isPacing =
+        context.isPacingForced()
+            || (windowPeerNodeIds.size() >= MIN_PEER_COUNT
+                && messagesPerSecond >= MIN_MESSAGES_PER_SECOND);
+    meanQueueDelayNanos = windowQueueDelayNanos / windowFrameCount;
+    windowPeerNodeIds.clear();
+    windowStartNanos = nowNanos;
+    windowMessageCount = 0;
+    windowFrameCount = 0;
+    windowQueueDelayNanos = 0;
+  }
+
+  private void checkWaitingSchedules() {
     long nowNanos = loop.getMonotonicNanos();
-    if (!started || nowNanos - nextFrameNanos > BURST_NANOS) {
-      started = true;
-      nextFrameNanos = nowNanos - BURST_NANOS;
+    for (int count = waitingSchedules.size(); count > 0; count--) {
+      Schedule schedule = waitingSchedules.remove();
+      if (schedule.isDue(nowNanos)) {
+        schedule.isWaiting = false;
+        schedule.flush.run();
+      } else {
+        waitingSchedules.add(schedule);
+      }
     }
-    while (!queuedFlushes.isEmpty() && nowNanos - nextFrameNanos >= 0) {
-      nextFrameNanos += nanosPerFrame;
-      queuedFlushes.remove().run();
+    if (!waitingSchedules.isEmpty()) {
+      scheduleTick();
     }
-    scheduled = !queuedFlushes.isEmpty();
-    if (scheduled) {
-      loop.schedule(1, () -> loop.executeAtFlush(this::runFlushes));
+  }
+
+  private void scheduleTick() {
+    loop.schedule(TICK_MILLIS, () -> loop.executeAtFlush(this::checkWaitingSchedules));
+  }
+
+  /** The departure time of one connection's next frame. */
+  final class Schedule {
+    private final int peerNodeId;
+    private final RoundTripMeter meter;
+    private final Runnable flush;
+    private final Runnable checkTask = this::check;
+    private int messageCount;
+    private int urgentMessageCount;
+    private int frameSizeBytes;
+    private long firstMessageNanos;
+    private long previousFrameNanos;
+    private boolean isCheckRequested;
+    private boolean isWaiting;
+
+    private Schedule(int peerNodeId, RoundTripMeter meter, Runnable flush) {
+      this.peerNodeId = peerNodeId;
+      this.meter = meter;
+      this.flush = flush;
+    }
+
+    void recordMessage(boolean isDeferrable, int newFrameSizeBytes) {
+      if (messageCount++ == 0) {
+        firstMessageNanos = loop.getMonotonicNanos();
+      }
+      urgentMessageCount += isDeferrable ? 0 : 1;
+      frameSizeBytes = newFrameSizeBytes;
+      if (!isCheckRequested) {
+        isCheckRequested = true;
+        loop.executeAtFlush(checkTask);
+      }
+    }
+
+    void recordFrame(long nowNanos) {
+      windowPeerNodeIds.add(peerNodeId);
+      windowMessageCount += messageCount;
+      windowFrameCount++;
+      windowQueueDelayNanos += meter.getQueueDelayNanos();
+      if (Math.abs(nowNanos - windowStartNanos) >= WINDOW_NANOS) {
+        finishWindow(nowNanos);
+      }
+      messageCount = 0;
+      urgentMessageCount = 0;
+      previousFrameNanos = nowNanos;
+    }
+
+    private void check() {
+      isCheckRequested = false;
+      if (!isPacing || isDue(loop.getMonotonicNanos())) {
+        flush.run();
+      } else if (!isWaiting) {
+        isWaiting = true;
+        if (waitingSchedules.isEmpty()) {
+          scheduleTick();
+        }
+        waitingSchedules.add(this);
+      }
+    }
+
+    private boolean isDue(long nowNanos) {
+      if (messageCount == 0 || frameSizeBytes >= MAX_WAITING_FRAME_BYTES) {
+        return true;
+      }
+      long queueDelayNanos = meter.getQueueDelayNanos();
+      long deferralNanos = Math.min(DEFERRAL_PER_QUEUE_DELAY * queueDelayNanos, MAX_DEFERRAL_NANOS);
+      long costNanos = Math.min(COST_PER_QUEUE_DELAY * queueDelayNanos, MAX_DEFERRAL_NANOS);
+      return urgentMessageCount == 0
+          ? nowNanos - firstMessageNanos >= deferralNanos
+          : costNanos < TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS)
+              || nowNanos - previousFrameNanos >= costNanos / urgentMessageCount;
     }
   }
 }

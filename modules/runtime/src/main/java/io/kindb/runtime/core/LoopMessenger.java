@@ -4,6 +4,7 @@ import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.Codec;
+import io.kindb.runtime.Deferrable;
 import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.NodeAddress;
@@ -49,7 +50,7 @@ public final class LoopMessenger implements Messenger {
     this.loop = loop;
     this.context = context;
     this.pendingCalls = new PendingCalls(loop);
-    this.framePacer = new FramePacer(loop, context.getMaxFramesPerSecond());
+    this.framePacer = new FramePacer(loop, context);
     this.handOffQueue = new HandOffQueue(loop);
     this.callRoutes = new CallRoutes(this, connectionPool);
   }
@@ -78,7 +79,14 @@ public final class LoopMessenger implements Messenger {
     if (nodeId != context.getNetwork().getLocalNodeId()) {
       connectionPool
           .getConnection(nodeId)
-          .append(Kind.MESSAGE, topic.id(), shard, sourceShard, topic.codec(), message);
+          .append(
+              Kind.MESSAGE,
+              topic.id(),
+              shard,
+              sourceShard,
+              topic.codec(),
+              message,
+              Deferrable.isDeferrable(message));
       return;
     }
     LoopMessenger target = context.getMessenger(shard);
@@ -113,6 +121,11 @@ public final class LoopMessenger implements Messenger {
       Service<Q, R> service, NodeAddress address, Q request, long timeoutMillis) {
     return callRemote(
         service, connectionPool.getAnonymousConnection(address), 0, request, timeoutMillis);
+  }
+
+  @Override
+  public long getQueueDelayNanos() {
+    return framePacer.getQueueDelayNanos();
   }
 
   /** Takes over an incoming link that {@link AddressBook#admitPeer} has admitted. */
@@ -165,7 +178,13 @@ public final class LoopMessenger implements Messenger {
     var response = new Promise<R>();
     long callId = pendingCalls.addCall(service, response, connection, timeoutMillis);
     if (!connection.append(
-        Kind.REQUEST, service.id(), shard, callId, service.requestCodec(), request)) {
+        Kind.REQUEST,
+        service.id(),
+        shard,
+        callId,
+        service.requestCodec(),
+        request,
+        Deferrable.isDeferrable(request))) {
       loop.executeNextTurn(
           () -> pendingCalls.failCall(callId, CallFailure.inTransport("the send buffer is full")));
     }
@@ -249,6 +268,7 @@ public final class LoopMessenger implements Messenger {
       sendFailure(origin, connection, callId, CallFailure.inTransport("the request is malformed"));
       return;
     }
+    boolean isDeferrable = Deferrable.isDeferrable(request);
     Promise<R> response = server.handler().handleRequest(connection.getPeerNodeId(), request);
     response.onComplete(
         (value, failure) -> {
@@ -262,7 +282,8 @@ public final class LoopMessenger implements Messenger {
                 Kind.RESPONSE,
                 callId,
                 server.service().responseCodec(),
-                requireNonNull(value));
+                requireNonNull(value),
+                isDeferrable);
           }
         });
   }
@@ -275,7 +296,14 @@ public final class LoopMessenger implements Messenger {
 
   private void sendFailure(
       LoopMessenger origin, Connection connection, long callId, CallFailure failure) {
-    sendReply(origin, connection, Kind.FAILURE, callId, FAILURE_CODEC, failure);
+    sendReply(
+        origin,
+        connection,
+        Kind.FAILURE,
+        callId,
+        FAILURE_CODEC,
+        failure,
+        /* isDeferrable= */ false);
   }
 
   private <T> void sendReply(
@@ -284,12 +312,13 @@ public final class LoopMessenger implements Messenger {
       Kind kind,
       long callId,
       Codec<T> codec,
-      T payload) {
+      T payload,
+      boolean isDeferrable) {
     if (origin.equals(this)) {
-      connection.append(kind, 0, 0, callId, codec, payload);
+      connection.append(kind, 0, 0, callId, codec, payload, isDeferrable);
     } else {
       handOffQueue.addTask(
-          origin.loop, () -> connection.append(kind, 0, 0, callId, codec, payload));
+          origin.loop, () -> connection.append(kind, 0, 0, callId, codec, payload, isDeferrable));
     }
   }
 

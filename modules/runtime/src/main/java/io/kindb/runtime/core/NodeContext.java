@@ -9,9 +9,9 @@ public interface NodeContext extends NodeRuntime {
 
   Transport getTransport();
 
-  /** Returns the limit on the frames that each loop sends per second, or 0 for none. */
-  default int getMaxFramesPerSecond() {
-    return 0;
+  /** Returns whether every loop delays frames as if it were busy with many peers. For tests. */
+  default boolean isPacingForced() {
+    return false;
   }
 
   /** Returns the messenger of the loop that owns {@code shard}. */

@@ -33,7 +33,6 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
 
   private final @Nullable Disk disk;
   private final Consumer<Throwable> fatalErrorHandler;
-  private final int maxFramesPerSecond;
   private final AddressBook addressBook;
   private final HybridClock clock;
   private final MemoryBudget memoryBudget;
@@ -55,7 +54,6 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
     this.disk = disk;
     this.memoryBudget = new MemoryBudget(options.memoryBudgetBytes());
     this.fatalErrorHandler = options.fatalErrorHandler();
-    this.maxFramesPerSecond = Math.ceilDiv(options.maxFramesPerSecond(), options.loopCount());
     this.addressBook = new AddressBook(options.advertisedAddress());
     this.clock =
         disk == null
@@ -70,11 +68,6 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
       createdLoops.add(new NettyLoop(index, random.split(), this, group));
     }
     this.loops = List.copyOf(createdLoops);
-  }
-
-  @Override
-  public int getMaxFramesPerSecond() {
-    return maxFramesPerSecond;
   }
 
   @Override

@@ -9,8 +9,6 @@ import java.util.function.Consumer;
  * @param advertisedAddress the address at which peers reach this node
  * @param memoryBudgetBytes the capacity of the node's {@link io.kindb.runtime.MemoryBudget}
  * @param sendBufferLimitBytes the backlog of a connection at which further messages are dropped
- * @param maxFramesPerSecond the limit on the frames of all loops together, or 0 for none. A limit
- *     raises throughput where packets are costly, and adds latency elsewhere: see journal/scale.md
  * @param fatalErrorHandler receives whatever escapes a task, and must stop the node
  */
 public record RuntimeOptions(
@@ -19,9 +17,8 @@ public record RuntimeOptions(
     PeerSecurity security,
     long memoryBudgetBytes,
     int sendBufferLimitBytes,
-    int maxFramesPerSecond,
     Consumer<Throwable> fatalErrorHandler) {
-  /** Creates options that limit each connection, but neither the frames nor the total memory. */
+  /** Creates options that limit each connection, but not the total memory. */
   public RuntimeOptions(
       NodeAddress advertisedAddress,
       int loopCount,
@@ -34,7 +31,6 @@ public record RuntimeOptions(
         security,
         Long.MAX_VALUE,
         sendBufferLimitBytes,
-        0,
         fatalErrorHandler);
   }
 }

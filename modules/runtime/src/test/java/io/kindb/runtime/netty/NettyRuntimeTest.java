@@ -45,7 +45,6 @@ class NettyRuntimeTest {
   private final List<AutoCloseable> resources = new ArrayList<>();
   private final LinkedBlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   private NettyRuntime caller;
-  private int maxFramesPerSecond;
   private long clusterId = 42;
 
   @BeforeEach
@@ -68,18 +67,6 @@ class NettyRuntimeTest {
       assertThat(call(shard / 4, LOOP_INDEX, 2, shard, new byte[0]).join()).isEqualTo(shard % 2);
       assertThat(call(shard / 4, LOOP_INDEX, 1, shard, new byte[0]).join()).isEqualTo(shard % 3);
     }
-  }
-
-  @Test
-  void frameLimitDelaysCallsWithoutLosingAny() throws IOException {
-    maxFramesPerSecond = 200;
-    startPeer(2, 1, "secret");
-    long startNanos = System.nanoTime();
-    for (int count = 0; count < 43; count++) {
-      assertThat(call(0, ECHO, 2, 0, new byte[] {(byte) count}).join()).containsExactly(count);
-    }
-    // Three responses fit in the initial burst, and each of the others takes 5 ms.
-    assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(200_000_000);
   }
 
   @Test
@@ -196,7 +183,6 @@ class NettyRuntimeTest {
                 PeerSecurity.createWithoutCertificate(secret),
                 64 << 20,
                 1 << 20,
-                maxFramesPerSecond,
                 fatalErrors::add),
             disk);
     resources.addAll(List.of(disk, runtime));

@@ -7,9 +7,8 @@ import java.lang.management.ManagementFactory;
  * Divides a node's memory and processors among its components.
  *
  * @param memoryBytes the limit on the whole process, of which the launcher gives 40% to the heap
- * @param maxPacketRate the limit on writes to peers per second, or 0 for none
  */
-public record ResourceBudget(long memoryBytes, int loopCount, int maxPacketRate) {
+public record ResourceBudget(long memoryBytes, int loopCount) {
   public static final long MIN_MEMORY_BYTES = 512L << 20;
   public static final int MAX_LOOP_COUNT = 256;
 
@@ -20,10 +19,6 @@ public record ResourceBudget(long memoryBytes, int loopCount, int maxPacketRate)
   private static final long RESERVED_HEAP_BYTES = 128L << 20;
 
   private static final int MAX_DEFAULT_LOOP_COUNT = 16;
-
-  public ResourceBudget(long memoryBytes, int loopCount) {
-    this(memoryBytes, loopCount, 0);
-  }
 
   public static long getMachineMemoryBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();

@@ -57,7 +57,6 @@ final class Server implements AutoCloseable {
                 options.credentials().clusterSecret()::getAcceptedValues, options.tlsContext()),
             budget.getBufferHeapBytes(),
             budget.getSendBufferLimitBytes(),
-            budget.maxPacketRate(),
             fatalErrorHandler);
     runtime = new NettyRuntime(runtimeOptions, directory.getDisk());
     try {

@@ -52,6 +52,11 @@ record ObservedMessenger(
   }
 
   @Override
+  public long getQueueDelayNanos() {
+    return delegate.getQueueDelayNanos();
+  }
+
+  @Override
   public void addDisconnectListener(IntConsumer listener) {
     delegate.addDisconnectListener(listener);
   }

@@ -83,6 +83,11 @@ public final class SimulatedProcess implements NodeContext {
   }
 
   @Override
+  public boolean isPacingForced() {
+    return simulation.isPacingForced();
+  }
+
+  @Override
   public SimulatedTransport getTransport() {
     return transport;
   }

@@ -32,6 +32,7 @@ public final class Simulation {
   private CallObserver callObserver = (_, _, _, _) -> {};
   private BiConsumer<String, RuntimeException> defectListener = Simulation::throwDefect;
   private ToLongFunction<Object> callDelay = _ -> 0;
+  private boolean isPacingForced;
   private long nowNanos;
   private long scheduledEventCount;
   private long traceHash;
@@ -55,6 +56,17 @@ public final class Simulation {
 
   public SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  /**
+   * Makes the nodes delay frames and use standby followers, as those of a large, busy cluster do.
+   */
+  public void setPacingForced(boolean isForced) {
+    isPacingForced = isForced;
+  }
+
+  boolean isPacingForced() {
+    return isPacingForced;
   }
 
   public void setCallObserver(CallObserver observer) {

@@ -56,6 +56,7 @@ public final class ClusterRun {
             seed, sizes.nextInt(3, 5), partitionCount, drawThresholds(new Choices(sizes)));
     new RarePathCounter(cluster, partitionCount, statistics).start();
     simulation = cluster.getSimulation();
+    simulation.setPacingForced(sizes.nextInt(4) == 0);
     faults = new FaultInjector(cluster, statistics);
     workloads = WorkloadMix.drawWorkloads(scenario, cluster, faults, statistics);
   }

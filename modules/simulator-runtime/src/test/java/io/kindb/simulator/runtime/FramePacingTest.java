@@ -1,0 +1,101 @@
+package io.kindb.simulator.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.runtime.Deferrable;
+import io.kindb.runtime.Messenger;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Service;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 makes 4,000 calls a second to its peers in turn. */
+class FramePacingTest {
+  public record Request(boolean isDeferrable) implements Deferrable {}
+
+  private static final Service<Request, Boolean> SERVICE =
+      new Service<>(1, RecordCodec.create(Request.class), RecordCodec.create(Boolean.class));
+  private static final int CALLS_PER_MILLI = 4;
+  private static final NetworkConditions CONGESTED = new NetworkConditions(500, 5_000, 0, 0, 0, 0);
+
+  private final Simulation simulation = new Simulation(1);
+
+  @Test
+  void loopWithFewPeersDelaysNothing() {
+    startTraffic(8, CONGESTED);
+    assertThat(getCaller().getQueueDelayNanos()).isZero();
+  }
+
+  @Test
+  void queueingDelayReducesFrames() {
+    startTraffic(10, CONGESTED);
+    assertThat(measureFramesPerCall(10)).isLessThan(1);
+  }
+
+  @Test
+  void propagationDelayDelaysNoFrame() {
+    startTraffic(10, new NetworkConditions(20_000, 20_050, 0, 0, 0, 0));
+    assertThat(measureFramesPerCall(10)).isBetween(1.99, 2.01);
+  }
+
+  @Test
+  void deferrableCallLeavesAtItsDeadlineOrWithAnotherMessage() {
+    startTraffic(10, CONGESTED);
+    simulation.runFor(20);
+    assertThat(measureCallMillis(true)).isBetween(30L, Deferrable.MAX_DELAY_MILLIS + 12);
+
+    Promise<Boolean> deferredCall = call(2, true);
+    assertThat(measureCallMillis(false)).isLessThan(30);
+    assertThat(deferredCall.isDone()).isTrue();
+  }
+
+  @Test
+  void idleLoopStopsDeferring() {
+    startTraffic(10, CONGESTED);
+    simulation.runFor(1_000);
+    measureCallMillis(false);
+    assertThat(measureCallMillis(true)).isLessThan(12);
+  }
+
+  private void startTraffic(int peerCount, NetworkConditions conditions) {
+    simulation.getNetwork().setConditions(conditions);
+    for (int nodeId = 1; nodeId <= peerCount + 1; nodeId++) {
+      SimulatedNode node = simulation.addNode(1);
+      SimulatedProcess process = node.start();
+      process.getNetwork().setIdentity(42, nodeId);
+      process.getMessenger(0).serve(SERVICE, (_, _) -> Promise.of(true));
+      getCallerProcess().getNetwork().setPeerAddress(nodeId, node.getAddress());
+    }
+    measureFramesPerCall(peerCount);
+  }
+
+  private double measureFramesPerCall(int peerCount) {
+    int callCount = 500 * CALLS_PER_MILLI;
+    long firstFrameCount = simulation.getNetwork().getFrameCount();
+    for (int index = 1; index <= callCount; index++) {
+      call(2 + index % peerCount, false).onValue(_ -> {});
+      if (index % CALLS_PER_MILLI == 0) {
+        simulation.runFor(1);
+      }
+    }
+    return (double) (simulation.getNetwork().getFrameCount() - firstFrameCount) / callCount;
+  }
+
+  private long measureCallMillis(boolean isDeferrable) {
+    long startMillis = simulation.getNowMillis();
+    simulation.await(call(2, isDeferrable));
+    return simulation.getNowMillis() - startMillis;
+  }
+
+  private Promise<Boolean> call(int nodeId, boolean isDeferrable) {
+    return getCaller().call(SERVICE, nodeId, 0, new Request(isDeferrable), 1_000);
+  }
+
+  private Messenger getCaller() {
+    return getCallerProcess().getMessenger(0);
+  }
+
+  private SimulatedProcess getCallerProcess() {
+    return simulation.getNodes().getFirst().getProcess();
+  }
+}
