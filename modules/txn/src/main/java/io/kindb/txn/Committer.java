@@ -1,8 +1,8 @@
 package io.kindb.txn;
 
-import io.kindb.partition.protocol.LockMode;
-import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;

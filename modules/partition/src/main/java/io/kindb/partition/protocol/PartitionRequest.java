@@ -1,9 +1,9 @@
 package io.kindb.partition.protocol;
 
-import io.kindb.runtime.Deferrable;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Sequence;
+import io.kindb.runtime.Deferrable;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Tag;
@@ -22,7 +22,8 @@ public sealed interface PartitionRequest {
           20, RecordCodec.create(Envelope.class), RecordCodec.create(PartitionResponse.class));
 
   /** A request with its destination. */
-  record Envelope(int partitionId, PartitionRequest request, WorkClass workClass) implements Deferrable {
+  record Envelope(int partitionId, PartitionRequest request, WorkClass workClass)
+      implements Deferrable {
     public Envelope(int partitionId, PartitionRequest request) {
       this(partitionId, request, WorkClass.FOREGROUND);
     }
@@ -231,7 +232,8 @@ public sealed interface PartitionRequest {
    * @param isDeferrable whether the request may wait for another frame
    */
   @Tag(7)
-  record Resolve(TransactionId id, long commitTimestamp, boolean isDeferrable) implements PartitionRequest {
+  record Resolve(TransactionId id, long commitTimestamp, boolean isDeferrable)
+      implements PartitionRequest {
     public static final long ABORT = 0;
 
     public Resolve(TransactionId id, long commitTimestamp) {

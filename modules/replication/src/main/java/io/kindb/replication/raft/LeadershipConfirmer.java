@@ -1,6 +1,5 @@
 package io.kindb.replication.raft;
 
-
 /**
  * Proves that a leader's term was current at some moment after a read began (ReadIndex).
  *
@@ -82,7 +81,8 @@ public final class LeadershipConfirmer {
     members.local.confirmedRound = ++sentRound;
     int requiredPeerCount = members.getRequiredPeerCount();
     for (int i = 0; i < requiredPeerCount; i++) {
-      MemberProgress peer = members.findCheapestPeer(member -> member.isVoter && member.requestedRound < sentRound);
+      MemberProgress peer =
+          members.findCheapestPeer(member -> member.isVoter && member.requestedRound < sentRound);
       if (peer != null) {
         sendRequest(peer);
       }

@@ -63,10 +63,13 @@ public final class SimulatedCluster {
   private final List<Consumer<Effect>> effectListeners = new ArrayList<>();
   private final CascadeThresholds thresholds;
   private final EventLoop adminLoop;
+  private final int maxLoopCount;
   private int connectionCount;
   private int maxClusterVersionOfNewNodes = ClusterVersion.LATEST;
 
-  private SimulatedCluster(Simulation simulation, int nodeCount, CascadeThresholds thresholds) {
+  private SimulatedCluster(
+      Simulation simulation, int nodeCount, int maxLoopCount, CascadeThresholds thresholds) {
+    this.maxLoopCount = maxLoopCount;
     this.thresholds = thresholds;
     this.simulation = simulation;
     for (int index = 0; index < nodeCount; index++) {
@@ -84,7 +87,21 @@ public final class SimulatedCluster {
 
   public static SimulatedCluster start(
       long seed, int nodeCount, int partitionCount, CascadeThresholds thresholds) {
-    var cluster = new SimulatedCluster(new Simulation(seed), nodeCount, thresholds);
+    return start(seed, nodeCount, partitionCount, /* maxLoopCount= */ 3, thresholds);
+  }
+
+  /** Returns a cluster whose nodes have one event loop each, as on two cores. */
+  public static SimulatedCluster startWithOneLoop(long seed, int nodeCount, int partitionCount) {
+    return start(seed, nodeCount, partitionCount, /* maxLoopCount= */ 1, CascadeThresholds.DEFAULT);
+  }
+
+  private static SimulatedCluster start(
+      long seed,
+      int nodeCount,
+      int partitionCount,
+      int maxLoopCount,
+      CascadeThresholds thresholds) {
+    var cluster = new SimulatedCluster(new Simulation(seed), nodeCount, maxLoopCount, thresholds);
     IntStream.range(0, nodeCount).forEach(cluster::startNode);
     AdminResponse response =
         cluster.simulation.await(
@@ -307,7 +324,7 @@ public final class SimulatedCluster {
   }
 
   private void addMachine() {
-    machines.add(simulation.addNode(1 + simulation.getRandom().nextInt(3)));
+    machines.add(simulation.addNode(1 + simulation.getRandom().nextInt(maxLoopCount)));
     machines.getLast().setMaxClusterVersion(maxClusterVersionOfNewNodes);
   }
 

@@ -1,0 +1,83 @@
+package io.kindb.simulator.packets;
+
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import io.kindb.simulator.runtime.Simulation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Sends the mix to random nodes at a fixed rate, without waiting for responses. */
+final class MixTraffic {
+  /** The frames between nodes during one period, and the latencies of the requests that ended. */
+  record Report(double framesPerRequest, Map<TrackerRequest, List<Double>> latenciesMillis) {
+    double computePercentile(TrackerRequest type, int percent) {
+      List<Double> sorted =
+          latenciesMillis.getOrDefault(type, List.of()).stream().sorted().toList();
+      return sorted.get(sorted.size() * percent / 100);
+    }
+
+    @Override
+    public String toString() {
+      return latenciesMillis.keySet().stream()
+          .map(
+              type ->
+                  "%s %.1f/%.1f"
+                      .formatted(type, computePercentile(type, 50), computePercentile(type, 99)))
+          .collect(
+              Collectors.joining(
+                  ", ", "%.2f frames a request; p50/p99 ms: ".formatted(framesPerRequest), ""));
+    }
+  }
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final TrackerTables tables;
+  private final List<ArrayDeque<SimulatedConnection>> idleConnectionsByNode = new ArrayList<>();
+  private Map<TrackerRequest, List<Double>> latenciesMillis = new EnumMap<>(TrackerRequest.class);
+
+  MixTraffic(SimulatedCluster cluster, TrackerTables tables) {
+    this.cluster = cluster;
+    this.tables = tables;
+    simulation = cluster.getSimulation();
+    for (int index = 0; index < cluster.getNodeCount(); index++) {
+      idleConnectionsByNode.add(new ArrayDeque<>());
+    }
+  }
+
+  Report run(int requestsPerMilli, int durationMillis) {
+    latenciesMillis = new EnumMap<>(TrackerRequest.class);
+    long firstFrameCount = simulation.getNetwork().getFrameCount();
+    for (int millis = 0; millis < durationMillis; millis++) {
+      for (int count = 0; count < requestsPerMilli; count++) {
+        sendRequest();
+      }
+      simulation.runFor(1);
+    }
+    double frameCount = simulation.getNetwork().getFrameCount() - firstFrameCount;
+    return new Report(frameCount / requestsPerMilli / durationMillis, latenciesMillis);
+  }
+
+  private void sendRequest() {
+    var type =
+        TrackerRequest.findByPosition(simulation.getRandom().nextInt(TrackerRequest.TOTAL_WEIGHT));
+    int nodeIndex = simulation.getRandom().nextInt(cluster.getNodeCount());
+    ArrayDeque<SimulatedConnection> idleConnections = idleConnectionsByNode.get(nodeIndex);
+    SimulatedConnection connection =
+        idleConnections.isEmpty() ? cluster.connect(nodeIndex) : idleConnections.pop();
+    long startNanos = simulation.getNowNanos();
+    connection
+        .execute(tables.createStatement(type))
+        .onValue(
+            result -> {
+              result.requireSuccess();
+              idleConnections.push(connection);
+              latenciesMillis
+                  .computeIfAbsent(type, _ -> new ArrayList<>())
+                  .add((simulation.getNowNanos() - startNanos) / 1e6);
+            });
+  }
+}
