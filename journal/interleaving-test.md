@@ -54,3 +54,18 @@ error then undoes the write.
 Every batch of fresh seeds has shown a few combinations that no rule covered: 13 in 6,000, then 6 in 10,000, 8 in 12,000, 7 in 20,000 and 5 in 15,000. I read each one. It became
 a fix, a rule with an experiment, or a combination that is no longer drawn. The last kind is a real loss of coverage, and the conditions are
 supersets: deadlocks fell from 75 to 36 in 1,000 cases, and waits from 1.36 to 1.27 in a case. A difference also ends its case, which about 3.5% of cases do.
+
+## Results
+
+| Seeds | Server | Statements | Waits | Explained | Unexplained |
+|---|---|--:|--:|--:|--:|
+| 200001 to 220000; the first 15,000 had shaped the last rules | 728d9725 | 534,369 | 25,020 | 657 | 0 |
+| 300001 to 320000, not seen before | 0934e749 | 534,309 | 24,931 | 662 | 3 |
+
+I read the three, and left them without a rule:
+
+- 304695: under REPEATABLE READ, PostgreSQL's foreign-key check gives 40001 for a parent whose other key has changed, and KinDB passes. That is documented, but the rule
+  cannot exclude a concurrent write to the child.
+- 307701: KinDB keeps a waiter behind the earlier one, although the holder has falsified its filter. In PostgreSQL it returned no row at once.
+- 311262: under REPEATABLE READ, `ON CONFLICT DO NOTHING` meets one conflict inside its snapshot and one after it. PostgreSQL checks the primary key first and skips the
+  row, and KinDB gives 40001.
