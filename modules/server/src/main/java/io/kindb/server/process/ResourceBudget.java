@@ -44,8 +44,9 @@ public record ResourceBudget(long memoryBytes, int loopCount) {
     return Math.clamp(memoryBytes / 32, 64L << 20, 256L << 20);
   }
 
+  /** One link must hold the responses that a gateway has reserved. The budget bounds all links. */
   int getSendBufferLimitBytes() {
-    return Math.clamp(getHeapBytes() / 16 / loopCount, 8 << 20, 64 << 20);
+    return Math.clamp(getBufferHeapBytes() / 4, 8 << 20, 64 << 20);
   }
 
   private long getHeapBytes() {
