@@ -28,8 +28,9 @@ must be strict, and an answer may be empty. Retrying with the required size serv
 of every partition at once. Such a page now has keys without rows, and the cursor reads them by key, as it does for an index. A row that is
 larger than its page is read twice.
 
-The audit was not the cause of its crash, as far as the source shows: every request of a projected scan carried all 60,000 conditions, to every
-partition. They are limited to 1 kB, and the gateway evaluated them again anyway. No heap dump confirmed this, but the script passes since.
+The cause of the crash during an audit is not proven. Every request of a projected scan carried all 60,000 conditions, to every partition, so
+they are now limited to 1 kB; the gateway evaluated them again anyway. The workload passed in both runs afterwards, but also in one run of the
+commit before this work, and I took no heap dump.
 
 ## Results
 
