@@ -48,7 +48,7 @@ public final class PartitionRouter {
   private static final long CASCADE_TARGET_DELAY_MILLIS = 2;
   private static final long BACKFILL_TARGET_DELAY_MILLIS = 5;
   private static final long CLEANUP_TARGET_DELAY_MILLIS = 250;
-  private static final int MAX_STEP_REQUEST_COUNT = 16;
+  
 
   private final EventLoop loop;
   private final Network network;
@@ -142,23 +142,16 @@ public final class PartitionRouter {
     return activityByNodeId.size();
   }
 
-  /**
-   * Few requests of steps are in flight, so that the other steps collect into large ones. A cleanup
-   * is answered with its partition's next log entry, which can take a tick on an idle cluster.
-   */
+  /** A cleanup is answered with its partition's next log entry, which can take a whole tick. */
   private PeerWindows createWindows(WorkClass workClass) {
-    return switch (workClass) {
-      case CASCADE ->
-          new PeerWindows(
-              loop, network::getLocalNodeId, CASCADE_TARGET_DELAY_MILLIS, MAX_STEP_REQUEST_COUNT);
-      case BACKFILL ->
-          new PeerWindows(
-              loop, network::getLocalNodeId, BACKFILL_TARGET_DELAY_MILLIS, Integer.MAX_VALUE);
-      case CLEANUP ->
-          new PeerWindows(
-              loop, network::getLocalNodeId, CLEANUP_TARGET_DELAY_MILLIS, Integer.MAX_VALUE);
-      case FOREGROUND -> throw new AssertionError("foreground requests have no window");
-    };
+    long targetDelayMillis =
+        switch (workClass) {
+          case CASCADE -> CASCADE_TARGET_DELAY_MILLIS;
+          case BACKFILL -> BACKFILL_TARGET_DELAY_MILLIS;
+          case CLEANUP -> CLEANUP_TARGET_DELAY_MILLIS;
+          case FOREGROUND -> throw new AssertionError("foreground requests have no window");
+        };
+    return new PeerWindows(loop, network::getLocalNodeId, targetDelayMillis);
   }
 
   private Promise<PartitionResponse> sendOnRoute(

@@ -58,19 +58,19 @@ final class PeerWindows {
   private final EventLoop loop;
   private final IntSupplier localNodeId;
   private final long targetDelayMillis;
-  private final int maxInFlightCount;
+  
   private final Int2ObjectMap<Peer> peersByNodeId = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<Peer> waitingPeers = new ArrayDeque<>();
   private final ArrayDeque<Peer> activePeers = new ArrayDeque<>();
   private boolean dispatchScheduled;
 
-  /** {@code maxInFlightCount} limits the requests to one peer, whatever their cost. */
+  
   PeerWindows(
-      EventLoop loop, IntSupplier localNodeId, long targetDelayMillis, int maxInFlightCount) {
+      EventLoop loop, IntSupplier localNodeId, long targetDelayMillis) {
     this.localNodeId = localNodeId;
     this.loop = loop;
     this.targetDelayMillis = targetDelayMillis;
-    this.maxInFlightCount = maxInFlightCount;
+    
   }
 
   /**
@@ -146,7 +146,7 @@ final class PeerWindows {
 
   private void fillWindow(Peer peer) {
     while (!peer.queue.isEmpty()
-        && peer.inFlightCount < maxInFlightCount
+        
         && peer.window.hasCapacity()
         && !peer.window.needsPause()) {
       WorkQueue.Entry<Supplier<BackgroundRequest>> entry = peer.queue.removeFirst();

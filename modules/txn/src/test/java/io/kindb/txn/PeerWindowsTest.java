@@ -21,7 +21,7 @@ class PeerWindowsTest {
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.addNode(1).start().getEventLoop(0);
   private final PeerWindows windows =
-      new PeerWindows(loop, () -> LOCAL_NODE_ID, TARGET_DELAY_MILLIS, Integer.MAX_VALUE);
+      new PeerWindows(loop, () -> LOCAL_NODE_ID, TARGET_DELAY_MILLIS);
   private final List<Integer> sentLabels = new ArrayList<>();
 
   // A peer that serves one request per millisecond, behind a network.
