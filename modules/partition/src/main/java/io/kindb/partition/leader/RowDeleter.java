@@ -47,6 +47,11 @@ final class RowDeleter {
     LOCAL_STEPS
   }
 
+  /** {@code firstPages} is as {@link #deleteRow} returns it. */
+  record StepResult(boolean changedRow, boolean needsTransaction, List<EntryPage> firstPages) {
+    static final StepResult STALE = new StepResult(false, false, List.of());
+  }
+
   private final Leadership leadership;
   private final long catalogVersion;
   private final CascadeAddress cascade;
@@ -85,6 +90,24 @@ final class RowDeleter {
       return CascadeAdmission.Size.LARGE;
     }
     return mayHaveUnseenSteps ? CascadeAdmission.Size.UNKNOWN : CascadeAdmission.Size.SMALL;
+  }
+
+  /**
+   * Evaluates a step, whether it is local or from a request. Its row must be locked exclusively, and
+   * is changed only if it still holds the reference (I8).
+   */
+  StepResult applyStep(Edge edge, byte[] rowKey, long referenceId, int depth) {
+    TableSchema table = edge.getChild();
+    byte[] storedValue = writes.readRow(rowKey);
+    Row row = storedValue == null ? null : table.getRowCodec().decodeRow(rowKey, storedValue);
+    if (row == null || !edge.getReverseIndex().confirmReference(referenceId, row)) {
+      return StepResult.STALE;
+    }
+    if (edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
+      return new StepResult(true, false, deleteRow(table, row, edge.getForeignKey().reverseIndexId(), depth));
+    }
+    boolean cleared = writes.tryClearReference(edge, row);
+    return new StepResult(cleared, !cleared, List.of());
   }
 
   /**
@@ -216,17 +239,9 @@ final class RowDeleter {
     if (!writes.tryReserveRow(rowKey, deletesRow ? 0 : storedValue.length)) {
       return false;
     }
-    Row row = table.getRowCodec().decodeRow(rowKey, storedValue);
-    if (!edge.getReverseIndex().confirmEntry(entryKey, row)) {
-      return true;
-    }
-    if (deletesRow) {
-      localRowCount++;
-      return deleteRow(table, row, edge.getForeignKey().reverseIndexId(), depth).isEmpty();
-    }
-    boolean cleared = writes.tryClearReference(edge, row);
-    localRowCount += cleared ? 1 : 0;
-    return cleared;
+    StepResult result = applyStep(edge, rowKey, Keys.getReferenceId(entryKey), depth);
+    localRowCount += result.changedRow() ? 1 : 0;
+    return !result.needsTransaction() && result.firstPages().isEmpty();
   }
 
   private boolean hasBudget() {

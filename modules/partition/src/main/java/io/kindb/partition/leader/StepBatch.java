@@ -188,24 +188,15 @@ final class StepBatch {
   }
 
   private void evaluateStep(RowStep step, CascadeWrites writes, RowDeleter deleter) {
-    TableSchema table = step.edge.getChild();
-    byte[] storedValue = writes.readRow(step.rowKey);
-    Row row = storedValue == null ? null : table.getRowCodec().decodeRow(step.rowKey, storedValue);
-    if (row == null || !step.edge.getReverseIndex().confirmReference(step.referenceId, row)) {
-      return;
-    }
-    if (step.deletesRow()) {
-      int previousRowCount = deleter.getLocalRowCount();
-      step.firstPages =
-          deleter.deleteRow(
-              table, row, step.edge.getForeignKey().reverseIndexId(), firstRequest.depth());
-      step.localRowCount = deleter.getLocalRowCount() - previousRowCount;
-      step.changedRow = true;
-    } else if (writes.tryClearReference(step.edge, row)) {
-      step.changedRow = true;
-    } else {
+    int previousRowCount = deleter.getLocalRowCount();
+    RowDeleter.StepResult result =
+        deleter.applyStep(step.edge, step.rowKey, step.referenceId, firstRequest.depth());
+    step.changedRow = result.changedRow();
+    step.firstPages = result.firstPages();
+    step.localRowCount = deleter.getLocalRowCount() - previousRowCount;
+    if (result.needsTransaction()) {
       step.status = PartitionResponse.StepStatus.NEEDS_TRANSACTION;
-      step.run.recordTransactionRow(requireNonNull(storedValue).length);
+      step.run.recordTransactionRow(requireNonNull(writes.readRow(step.rowKey)).length);
     }
   }
 
