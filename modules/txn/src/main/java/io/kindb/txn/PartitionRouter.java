@@ -48,7 +48,6 @@ public final class PartitionRouter {
   private static final long CASCADE_TARGET_DELAY_MILLIS = 2;
   private static final long BACKFILL_TARGET_DELAY_MILLIS = 5;
   private static final long CLEANUP_TARGET_DELAY_MILLIS = 250;
-  
 
   private final EventLoop loop;
   private final Network network;

@@ -58,19 +58,16 @@ final class PeerWindows {
   private final EventLoop loop;
   private final IntSupplier localNodeId;
   private final long targetDelayMillis;
-  
+
   private final Int2ObjectMap<Peer> peersByNodeId = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<Peer> waitingPeers = new ArrayDeque<>();
   private final ArrayDeque<Peer> activePeers = new ArrayDeque<>();
   private boolean dispatchScheduled;
 
-  
-  PeerWindows(
-      EventLoop loop, IntSupplier localNodeId, long targetDelayMillis) {
+  PeerWindows(EventLoop loop, IntSupplier localNodeId, long targetDelayMillis) {
     this.localNodeId = localNodeId;
     this.loop = loop;
     this.targetDelayMillis = targetDelayMillis;
-    
   }
 
   /**
@@ -145,10 +142,8 @@ final class PeerWindows {
   }
 
   private void fillWindow(Peer peer) {
-    while (!peer.queue.isEmpty()
-        
-        && peer.window.hasCapacity()
-        && !peer.window.needsPause()) {
+    while (!peer.queue.isEmpty() && peer.window.hasCapacity() && !peer.window.needsPause()) {
+
       WorkQueue.Entry<Supplier<BackgroundRequest>> entry = peer.queue.removeFirst();
       new Flight(peer, entry.priority(), entry.task().get()).start();
     }

@@ -93,8 +93,8 @@ final class RowDeleter {
   }
 
   /**
-   * Evaluates a step, whether it is local or from a request. Its row must be locked exclusively, and
-   * is changed only if it still holds the reference (I8).
+   * Evaluates a step, whether it is local or from a request. Its row must be locked exclusively,
+   * and is changed only if it still holds the reference (I8).
    */
   StepResult applyStep(Edge edge, byte[] rowKey, long referenceId, int depth) {
     TableSchema table = edge.getChild();
@@ -104,7 +104,8 @@ final class RowDeleter {
       return StepResult.STALE;
     }
     if (edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
-      return new StepResult(true, false, deleteRow(table, row, edge.getForeignKey().reverseIndexId(), depth));
+      return new StepResult(
+          true, false, deleteRow(table, row, edge.getForeignKey().reverseIndexId(), depth));
     }
     boolean cleared = writes.tryClearReference(edge, row);
     return new StepResult(cleared, !cleared, List.of());

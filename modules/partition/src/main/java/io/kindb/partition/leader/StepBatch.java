@@ -2,8 +2,6 @@ package io.kindb.partition.leader;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.Row;
-import io.kindb.catalog.TableSchema;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
