@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * holds the entries of the live rows among them, for the indexes that have been searched so far.
  */
 public final class WriteBuffer {
+  private static final long YIELD_MILLIS = 2;
+
+  private final EventLoop loop;
   private final TransactionSize transactionSize;
   private final List<RowChange> log = new ArrayList<>();
   private final NavigableMap<byte[], RowChange> latestChanges = new TreeMap<>(Keys.LOGICAL_ORDER);
@@ -58,6 +61,7 @@ public final class WriteBuffer {
   private int statementNumber;
 
   public WriteBuffer(EventLoop loop) {
+    this.loop = loop;
     transactionSize = new TransactionSize(loop);
   }
 
@@ -107,6 +111,11 @@ public final class WriteBuffer {
         visitor.accept(change);
       }
     }
+  }
+
+  /** Completes after the event loop has had a turn for its timers and its other tasks. */
+  public Promise<Unit> yieldLoop() {
+    return loop.sleep(YIELD_MILLIS);
   }
 
   /** Returns false if the buffer has no change of the table, and possibly true otherwise. */

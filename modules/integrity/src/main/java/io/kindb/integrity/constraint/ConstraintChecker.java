@@ -12,6 +12,7 @@ import io.kindb.txn.CommitRequest;
 import io.kindb.txn.RetryException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * references.
  */
 public final class ConstraintChecker {
+  private static final int MIN_YIELDING_DELTA_COUNT = 10_000;
+
   private final WriteScope scope;
   private final CheckRequest request;
 
@@ -61,16 +64,28 @@ public final class ConstraintChecker {
       return checkInParallel();
     }
     var locks = new WriteLocks(scope, request, deltas);
-    return locks.tryLockAll().then(locked -> locked ? checkInParallel() : checkInTurn(locks));
+    return runPass(locks::tryLockAll)
+        .then(locked -> locked ? checkInParallel() : checkInTurn(locks));
+  }
+
+  /**
+   * Runs {@code pass}, which visits every delta. If there are many, the event loop first runs its
+   * other tasks. All passes in one task would stall it until the node lost its leaderships, and the
+   * transaction its locks.
+   */
+  public <T> Promise<T> runPass(Supplier<Promise<T>> pass) {
+    return deltas.size() < MIN_YIELDING_DELTA_COUNT
+        ? Promise.start(pass)
+        : scope.buffer().yieldLoop().then(_ -> pass.get());
   }
 
   private Promise<Unit> checkInParallel() {
     return Promise.all(
             List.of(
-                Promise.start(this::checkUniqueKeys),
-                Promise.start(this::checkRemovals),
+                runPass(this::checkUniqueKeys),
+                runPass(this::checkRemovals),
                 SnapshotParentCheck.checkDeltas(scope, request, deltas)
-                    .then(_ -> checkReferences())))
+                    .then(_ -> runPass(this::checkReferences))))
         .map(_ -> Unit.VALUE);
   }
 

@@ -72,17 +72,18 @@ final class WriteAttempt {
               checker = check;
               return check
                   .checkConstraints()
-                  .then(
-                      unit ->
-                          kind.commits()
-                              ? commit(
-                                  state
-                                      .getTransactionSchema()
-                                      .completeRequest(check.createCommitRequest()),
-                                  check.getDeltas())
-                              : Promise.of(unit));
+                  .then(unit -> kind.commits() ? commitChecked(check) : Promise.of(unit));
             })
         .recover(this::confirmViolation);
+  }
+
+  private Promise<Unit> commitChecked(ConstraintChecker check) {
+    return check.runPass(
+        () -> {
+          CommitRequest request =
+              state.getTransactionSchema().completeRequest(check.createCommitRequest());
+          return check.runPass(() -> commit(request, check.getDeltas()));
+        });
   }
 
   /** Commits a statement that consists of {@code patch}, which needs no buffer and no checks. */

@@ -63,6 +63,8 @@ public final class Snapshot {
     copy.timestamp = timestamp;
     copy.pin = requireNonNull(pin);
     pin.addOwner(copy);
+    // A leader that takes over before the pin would not have this timestamp.
+    pin.acquire();
     return copy;
   }
 
