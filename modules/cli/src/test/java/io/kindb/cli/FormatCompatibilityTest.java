@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.kindb.control.image.RecordFile;
 import io.kindb.replication.store.SealedCodec;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,8 +15,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares the declarations of stored and sent types with the description of each format version. A
@@ -28,8 +31,12 @@ class FormatCompatibilityTest {
 
   private static final List<Class<?>> CODED_TYPES = listCodedTypes();
 
+  static IntStream listVersions() {
+    return IntStream.rangeClosed(1, ClusterVersion.LATEST);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = 1)
+  @MethodSource("listVersions")
   void typesKeepTheirLayoutInVersion(int version) throws IOException {
     SortedMap<String, String> expected =
         FormatDescription.parseLines(Files.readAllLines(getDescriptionPath(version)));
@@ -38,6 +45,18 @@ class FormatCompatibilityTest {
     assertThat(FormatDescription.formatLines(actual))
         .as("version=%d allows only additions that are marked with a later @Since", version)
         .containsExactlyInAnyOrderElementsOf(FormatDescription.formatLines(expected));
+  }
+
+  @Test
+  void latestDescriptionIsComplete() throws IOException {
+    List<String> lines =
+        FormatDescription.formatLines(
+            FormatDescription.describeTypes(CODED_TYPES, ClusterVersion.LATEST));
+    Path generatedPath = Files.write(Path.of("target", "latest-formats.txt"), lines);
+    Path path = getDescriptionPath(ClusterVersion.LATEST);
+    assertThat(path)
+        .as("if its version is unreleased, copy %s to %s", generatedPath.toAbsolutePath(), path)
+        .hasSameTextualContentAs(generatedPath);
   }
 
   private static Path getDescriptionPath(int version) {
