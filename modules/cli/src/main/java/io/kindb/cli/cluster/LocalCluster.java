@@ -1,5 +1,6 @@
 package io.kindb.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.kindb.cli.client.AdminClient;
@@ -7,6 +8,7 @@ import io.kindb.cli.client.CommandException;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.ClusterSettings;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.server.process.ResourceBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +26,13 @@ public final class LocalCluster {
   private static final String DEFINITION_FILE_NAME = "cluster.json";
   private static final int MAX_JOIN_ADDRESS_COUNT = 8;
   private static final ObjectMapper MAPPER =
-      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .addMixIn(ResourceBudget.class, StoredBudget.class);
+
+  /** Release 0.1.0 stored a setting that no longer exists. */
+  @JsonIgnoreProperties("max_packet_rate")
+  private interface StoredBudget {}
 
   private final Path directory;
   private ClusterDefinition definition;
