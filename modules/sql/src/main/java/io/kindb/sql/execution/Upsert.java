@@ -62,6 +62,7 @@ public record Upsert(
 
   /**
    * DO UPDATE locks a conflicting row whatever its condition. DO NOTHING only waits for its writer.
+   * The first arbiter with a conflict decides, so the rows of later arbiters are not locked.
    */
   private Promise<Unit> lockConflicts(
       Frame frame, List<List<@Nullable Row>> conflictsByArbiter, int rowCount) {
@@ -75,6 +76,7 @@ public record Upsert(
         Row existing = conflicts.get(index);
         if (existing != null) {
           targets.add(new RowToLock(constraints.table(), existing, mode));
+          break;
         }
       }
     }
