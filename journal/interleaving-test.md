@@ -33,7 +33,7 @@ mutual exclusion in 5 s.
 
 ## What it found
 
-No run showed a wrong row or two holders of one lock. These were fixed:
+No run reported a wrong row or two holders of one lock, though a rule hid a wrong parent (see [Results](#results)). These were fixed:
 
 | Defect | Frequency |
 |---|---|
@@ -62,10 +62,10 @@ supersets: deadlocks fell from 75 to 36 in 1,000 cases, and waits from 1.36 to 1
 | 200001 to 220000; the first 15,000 had shaped the last rules | 728d9725 | 534,369 | 25,020 | 657 | 0 |
 | 300001 to 320000, not seen before | 0934e749 | 534,309 | 24,931 | 662 | 3 |
 
-I read the three, and left them without a rule:
+None of the three got a rule:
 
-- 304695: under REPEATABLE READ, PostgreSQL's foreign-key check gives 40001 for a parent whose other key has changed, and KinDB passes. That is documented, but the rule
-  cannot exclude a concurrent write to the child.
-- 307701: KinDB keeps a waiter behind the earlier one, although the holder has falsified its filter. In PostgreSQL it returned no row at once.
-- 311262: under REPEATABLE READ, `ON CONFLICT DO NOTHING` meets one conflict inside its snapshot and one after it. PostgreSQL checks the primary key first and skips the
-  row, and KinDB gives 40001.
+| Seed | Cause | Outcome |
+|---|---|---|
+| 304695 | Under REPEATABLE READ, a new reference needed a parent in the snapshot and one in the newest state, and nothing compared the two. The seed was harmless, since only the parent's other key had changed. But the same check attached a child to a row that had taken the key of a deleted parent, and that the transaction had never read. `CHECK_OF_NEWEST_ROWS` excuses that for a plain `INSERT` | Fixed: the check locks the snapshot's parent and compares it with the newest one, at the cost of one more read |
+| 311262 | `ON CONFLICT DO NOTHING` locked the conflicts of all its arbiters, and one was newer than the snapshot | Fixed: the first conflict decides, as in PostgreSQL |
+| 307701 | Two sessions wait for a row whose new version fails the second one's condition. KinDB serves them in order. PostgreSQL did so in 24 of 24 runs, but let the second overtake in 24 of 24 once a third session held `FOR KEY SHARE` | Documented. The second session gets no row either way |

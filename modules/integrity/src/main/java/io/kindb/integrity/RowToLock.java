@@ -16,6 +16,16 @@ public record RowToLock(TableSchema table, Row row, RowLockMode mode) {
     return new RowToLock(table, row, changesKey ? RowLockMode.KEY_UPDATE : RowLockMode.UPDATE);
   }
 
+  /**
+   * Returns whether {@code newest} is a version of {@code row} with the same primary key and UNIQUE
+   * values, which a key-share lock under REPEATABLE READ requires.
+   */
+  public static boolean hasSameIdentity(TableSchema table, Row row, @Nullable Row newest) {
+    return newest != null
+        && newest.creationStamp() == row.creationStamp()
+        && !changesUniqueKey(table, row.values(), newest.values());
+  }
+
   /** Returns whether two versions of a row differ in a primary-key or UNIQUE column. */
   public static boolean changesUniqueKey(
       TableSchema table, @Nullable Object[] oldValues, @Nullable Object[] newValues) {

@@ -376,6 +376,8 @@ class RowLockTest extends RowLockTestBase {
           INSERT INTO tasks VALUES (31, 3)             | DELETE FROM projects WHERE id = 3                 | 40001
           UPDATE tasks SET state = 1 WHERE id = 11     | DELETE FROM projects WHERE id = 1                 | 40001
           INSERT INTO holds VALUES (1, 11)             | DELETE FROM projects WHERE id = 1                 | 23503
+          INSERT INTO projects VALUES (4, 40)          | INSERT INTO projects VALUES (1, 40) ON CONFLICT DO NOTHING | INSERT 0 0
+          INSERT INTO projects VALUES (4, 40)          | INSERT INTO projects VALUES (4, 10) ON CONFLICT DO NOTHING | 40001
           INSERT INTO projects VALUES (4)              | INSERT INTO tasks VALUES (41, 4)                  | 23503
           INSERT INTO projects VALUES (4)              | INSERT INTO projects VALUES (4)                   | 23505
           INSERT INTO projects VALUES (4)              | INSERT INTO projects VALUES (4) ON CONFLICT DO NOTHING | 40001
@@ -389,6 +391,65 @@ class RowLockTest extends RowLockTestBase {
 
     assertThat(format(runUnblocked(client, statement))).isEqualTo(expected);
     client.query("COMMIT");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (3, 30) | id | 3 | 40001
+          DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (3, 30) | code | 30 | 40001
+          UPDATE projects SET id = 4 WHERE id = 3; UPDATE projects SET id = 3 WHERE id = 2 | id | 3 | 40001
+          UPDATE projects SET code = 31 WHERE id = 3; UPDATE projects SET code = 30 WHERE id = 2 | code | 30 | 40001
+          UPDATE projects SET id = 4 WHERE id = 3      | code | 30 | 40001
+          UPDATE projects SET code = 31 WHERE id = 3   | id   | 3  | 40001
+          UPDATE projects SET counter = 5 WHERE id = 3 | id   | 3  | COMMIT
+          UPDATE projects SET counter = 5 WHERE id = 3 | code | 30 | COMMIT
+          """)
+  void repeatableReadReferenceRequiresTheParentOfItsSnapshot(
+      String change, String column, int value, String expected) {
+    for (String timing : List.of("IMMEDIATE", "DEFERRED")) {
+      for (boolean commitsFirst : List.of(true, false)) {
+        client.query(
+            "CREATE TABLE links (id int PRIMARY KEY, target int REFERENCES projects (%s) DEFERRABLE INITIALLY %s)"
+                .formatted(column, timing));
+        client.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM projects");
+        otherClient.query("BEGIN; " + change + (commitsFirst ? "; COMMIT" : ""));
+        Promise<SqlResult> result =
+            client.execute("INSERT INTO links VALUES (1, %d); COMMIT".formatted(value));
+        simulation.runFor(300);
+        otherClient.query("COMMIT");
+
+        assertThat(format(awaitUnblocked(result)))
+            .as("timing=%s, commitsFirst=%s", timing, commitsFirst)
+            .isEqualTo(expected);
+        client.query("ROLLBACK");
+        assertThat(countRows("links")).isEqualTo(expected.equals("COMMIT") ? 1 : 0);
+        client.query("DROP TABLE links, holds, tasks, projects");
+        createTracker();
+      }
+    }
+  }
+
+  @Test
+  void repeatableReadRefusesAReplacedParentForARowWithANewPrimaryKey() {
+    client.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM projects");
+    otherClient.query("DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (3, 30)");
+
+    assertThat(
+            format(runUnblocked(client, "UPDATE tasks SET id = 14, project_id = 3 WHERE id = 11")))
+        .isEqualTo("40001");
+  }
+
+  @Test
+  void repeatableReadKeepsTheReferenceOfARowWithANewPrimaryKey() {
+    client.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM projects");
+    otherClient.query("UPDATE projects SET code = 11 WHERE id = 1");
+
+    client.query("UPDATE tasks SET id = 14 WHERE id = 11; COMMIT");
+
+    assertThat(countRows("tasks WHERE id = 14 AND project_id = 1")).isEqualTo(1);
   }
 
   @Test

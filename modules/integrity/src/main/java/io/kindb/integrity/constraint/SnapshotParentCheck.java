@@ -1,22 +1,32 @@
 package io.kindb.integrity.constraint;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
+import io.kindb.integrity.RowToLock;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowDelta;
 import io.kindb.integrity.constraint.AncestorGraph.Node;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.txn.RetryException;
+import io.kindb.txn.lock.LockTarget;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Under REPEATABLE READ, a new reference needs a parent in the transaction's snapshot. If that
- * parent is gone from the newest state, the error is a serialization failure instead of a
- * violation.
+ * parent has been deleted since, or has a new key, the error is a serialization failure. That holds
+ * even if another row has taken the referenced key, since the transaction has never read that row.
  */
 final class SnapshotParentCheck {
-  private record Reference(Edge edge, Row child, Node parent) {}
+  private record Reference(Edge edge, RowChange child, Node parent) {}
 
   private SnapshotParentCheck() {}
 
@@ -36,18 +46,75 @@ final class SnapshotParentCheck {
                     && appliesTo(scope, request, delta.change(), edge)
                 ? Edges.computeParentKey(edge, row)
                 : null;
-        if (row != null && parentKey != null) {
-          references.add(new Reference(edge, row, graph.addKey(edge, parentKey, false)));
+        if (parentKey != null) {
+          references.add(new Reference(edge, delta.change(), graph.addKey(edge, parentKey, false)));
         }
       }
     }
     return graph
         .load()
-        .map(
+        .then(
             _ -> {
               for (Reference reference : references) {
                 if (reference.parent.getRow() == null && reference.parent.getOwnRemoval() == null) {
-                  throw scope.errors().createMissingParent(reference.edge, reference.child);
+                  throw scope
+                      .errors()
+                      .createMissingParent(reference.edge, requireNonNull(reference.child.row()));
+                }
+              }
+              return lockAndCompareParents(
+                  scope,
+                  references.stream()
+                      .filter(reference -> needsComparison(scope, reference))
+                      .toList());
+            });
+  }
+
+  /** A parent that the transaction has written is locked already, and is its newest version. */
+  private static boolean needsComparison(WriteScope scope, Reference reference) {
+    List<Row> parents = reference.parent.matches.getRows();
+    return !parents.isEmpty()
+        && parents.stream().allMatch(row -> scope.buffer().findChange(row.key()) == null);
+  }
+
+  /**
+   * A child with a new primary key usually keeps its reference, which PostgreSQL does not check. So
+   * the other UNIQUE values of its parent may have changed.
+   */
+  private static boolean isSameParent(Reference reference, @Nullable Row newest) {
+    Row parent = requireNonNull(reference.parent.getRow());
+    return reference.child.rekeyed()
+        ? newest != null
+            && newest.creationStamp() == parent.creationStamp()
+            && Arrays.equals(newest.key(), parent.key())
+        : RowToLock.hasSameIdentity(reference.edge.getParent(), parent, newest);
+  }
+
+  /** The newest parents are read under their locks, so the result holds until the commit. */
+  private static Promise<Unit> lockAndCompareParents(WriteScope scope, List<Reference> references) {
+    if (references.isEmpty()) {
+      return Promise.done();
+    }
+    var newestGraph = new AncestorGraph(scope, _ -> false);
+    var newestParents = new ArrayList<Node>(references.size());
+    var targets = new ArrayList<LockTarget>();
+    Set<byte[]> rowKeys = KeyMap.createLookupSet();
+    for (Reference reference : references) {
+      newestParents.add(newestGraph.addKey(reference.edge, reference.parent.key, false));
+      byte[] rowKey = requireNonNull(reference.parent.getRow()).key();
+      if (rowKeys.add(rowKey)) {
+        targets.add(new LockTarget(rowKey, RowLockMode.KEY_SHARE));
+      }
+    }
+    return scope
+        .locks()
+        .acquireLocks(targets)
+        .then(_ -> newestGraph.load())
+        .map(
+            _ -> {
+              for (int index = 0; index < references.size(); index++) {
+                if (!isSameParent(references.get(index), newestParents.get(index).getRow())) {
+                  throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
                 }
               }
               return Unit.VALUE;

@@ -149,10 +149,8 @@ final class BodyLocks {
     if (!repeatable) {
       return newest;
     }
-    if (newest != null
-        && newest.creationStamp() == row.creationStamp()
-        && target.mode() == RowLockMode.KEY_SHARE
-        && !RowToLock.changesUniqueKey(target.table(), row.values(), newest.values())) {
+    if (target.mode() == RowLockMode.KEY_SHARE
+        && RowToLock.hasSameIdentity(target.table(), row, newest)) {
       return row;
     }
     throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
