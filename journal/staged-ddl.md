@@ -103,6 +103,7 @@ Two more faults involved another session's open block (`MigrationLockTest`):
 
 A row that gets a new primary key between a fill's snapshot and its batch is not filled, like an inserted one. The fill cannot tell it from a deleted row. A leader remembers moves for 5 s only
 and not across a transfer, so refusing every possible move would fail long fills that meet an ordinary delete.
+Instead of detecting such a change, writers now delay it while the table has an unpublished column. PostgreSQL delays every write there, and key changes are rare.
 
 ## Do the tests notice a missing rule?
 

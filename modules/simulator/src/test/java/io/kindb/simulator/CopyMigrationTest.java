@@ -146,18 +146,19 @@ class CopyMigrationTest {
   }
 
   @Test
-  void rowThatGetsANewPrimaryKeyDuringTheFillFailsSetNotNull() {
+  void changeOfAPrimaryKeyWaitsForTheFillAndKeepsItsValue() {
     migration.query("BEGIN; ALTER TABLE tasks ADD score int");
     Promise<SqlResult> fill =
         migration.execute(
             "UPDATE tasks SET score = points WHERE id <> 7 OR pg_sleep(1) IS NOT NULL");
     simulation.runFor(500);
-    other.query("UPDATE tasks SET id = 0 WHERE id = 7");
+    Promise<SqlResult> keyChange = other.execute("UPDATE tasks SET id = 0 WHERE id = 7");
     simulation.await(fill).requireSuccess();
+    migration.query("COMMIT");
 
-    assertThat(migration.awaitResult("ALTER TABLE tasks ALTER score SET NOT NULL").getSqlState())
-        .isEqualTo(SqlState.NOT_NULL_VIOLATION);
-    migration.query("ROLLBACK");
+    assertThat(simulation.await(keyChange).requireSuccess().getRowCount()).isEqualTo(1);
+    assertThat(other.query("SELECT count(*), min(id) FROM tasks WHERE score = points"))
+        .containsExactly(List.of(TASK_COUNT, 0L));
   }
 
   @Test
@@ -168,9 +169,12 @@ class CopyMigrationTest {
         ALTER TABLE tasks ALTER score TYPE bigint, ALTER code TYPE text; CREATE INDEX ON tasks (score, code);
         UPDATE tasks SET score = points * 10000000000, code = 'long'""");
     other.query("UPDATE tasks SET points = points + 1 WHERE id = 1");
-    other.query("UPDATE tasks SET id = 0, project_id = 5 WHERE id = 2");
     other.query("INSERT INTO tasks VALUES (3, 3, 3) ON CONFLICT (id) DO UPDATE SET points = 3");
+    Promise<SqlResult> keyChange =
+        other.execute("UPDATE tasks SET id = 0, project_id = 5 WHERE id = 2");
+    simulation.runFor(500);
     migration.query("COMMIT");
+    simulation.await(keyChange).requireSuccess();
 
     assertThat(
             other.query("SELECT count(*) FROM tasks WHERE score = 10000000000 AND code = 'long'"))

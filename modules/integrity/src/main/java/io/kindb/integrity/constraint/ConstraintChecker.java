@@ -3,6 +3,7 @@ package io.kindb.integrity.constraint;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
 import io.kindb.integrity.buffer.RowChange;
 import io.kindb.integrity.buffer.RowChange.Kind;
 import io.kindb.integrity.buffer.RowDelta;
@@ -120,9 +121,19 @@ public final class ConstraintChecker {
   private static void checkTableState(RowDelta delta) {
     boolean readOnly = delta.table().getTable().state() != ElementState.PUBLIC;
     boolean deletes = delta.getNewRow() == null && !delta.change().rekeyed();
-    if (readOnly || (deletes && delta.table().reachesChangingEdge())) {
+    if (readOnly
+        || (deletes && delta.table().reachesChangingEdge())
+        || (delta.change().rekeyed() && hasUnpublishedColumn(delta.table()))) {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
+  }
+
+  /**
+   * A block may be filling such a column, and would take a row with a new key for a deleted one.
+   */
+  private static boolean hasUnpublishedColumn(TableSchema table) {
+    return table.getTable().columns().stream()
+        .anyMatch(column -> column.state() == ElementState.WRITE_ONLY);
   }
 
   private boolean hasProbeRoot() {
