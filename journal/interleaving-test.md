@@ -61,11 +61,16 @@ supersets: deadlocks fell from 75 to 36 in 1,000 cases, and waits from 1.36 to 1
 |---|---|--:|--:|--:|--:|
 | 200001 to 220000; the first 15,000 had shaped the last rules | 728d9725 | 534,369 | 25,020 | 657 | 0 |
 | 300001 to 320000, not seen before | 0934e749 | 534,309 | 24,931 | 662 | 3 |
+| 500001 to 520000, not seen before | da877fae | 534,999 | 24,921 | 627 | 5 |
 
-None of the three got a rule:
+None of the eight got a rule:
 
 | Seed | Cause | Outcome |
 |---|---|---|
 | 304695 | Under REPEATABLE READ, a new reference needed a parent in the snapshot and one in the newest state, and nothing compared the two. The seed was harmless, since only the parent's other key had changed. But the same check attached a child to a row that had taken the key of a deleted parent, and that the transaction had never read. `CHECK_OF_NEWEST_ROWS` excuses that for a plain `INSERT` | Fixed: the check locks the snapshot's parent and compares it with the newest one, at the cost of one more read |
 | 311262 | `ON CONFLICT DO NOTHING` locked the conflicts of all its arbiters, and one was newer than the snapshot | Fixed: the first conflict decides, as in PostgreSQL |
 | 307701 | Two sessions wait for a row whose new version fails the second one's condition. KinDB serves them in order. PostgreSQL did so in 24 of 24 runs, but let the second overtake in 24 of 24 once a third session held `FOR KEY SHARE` | Documented. The second session gets no row either way |
+| 502806 | `ON CONFLICT DO NOTHING` waits for an upsert that locked the row but did not change it, and that wait closes a cycle: 40P01 | The wait is documented |
+| 513267 | A block moves a row to a new primary key, then inserts and deletes a row with the old key. The commit reads only the last change of that key, takes the move for a delete, and refuses it because of the row's children | A defect, documented. Nothing is stored |
+| 514150, 515749 | A `COMMIT` under REPEATABLE READ has both a deferred violation and a reference to a deleted parent. PostgreSQL reports 23503, and KinDB 40001 | Documented: it may report either |
+| 514612 | After a wait, `FOR KEY SHARE` reaches a row that no longer matches. KinDB skips it, and PostgreSQL returns its old version | Documented |
