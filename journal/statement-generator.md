@@ -59,3 +59,8 @@ All were in code that was written in the same hours, and none in the first 1,500
 
 One failure was the model's. ON CONFLICT may match a doomed row if the proposed row has the same doomed parents, since no live row is lost. The model
 accepts that only if the proposed row has a parent that is not live.
+
+## A fault of the replay
+
+One of 8,000 seeds ended with a row whose column the replay had nulled and the database had not. A cascade had nulled the reference, its foreign key was dropped, and a patch then assigned the old value again.
+The replay's patch kept the column's stamp, so the next write looked like one that had raced with the cascade. The database was right. A patch now gives its columns new stamps.

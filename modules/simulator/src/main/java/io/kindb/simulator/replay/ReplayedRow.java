@@ -26,6 +26,9 @@ record ReplayedRow(ByteBuffer key, List<@Nullable Object> values, List<Long> sta
   static final List<String> COLUMNS =
       List.of("uid", "tag", "tenant", "id", "code", "a", "b", "total");
 
+  /** Real stamps are not negative. */
+  private static final long PATCH_STAMP = -1;
+
   static boolean isReplayed(TableSchema table) {
     return COLUMNS.stream().allMatch(name -> table.getTable().findColumn(name) != null);
   }
@@ -77,13 +80,18 @@ record ReplayedRow(ByteBuffer key, List<@Nullable Object> values, List<Long> sta
     return new ReplayedRow(key, newValues, stamps);
   }
 
+  /**
+   * An assigned column gets a new stamp, since it may once have held a reference with that value.
+   */
   ReplayedRow applyPatch(TableSchema table, RowPatch patch) {
     var newValues = new ArrayList<>(values);
+    var newStamps = new ArrayList<>(stamps);
     for (RowPatch.Assignment assignment : patch.assignments()) {
       switch (assignment) {
         case RowPatch.SetValue(int columnId, byte[] value) -> {
           Column column = table.getTable().columns().get(columnId);
           if (COLUMNS.contains(column.name())) {
+            newStamps.set(COLUMNS.indexOf(column.name()), PATCH_STAMP);
             newValues.set(
                 COLUMNS.indexOf(column.name()),
                 value == null
@@ -94,10 +102,11 @@ record ReplayedRow(ByteBuffer key, List<@Nullable Object> values, List<Long> sta
         case RowPatch.AddInteger(int columnId, long amount) -> {
           int index = findIndexes(table, List.of(columnId)).getFirst();
           newValues.set(index, values.get(index) instanceof Long value ? value + amount : null);
+          newStamps.set(index, PATCH_STAMP);
         }
       }
     }
-    return new ReplayedRow(key, newValues, stamps);
+    return new ReplayedRow(key, newValues, newStamps);
   }
 
   @Override
