@@ -72,5 +72,5 @@ None of the eight got a rule:
 | 307701 | Two sessions wait for a row whose new version fails the second one's condition. KinDB serves them in order. PostgreSQL did so in 24 of 24 runs, but let the second overtake in 24 of 24 once a third session held `FOR KEY SHARE` | Documented. The second session gets no row either way |
 | 502806 | `ON CONFLICT DO NOTHING` waits for an upsert that locked the row but did not change it, and that wait closes a cycle: 40P01 | The wait is documented |
 | 513267 | A block moves a row to a new primary key, then inserts and deletes a row with the old key. The commit reads only the last change of that key, takes the move for a delete, and refuses it because of the row's children | A defect, documented. Nothing is stored |
-| 514150, 515749 | A `COMMIT` under REPEATABLE READ has both a deferred violation and a reference to a deleted parent. PostgreSQL reports 23503, and KinDB 40001 | Documented: it may report either |
+| 514150, 515749 | A `COMMIT` under REPEATABLE READ has both a deferred violation and a reference to a deleted parent. PostgreSQL reports 23503, and KinDB 40001 | Fixed. The new comparison of parents had failed the optimistic check, which skips the read that finds the violation |
 | 514612 | After a wait, `FOR KEY SHARE` reaches a row that no longer matches. KinDB skips it, and PostgreSQL returns its old version | Documented |

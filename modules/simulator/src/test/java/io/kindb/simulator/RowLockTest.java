@@ -443,6 +443,19 @@ class RowLockTest extends RowLockTestBase {
   }
 
   @Test
+  void repeatableReadCommitReportsARemovedKeyBeforeADeletedParent() {
+    client.query(
+        "CREATE TABLE links (id int PRIMARY KEY, target int REFERENCES projects DEFERRABLE INITIALLY DEFERRED)");
+    client.query("INSERT INTO links VALUES (1, 2)");
+    client.query("DROP TABLE holds, tasks");
+    client.query("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM projects WHERE id = 2");
+    client.query("INSERT INTO links VALUES (2, 3)");
+    otherClient.query("DELETE FROM projects WHERE id = 3");
+
+    assertThat(format(runUnblocked(client, "COMMIT"))).isEqualTo("23503");
+  }
+
+  @Test
   void repeatableReadKeepsTheReferenceOfARowWithANewPrimaryKey() {
     client.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM projects");
     otherClient.query("UPDATE projects SET code = 11 WHERE id = 1");

@@ -64,6 +64,7 @@ final class SnapshotParentCheck {
               }
               return lockAndCompareParents(
                   scope,
+                  request,
                   references.stream()
                       .filter(reference -> needsComparison(scope, reference))
                       .toList());
@@ -91,7 +92,8 @@ final class SnapshotParentCheck {
   }
 
   /** The newest parents are read under their locks, so the result holds until the commit. */
-  private static Promise<Unit> lockAndCompareParents(WriteScope scope, List<Reference> references) {
+  private static Promise<Unit> lockAndCompareParents(
+      WriteScope scope, CheckRequest request, List<Reference> references) {
     if (references.isEmpty()) {
       return Promise.done();
     }
@@ -114,7 +116,11 @@ final class SnapshotParentCheck {
             _ -> {
               for (int index = 0; index < references.size(); index++) {
                 if (!isSameParent(references.get(index), newestParents.get(index).getRow())) {
-                  throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+                  // An optimistic check may have skipped a violation that takes precedence.
+                  throw new RetryException(
+                      request.isOptimistic()
+                          ? RetryException.Reason.CHECK_CONFLICT
+                          : RetryException.Reason.WRITE_CONFLICT);
                 }
               }
               return Unit.VALUE;
