@@ -62,8 +62,9 @@ supersets: deadlocks fell from 75 to 36 in 1,000 cases, and waits from 1.36 to 1
 | 200001 to 220000; the first 15,000 had shaped the last rules | 728d9725 | 534,369 | 25,020 | 657 | 0 |
 | 300001 to 320000, not seen before | 0934e749 | 534,309 | 24,931 | 662 | 3 |
 | 500001 to 520000, not seen before | da877fae | 534,999 | 24,921 | 627 | 5 |
+| The same seeds, after the fix of 514150 and 515749 | 690b179c | 535,349 | 24,931 | 584 | 5 |
 
-None of the eight got a rule:
+None of the ten got a rule:
 
 | Seed | Cause | Outcome |
 |---|---|---|
@@ -74,3 +75,5 @@ None of the eight got a rule:
 | 513267 | A block moves a row to a new primary key, then inserts and deletes a row with the old key. The commit reads only the last change of that key, takes the move for a delete, and refuses it because of the row's children | A defect, documented. Nothing is stored |
 | 514150, 515749 | A `COMMIT` under REPEATABLE READ has both a deferred violation and a reference to a deleted parent. PostgreSQL reports 23503, and KinDB 40001 | Fixed. The new comparison of parents had failed the optimistic check, which skips the read that finds the violation |
 | 514612 | After a wait, `FOR KEY SHARE` reaches a row that no longer matches. KinDB skips it, and PostgreSQL returns its old version | Documented |
+| 500567 | Only in the second run. A `DELETE` waits for two holders. One commits a version that fails its condition, and it keeps waiting for the other, which has moved a child away | Documented. It deletes no row either way |
+| 513847 | Only in the second run. A REPEATABLE READ waiter whose row has changed gets 40001 while PostgreSQL still waits for another holder | Depends on a race: a rule explained each of three repetitions |
