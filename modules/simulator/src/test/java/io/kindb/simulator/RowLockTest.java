@@ -172,6 +172,26 @@ class RowLockTest extends RowLockTestBase {
     assertThat(format(awaitUnblocked(insert))).isEqualTo("INSERT 0 1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"CASCADE, 2", "SET NULL,", "RESTRICT, 13"})
+  void childOfAConcurrentInsertIsNotPassedToTheRowThatTakesItsParentsKey(
+      String action, Long expectedCode) {
+    client.query("CREATE TABLE teams (id int PRIMARY KEY, code int UNIQUE)");
+    client.query(
+        "CREATE TABLE members (id int PRIMARY KEY, code int REFERENCES teams (code) ON UPDATE %s)"
+            .formatted(action));
+    client.query("INSERT INTO teams VALUES (1, 13), (2, 2)");
+    client.query("BEGIN; INSERT INTO members VALUES (1, 13)");
+    Promise<SqlResult> swap =
+        startBlocked(otherClient, "UPDATE teams SET id = id + 10, code = 15 - code");
+
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(swap)))
+        .isEqualTo(action.equals("RESTRICT") ? "23503" : "UPDATE 2");
+    assertThat(client.query("SELECT code FROM members").getFirst()).containsExactly(expectedCode);
+  }
+
   @Test
   void waitersAreServedInOrder() {
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     free, or after a blind delete
  * @param row the current row, or null if it is deleted
  * @param rekeyed whether a primary-key update moved a row to or from this key
+ * @param originKey for a row that primary-key updates have moved here, its key before the first
  * @param keptForeignKeyIds for a row that this change moves here, the unvalidated foreign keys
  *     whose references are still those of the committed row
  * @param cascaded whether a referential action deleted the row, which the statement did not name
@@ -26,6 +27,7 @@ public record RowChange(
     @Nullable Row row,
     byte @Nullable [] payload,
     boolean rekeyed,
+    byte @Nullable [] originKey,
     List<Integer> keptForeignKeyIds,
     boolean cascaded,
     int statementNumber,
@@ -62,6 +64,7 @@ public record RowChange(
         newRow,
         newPayload,
         rekeyed,
+        originKey,
         keptForeignKeyIds,
         cascaded,
         statementNumber,

@@ -230,18 +230,30 @@ public final class WriteBuffer {
       @Nullable Row observedRow,
       RowWrite.@Nullable Put put,
       boolean rekeyed) {
-    appendChange(kind, tableId, key, observedRow, put, rekeyed, List.of(), false);
+    appendChange(kind, tableId, key, observedRow, put, rekeyed, null, List.of(), false);
   }
 
   /** Appends the row that a primary-key update has removed from its old key. */
   public void appendMove(RowWrite.Put put, List<Integer> keptForeignKeyIds) {
+    Row oldRow = requireNonNull(put.oldRow());
+    RowChange oldChange = findChange(oldRow);
+    byte[] originKey =
+        oldChange == null || oldChange.originKey() == null ? oldRow.key() : oldChange.originKey();
     appendChange(
-        Kind.PUT, put.table().getId(), put.row().key(), null, put, true, keptForeignKeyIds, false);
+        Kind.PUT,
+        put.table().getId(),
+        put.row().key(),
+        null,
+        put,
+        true,
+        originKey,
+        keptForeignKeyIds,
+        false);
   }
 
   /** Appends the delete of {@code row}, by the statement itself or by its cascade. */
   public void appendDelete(Kind kind, int tableId, Row row, boolean cascaded) {
-    appendChange(kind, tableId, row.key(), row, null, false, List.of(), cascaded);
+    appendChange(kind, tableId, row.key(), row, null, false, null, List.of(), cascaded);
   }
 
   private void appendChange(
@@ -251,6 +263,7 @@ public final class WriteBuffer {
       @Nullable Row observedRow,
       RowWrite.@Nullable Put put,
       boolean rekeyed,
+      byte @Nullable [] originKey,
       List<Integer> keptForeignKeyIds,
       boolean cascaded) {
     RowChange previous = findChange(key);
@@ -264,6 +277,7 @@ public final class WriteBuffer {
             row,
             put == null ? null : put.payload(),
             rekeyed || (put != null && previous != null && previous.rekeyed()),
+            originKey == null && put != null && previous != null ? previous.originKey() : originKey,
             keptForeignKeyIds,
             cascaded,
             statementNumber,

@@ -19,6 +19,7 @@ import io.kindb.txn.Parallel;
 import io.kindb.txn.RetryException;
 import io.kindb.txn.read.KeyRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -194,13 +195,18 @@ final class RemovedKeyCheck {
         && findReferenceStart(key, child) < removal;
   }
 
-  /** An update of the primary key alone moves a row, but does not change its UNIQUE keys. */
+  /**
+   * An update of the primary key alone moves a row, but does not change its UNIQUE keys. Another
+   * moved row that has taken the key is a different parent.
+   */
   private boolean mayChangeParent(RemovedKey key, Row child, Row successor) {
     RowChange change = scope.buffer().findChange(child.key());
     boolean parentMoved =
         !key.edge.getForeignKey().referencesPrimaryKey()
             && key.delta.change().rekeyed()
-            && requireNonNull(scope.buffer().findChange(successor.key())).rekeyed();
+            && Arrays.equals(
+                requireNonNull(scope.buffer().findChange(successor.key())).originKey(),
+                key.row.key());
     if (parentMoved || key.behavior == DeleteBehavior.NO_ACTION) {
       return true;
     }
