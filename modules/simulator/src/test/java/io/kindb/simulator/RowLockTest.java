@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Who waits for whom, and what a statement does after its wait. The expected values are
@@ -190,6 +191,22 @@ class RowLockTest extends RowLockTestBase {
     assertThat(format(awaitUnblocked(swap)))
         .isEqualTo(action.equals("RESTRICT") ? "23503" : "UPDATE 2");
     assertThat(client.query("SELECT code FROM members").getFirst()).containsExactly(expectedCode);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CASCADE", "SET NULL", "RESTRICT", "NO ACTION"})
+  void movedParentKeepsItsChildrenIfItsOldPrimaryKeyIsReusedAndDeleted(String action) {
+    client.query("CREATE TABLE teams (id int PRIMARY KEY, code int UNIQUE)");
+    client.query(
+        "CREATE TABLE members (id int PRIMARY KEY, code int REFERENCES teams (code) ON DELETE %s)"
+            .formatted(action));
+    client.query("INSERT INTO teams VALUES (1, 13); INSERT INTO members VALUES (1, 13)");
+
+    client.query(
+        "BEGIN; UPDATE teams SET id = 2; INSERT INTO teams VALUES (1, 5); DELETE FROM teams WHERE id = 1; COMMIT");
+
+    assertThat(client.query("SELECT teams.id FROM members JOIN teams USING (code)"))
+        .containsExactly(List.of(2L));
   }
 
   @Test

@@ -203,7 +203,6 @@ final class RemovedKeyCheck {
     RowChange change = scope.buffer().findChange(child.key());
     boolean parentMoved =
         !key.edge.getForeignKey().referencesPrimaryKey()
-            && key.delta.change().rekeyed()
             && Arrays.equals(
                 requireNonNull(scope.buffer().findChange(successor.key())).originKey(),
                 key.row.key());

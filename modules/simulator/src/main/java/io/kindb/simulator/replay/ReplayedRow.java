@@ -26,9 +26,6 @@ record ReplayedRow(ByteBuffer key, List<@Nullable Object> values, List<Long> sta
   static final List<String> COLUMNS =
       List.of("uid", "tag", "tenant", "id", "code", "a", "b", "total");
 
-  /** Real stamps are not negative. */
-  private static final long PATCH_STAMP = -1;
-
   static boolean isReplayed(TableSchema table) {
     return COLUMNS.stream().allMatch(name -> table.getTable().findColumn(name) != null);
   }
@@ -91,7 +88,7 @@ record ReplayedRow(ByteBuffer key, List<@Nullable Object> values, List<Long> sta
         case RowPatch.SetValue(int columnId, byte[] value) -> {
           Column column = table.getTable().columns().get(columnId);
           if (COLUMNS.contains(column.name())) {
-            newStamps.set(COLUMNS.indexOf(column.name()), PATCH_STAMP);
+            advanceStamp(newStamps, COLUMNS.indexOf(column.name()));
             newValues.set(
                 COLUMNS.indexOf(column.name()),
                 value == null
@@ -102,11 +99,16 @@ record ReplayedRow(ByteBuffer key, List<@Nullable Object> values, List<Long> sta
         case RowPatch.AddInteger(int columnId, long amount) -> {
           int index = findIndexes(table, List.of(columnId)).getFirst();
           newValues.set(index, values.get(index) instanceof Long value ? value + amount : null);
-          newStamps.set(index, PATCH_STAMP);
+          advanceStamp(newStamps, index);
         }
       }
     }
     return new ReplayedRow(key, newValues, newStamps);
+  }
+
+  /** Real stamps are odd, so the next even number is one that the column has never had. */
+  private static void advanceStamp(List<Long> stamps, int index) {
+    stamps.set(index, (stamps.get(index) + 2) & ~1L);
   }
 
   @Override
