@@ -64,3 +64,11 @@ accepts that only if the proposed row has a parent that is not live.
 
 One of 8,000 seeds ended with a row whose column the replay had nulled and the database had not. A cascade had nulled the reference, its foreign key was dropped, and a patch then assigned the old value again.
 The replay's patch kept the column's stamp, so the next write looked like one that had raced with the cascade. The database was right. A patch now gives its columns new stamps.
+
+## What the large sweep found
+
+108,000 seeds on one build failed twice. Both faults were real, and each has a scripted test.
+
+- An update changed the primary keys and permuted the UNIQUE keys of its rows, while another client inserted a child. The check took any moved row that held the old UNIQUE key for the same parent,
+  so the child passed to another row instead of getting its ON UPDATE action. The write buffer now records the key from which a row has moved.
+- A dropped index kept one entry. A SET NULL step's transaction was still prepared when the index was reclaimed, and wrote afterwards. The drop now waits for prepared writes in its range.

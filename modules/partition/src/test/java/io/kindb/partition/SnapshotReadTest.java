@@ -69,6 +69,18 @@ class SnapshotReadTest extends PartitionTestBase {
   }
 
   @Test
+  void dropWaitsForPreparedWriteAndRemovesIt() {
+    Prepare insert = insertParent(WITH_OTHERS, 1, 10);
+    long voteTimestamp = prepare(insert);
+    Promise<PartitionResponse> drop =
+        partition.send(new PartitionRequest.DropRelations(new int[] {TestPartition.PARENTS}));
+    assertThat(drop.isDone()).isFalse();
+    partition.call(new PartitionRequest.Resolve(insert.id(), voteTimestamp));
+    assertThat(readValue(getParentKey(1), ReadTime.LATEST)).isNull();
+    assertThat(drop.getValue()).isEqualTo(PartitionResponse.DONE);
+  }
+
+  @Test
   void dropMakesOnlyThatRelationUnreadableAtEarlierTimestamps() {
     Row child = createRow(TestPartition.CHILDREN, 5, 1);
     commit(insertParent(ALONE, 1, 10));

@@ -1,6 +1,7 @@
 package io.kindb.partition.leader;
 
 import io.kindb.catalog.Keys;
+import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.HeldLocks;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -17,6 +18,7 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -161,11 +163,20 @@ public final class PartitionLeader {
     };
   }
 
-  /** A few hundred range deletions fill a memtable, so thousands at once would stall the store. */
+  /**
+   * A cascade step's transaction may still be prepared after its version has drained, and would
+   * write after the drop. A few hundred range deletions fill a memtable, so thousands at once would
+   * stall the store.
+   */
   private Promise<PartitionResponse> dropRelationsWhenWritable(int[] relationIds) {
-    return leadership
-        .storage
-        .awaitWriteCapacity()
+    var writers = new ArrayList<LockOwner>();
+    for (int relationId : relationIds) {
+      Effect.KeySpan range = computeRelationRange(relationId);
+      leadership.pendingWrites.collectOwners(
+          range.startKey(), range.endKey(), Long.MAX_VALUE, writers);
+    }
+    return Leadership.awaitReleases(writers)
+        .then(_ -> leadership.storage.awaitWriteCapacity())
         .then(
             _ ->
                 leadership.isActive()
