@@ -60,3 +60,19 @@ Commit 910f039 with `--memory 8G`, beside 513,507 other rows:
 | 1,000,000 direct children | None | KinDB | 120; 109; 113 | 1.19; 1.10; 1.29 | |
 | | None | PostgreSQL | At completion | 0.57; 0.55; 0.62 | |
 | | 10,000 requests/s | KinDB | 106; 112; 109 | 1.26; 1.21; 1.44 | 20; 19; 27 |
+
+## Release 0.2.0 against 0.1.0
+
+Row locks, the memory budget, the background scheduler and thread placement were measured together, in three alternating runs with the command of `docs/performance.md` and the same generator.
+The host withheld 337 and 385 CPU-seconds in the first pair, and 2 to 11 in the others.
+
+| | 0.1.0 | 0.2.0 |
+|---|---|---|
+| Saturated, thousand requests/s | 61; 81; 76 | 58; 70; 79 |
+| CPU at saturation, µs | 143; 113; 122 | 153; 142; 122 |
+| p99 at 45,000/s, ms | 72; 9.2; 14 | 15; 10; 12 |
+| p99 at 60,000/s, ms | 688; 20; 28 | 1,020; 67; 33 |
+| Load, thousand rows/s | 253; 365; 346 | 269; 323; 321 |
+
+The median saturated rate is 7% lower, inside the old build's range, although thread placement alone had seemed to gain 5%. So the other changes probably cost something; they were not measured one by one.
+The load is 7 to 11% slower in the quiet pairs, as in the comparison of thread placement.
