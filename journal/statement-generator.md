@@ -72,3 +72,6 @@ The replay's patch kept the column's stamp, so the next write looked like one th
 - An update changed the primary keys and permuted the UNIQUE keys of its rows, while another client inserted a child. The check took any moved row that held the old UNIQUE key for the same parent,
   so the child passed to another row instead of getting its ON UPDATE action. The write buffer now records the key from which a row has moved.
 - A dropped index kept one entry. A SET NULL step's transaction was still prepared when the index was reclaimed, and wrote afterwards. The drop now waits for prepared writes in its range.
+
+Three later builds ran 113,550 further seeds, with one failure that is still open. In seed 1167263 the next cluster version is activated right after a node's removal, and a node of the old release then halts on
+a message in that version. It is probably the removed node, which had not stopped yet; that was not confirmed. A recorded history of 370 s and 303,452 requests passed on the build of the 108,000 seeds.
