@@ -15,8 +15,8 @@
     <module>modules/simulator-runtime</module>
     <module>modules/replication</module>
     <module>modules/partition</module>
-    <module>modules/txn</module>
-    <module>modules/integrity</module>
+    <module>modules/kvclient</module>
+    <module>modules/transaction</module>
     <module>modules/control</module>
     <module>modules/sql</module>
     <module>modules/pgwire</module>

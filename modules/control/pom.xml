@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.kindb</groupId>
-      <artifactId>kindb-integrity</artifactId>
+      <artifactId>kindb-transaction</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -22,8 +22,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares the declarations of stored and sent types with the description of each format version. A
- * released description never changes, except to follow the renaming of a type or a member. Version
- * 1 lists only stored types, because no node sends it.
+ * released description never changes, except to follow the renaming of a type or a member. Versions
+ * 1 and 2 list only stored types, because no node sends them.
  */
 class FormatCompatibilityTest {
   private static final Set<String> CODEC_FACTORY_NAMES =

@@ -1,10 +1,10 @@
 package io.kindb.control;
 
 import io.kindb.catalog.Catalog;
-import io.kindb.integrity.Database;
-import io.kindb.integrity.Transaction;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.Database;
+import io.kindb.transaction.Transaction;
 import java.util.function.Function;
 
 /**

@@ -1,9 +1,9 @@
 package io.kindb.control;
 
 import io.kindb.catalog.Catalog;
-import io.kindb.integrity.StatementSettings;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.StatementSettings;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

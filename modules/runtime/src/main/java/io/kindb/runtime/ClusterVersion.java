@@ -12,11 +12,11 @@ import java.util.concurrent.atomic.AtomicInteger;
  * it has read.
  */
 public final class ClusterVersion {
-  /** The oldest version that a node writes. Version 1 is only read, from disk. */
-  public static final int OLDEST = 2;
+  /** The oldest version that a node writes. Versions 1 and 2 are only read, from disk. */
+  public static final int OLDEST = 3;
 
   /** The newest version that this release defines. */
-  public static final int LATEST = 2;
+  public static final int LATEST = 3;
 
   private final int maxSupported;
   private final AtomicInteger active;

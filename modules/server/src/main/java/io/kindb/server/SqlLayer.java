@@ -2,13 +2,8 @@ package io.kindb.server;
 
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
-import io.kindb.integrity.RowEvaluator;
-import io.kindb.integrity.audit.AuditWorker;
-import io.kindb.integrity.audit.Auditor;
-import io.kindb.integrity.audit.ClusterAuditor;
-import io.kindb.integrity.cascade.CascadeLister;
-import io.kindb.integrity.transaction.ClusterDatabase;
-import io.kindb.integrity.transaction.NodeResources;
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.sequence.SequenceGenerator;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.NodeRuntime;
@@ -24,8 +19,13 @@ import io.kindb.sql.session.SqlEngine;
 import io.kindb.sql.system.CatalogFunctions;
 import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.system.SystemSources;
-import io.kindb.txn.Gateway;
-import io.kindb.txn.sequence.SequenceGenerator;
+import io.kindb.transaction.RowEvaluator;
+import io.kindb.transaction.audit.AuditWorker;
+import io.kindb.transaction.audit.Auditor;
+import io.kindb.transaction.audit.ClusterAuditor;
+import io.kindb.transaction.cascade.CascadeLister;
+import io.kindb.transaction.execution.ClusterDatabase;
+import io.kindb.transaction.execution.NodeResources;
 
 /** Builds each loop's SQL engine, on the resources that all loops of a node share. */
 final class SqlLayer {

@@ -4,12 +4,12 @@ import io.kindb.catalog.Catalog;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.PartitionStatus;
 import io.kindb.control.node.ControlNode;
-import io.kindb.integrity.cascade.CascadeLister;
-import io.kindb.integrity.cascade.RunningCascade;
+import io.kindb.kvclient.Gateway;
 import io.kindb.partition.PartitionHost;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
-import io.kindb.txn.Gateway;
+import io.kindb.transaction.cascade.CascadeLister;
+import io.kindb.transaction.cascade.RunningCascade;
 import java.util.List;
 
 /** Reports the state of a node and its cluster. It works only on request. */

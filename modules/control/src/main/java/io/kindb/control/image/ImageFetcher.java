@@ -1,10 +1,10 @@
 package io.kindb.control.image;
 
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.kvclient.ClusterView;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
-import io.kindb.txn.ClusterView;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

@@ -1,13 +1,13 @@
 package io.kindb.control.job;
 
 import io.kindb.catalog.Keys;
-import io.kindb.integrity.SchemaStaging;
+import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.InternalRows;
+import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Promise;
-import io.kindb.txn.CommitRequest;
-import io.kindb.txn.Gateway;
-import io.kindb.txn.InternalRows;
-import io.kindb.txn.RetryException;
+import io.kindb.transaction.SchemaStaging;
 import java.util.Optional;
 import java.util.function.Consumer;
 

@@ -13,12 +13,12 @@ import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.control.plan.SchemaChangePlanner;
 import io.kindb.control.plan.Step;
 import io.kindb.control.scan.BlockWorker;
-import io.kindb.integrity.Database;
-import io.kindb.integrity.RowEvaluator;
-import io.kindb.integrity.Transaction;
+import io.kindb.kvclient.Gateway;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.txn.Gateway;
+import io.kindb.transaction.Database;
+import io.kindb.transaction.RowEvaluator;
+import io.kindb.transaction.Transaction;
 import java.util.List;
 import java.util.function.Function;
 

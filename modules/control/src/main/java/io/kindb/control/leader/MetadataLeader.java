@@ -14,10 +14,10 @@ import io.kindb.control.metadata.Leadership;
 import io.kindb.control.metadata.MetadataCommand;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
+import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
-import io.kindb.txn.Gateway;
 import java.util.stream.Stream;
 
 /** Runs the metadata leader's duties for one {@link Leadership}, and answers its requests. */

@@ -6,8 +6,8 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlException.Field;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.integrity.RowErrors;
-import io.kindb.integrity.RowEvaluator;
+import io.kindb.transaction.RowErrors;
+import io.kindb.transaction.RowEvaluator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

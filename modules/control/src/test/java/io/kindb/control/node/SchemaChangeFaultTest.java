@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.Index;
 import io.kindb.catalog.SqlState;
-import io.kindb.integrity.IsolationLevel;
-import io.kindb.integrity.StatementSettings;
-import io.kindb.integrity.Transaction;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.runtime.NetworkConditions;
+import io.kindb.transaction.IsolationLevel;
+import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.Transaction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

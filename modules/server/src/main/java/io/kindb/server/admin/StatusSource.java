@@ -1,6 +1,5 @@
 package io.kindb.server.admin;
 
-import io.kindb.integrity.cascade.RunningCascade;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.NodeRuntime;
@@ -9,6 +8,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.runtime.netty.LoopFutures;
 import io.kindb.server.ClusterState;
 import io.kindb.server.StatusCollector;
+import io.kindb.transaction.cascade.RunningCascade;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,5 +1,6 @@
 package io.kindb.simulator.run;
 
+import io.kindb.kvclient.ClusterView;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -12,7 +13,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
 import io.kindb.simulator.runtime.CallObserver;
 import io.kindb.simulator.runtime.SimulatedNode;
-import io.kindb.txn.ClusterView;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.advisory.AdvisoryKey;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
-import io.kindb.txn.advisory.AdvisoryKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

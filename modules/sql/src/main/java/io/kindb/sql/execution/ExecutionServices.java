@@ -1,7 +1,7 @@
 package io.kindb.sql.execution;
 
-import io.kindb.integrity.Database;
 import io.kindb.runtime.EventLoop;
+import io.kindb.transaction.Database;
 import java.util.function.LongSupplier;
 
 /** What all statements of one event loop share. */

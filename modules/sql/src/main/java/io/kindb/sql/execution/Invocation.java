@@ -1,7 +1,7 @@
 package io.kindb.sql.execution;
 
-import io.kindb.integrity.Cancellation;
-import io.kindb.integrity.RowAccess;
+import io.kindb.transaction.Cancellation;
+import io.kindb.transaction.RowAccess;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package io.kindb.sql.execution;
 
-import io.kindb.integrity.WaitPolicy;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
+import io.kindb.transaction.WaitPolicy;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package io.kindb.sql.execution;
 
 import io.kindb.catalog.RowProjection;
-import io.kindb.integrity.ValueCursor;
+import io.kindb.transaction.ValueCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -2,10 +2,10 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.TableSchema;
-import io.kindb.integrity.RowErrors;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
+import io.kindb.transaction.RowErrors;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

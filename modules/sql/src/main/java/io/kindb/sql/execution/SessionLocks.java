@@ -2,11 +2,11 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.integrity.Database;
+import io.kindb.kvclient.advisory.AdvisoryKey;
+import io.kindb.kvclient.advisory.AdvisoryLocks;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.txn.advisory.AdvisoryKey;
-import io.kindb.txn.advisory.AdvisoryLocks;
+import io.kindb.transaction.Database;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -2,13 +2,13 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
-import io.kindb.integrity.ColumnFill;
-import io.kindb.integrity.RowToLock;
-import io.kindb.integrity.WaitPolicy;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.transaction.ColumnFill;
+import io.kindb.transaction.RowToLock;
+import io.kindb.transaction.WaitPolicy;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;

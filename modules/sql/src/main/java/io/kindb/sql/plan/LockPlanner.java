@@ -1,7 +1,6 @@
 package io.kindb.sql.plan;
 
 import io.kindb.catalog.Table;
-import io.kindb.integrity.WaitPolicy;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.Query;
@@ -18,6 +17,7 @@ import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.type.SqlType;
+import io.kindb.transaction.WaitPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

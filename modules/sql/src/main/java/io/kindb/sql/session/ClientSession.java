@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.integrity.StatementSettings;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.Statement;
+import io.kindb.transaction.StatementSettings;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Supplier;

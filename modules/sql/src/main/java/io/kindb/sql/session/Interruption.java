@@ -2,9 +2,9 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.integrity.Cancellation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.Cancellation;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

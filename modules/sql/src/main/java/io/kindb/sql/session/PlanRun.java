@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.Schema;
-import io.kindb.integrity.RowAccess;
-import io.kindb.integrity.StatementBody;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
@@ -17,6 +15,8 @@ import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowSource;
 import io.kindb.sql.execution.StatementExecution;
 import io.kindb.sql.plan.Plan;
+import io.kindb.transaction.RowAccess;
+import io.kindb.transaction.StatementBody;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

@@ -2,7 +2,6 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.integrity.StatementSettings;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
@@ -12,6 +11,7 @@ import io.kindb.sql.ast.Statement;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.SessionEvaluation;
 import io.kindb.sql.execution.SessionLocks;
+import io.kindb.transaction.StatementSettings;
 import org.jspecify.annotations.Nullable;
 
 /** Starts each statement of a session in the component that executes its kind. */

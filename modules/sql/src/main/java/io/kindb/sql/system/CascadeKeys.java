@@ -2,9 +2,9 @@ package io.kindb.sql.system;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Table;
-import io.kindb.integrity.cascade.RunningCascade;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
+import io.kindb.transaction.cascade.RunningCascade;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

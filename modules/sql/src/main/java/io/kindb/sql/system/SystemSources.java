@@ -2,10 +2,10 @@ package io.kindb.sql.system;
 
 import io.kindb.catalog.Sequence;
 import io.kindb.control.ClusterInspector;
-import io.kindb.integrity.audit.AuditReport;
-import io.kindb.integrity.cascade.RunningCascade;
 import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
+import io.kindb.transaction.audit.AuditReport;
+import io.kindb.transaction.cascade.RunningCascade;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -1,4 +1,0 @@
-package io.kindb.integrity.audit;
-
-/** The result of one {@link AuditPass} over some partitions. */
-public record SliceResult(AuditReport report, EntryDigest digest) {}

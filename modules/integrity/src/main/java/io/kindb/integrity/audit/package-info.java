@@ -1,2 +1,0 @@
-/** The online audit of foreign keys, indexes and replicas. It only reads, in bounded memory. */
-package io.kindb.integrity.audit;

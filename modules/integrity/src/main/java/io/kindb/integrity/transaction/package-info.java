@@ -1,7 +1,0 @@
-/**
- * Runs statements and transactions. A statement is a loop of attempts ({@code StatementRun}); each
- * attempt runs the statement's body ({@code BodyAttempt}) and then buffers, checks and, if the
- * transaction ends, commits its writes ({@code WriteAttempt}). An attempt that is known to have
- * changed nothing is repeated as {@code AttemptMode} decides.
- */
-package io.kindb.integrity.transaction;

@@ -1,0 +1,26 @@
+package io.kindb.kvclient;
+
+import io.kindb.catalog.SchemaRegistry;
+
+/** What a node knows about placement and the catalog. It may be stale. Thread-safe. */
+public interface ClusterView {
+  /**
+   * Returns the nodes that hold or are about to hold a replica, with the preferred leader first.
+   * The array is shared and must not be modified. It is empty if the node has no placement yet.
+   */
+  int[] getReplicaNodeIds(int partitionId);
+
+  /** Returns the node's catalog versions, which also give the partition count. */
+  SchemaRegistry getSchemas();
+
+  /**
+   * Fetches the newest placement and catalog in the background, because a response has shown that
+   * this node may be behind. It is called often, so concurrent calls must share one fetch.
+   */
+  void requestRefresh();
+
+  /** Returns whether {@code nodeId} has exceeded the dead-node timeout or has left the cluster. */
+  default boolean isNodeDeadOrRemoved(int nodeId) {
+    return false;
+  }
+}

@@ -1,0 +1,133 @@
+package io.kindb.kvclient;
+
+import io.kindb.catalog.Keys;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.EncodedList;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.WorkClass;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The conditions and writes of one transaction, grouped by the partitions of their keys. A large
+ * request holds them encoded, because it outlives several garbage collections.
+ */
+public final class CommitRequest {
+  /** The part of a transaction that one partition votes on. */
+  record Participant(int partitionId, List<Condition> conditions, List<Write> writes) {}
+
+  private static final int MIN_ENCODED_WRITE_COUNT = 512;
+  private static final Codec<Condition> CONDITION_CODEC = RecordCodec.create(Condition.class);
+  private static final Codec<Write> WRITE_CODEC = RecordCodec.create(Write.class);
+
+  private final FenceTag tag;
+  private final WorkClass workClass;
+  private final Int2ObjectMap<Participant> participants = new Int2ObjectLinkedOpenHashMap<>(3);
+  private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
+  private int writeCount;
+
+  public CommitRequest(FenceTag tag) {
+    this(tag, WorkClass.FOREGROUND);
+  }
+
+  public CommitRequest(FenceTag tag, WorkClass workClass) {
+    this.tag = tag;
+    this.workClass = workClass;
+  }
+
+  public void addCondition(Condition condition) {
+    getParticipant(condition.key()).conditions().add(condition);
+  }
+
+  public void addWrite(Write write) {
+    getParticipant(write.key()).writes().add(write);
+    if (++writeCount == MIN_ENCODED_WRITE_COUNT) {
+      List.copyOf(participants.values()).forEach(this::encodeParticipant);
+    }
+  }
+
+  public void forEachWrite(Consumer<Write> consumer) {
+    participants.values().forEach(participant -> participant.writes().forEach(consumer));
+  }
+
+  /**
+   * Removes an entry of the row {@code rowKey} without making its partition a participant. Unless
+   * it is one already, the row's partition removes the entry after the commit.
+   */
+  public void addLateEntryRemoval(byte[] entryKey, byte[] rowKey) {
+    Participant participant = participants.get(Keys.getPartitionId(entryKey));
+    (participant != null ? participant : getParticipant(rowKey))
+        .writes()
+        .add(new Write.RemoveEntry(entryKey));
+  }
+
+  /** Makes the partitions participants, which verify that these row locks are still held (I17). */
+  public void requireLocks(Int2LongMap tokensByPartitionId) {
+    lockTokensByPartitionId = new Int2LongOpenHashMap(tokensByPartitionId);
+    for (int partitionId : tokensByPartitionId.keySet()) {
+      if (!participants.containsKey(partitionId)) {
+        putEmptyParticipant(partitionId);
+      }
+    }
+  }
+
+  long getLockToken(int partitionId) {
+    return lockTokensByPartitionId.get(partitionId);
+  }
+
+  int getWriteCount() {
+    return writeCount;
+  }
+
+  boolean isLarge() {
+    return writeCount >= MIN_ENCODED_WRITE_COUNT;
+  }
+
+  int getParticipantCount() {
+    return participants.size();
+  }
+
+  WorkClass getWorkClass() {
+    return workClass;
+  }
+
+  FenceTag getTag() {
+    return tag;
+  }
+
+  Collection<Participant> getParticipants() {
+    return participants.values();
+  }
+
+  private Participant getParticipant(byte[] key) {
+    int partitionId = Keys.getPartitionId(key);
+    Participant participant = participants.get(partitionId);
+    return participant != null ? participant : putEmptyParticipant(partitionId);
+  }
+
+  private Participant putEmptyParticipant(int partitionId) {
+    Participant participant =
+        !isLarge()
+            ? new Participant(partitionId, new ArrayList<>(2), new ArrayList<>(2))
+            : new Participant(
+                partitionId, new EncodedList<>(CONDITION_CODEC), new EncodedList<>(WRITE_CODEC));
+    participants.put(partitionId, participant);
+    return participant;
+  }
+
+  private void encodeParticipant(Participant decoded) {
+    Participant encoded = putEmptyParticipant(decoded.partitionId());
+    encoded.conditions().addAll(decoded.conditions());
+    encoded.writes().addAll(decoded.writes());
+  }
+}

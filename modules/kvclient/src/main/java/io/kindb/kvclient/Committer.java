@@ -1,0 +1,189 @@
+package io.kindb.kvclient;
+
+import io.kindb.kvclient.CommitRequest.Participant;
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.ParticipantLists;
+import io.kindb.partition.protocol.PartitionRequest.Prepare;
+import io.kindb.partition.protocol.PartitionRequest.Resolve;
+import io.kindb.partition.protocol.PartitionRequest.ResolvedRange;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.NodeRuntime;
+import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs commit attempts. One event loop owns each instance.
+ *
+ * <p>Invariant (I5): {@code Aborted} is reported only after a participant has answered {@code
+ * Aborted}, and {@code Committed} only after all have voted yes. In every other case nothing is
+ * sent to the participants, which recover the outcome among themselves.
+ */
+public final class Committer {
+
+  private final EventLoop loop;
+  private final NodeRuntime runtime;
+  private final PartitionRouter router;
+  private final LargeCommitQueue largeCommits;
+
+  /** The id timestamps of multi-partition attempts that a participant may not have resolved. */
+  private final TreeSet<Long> unresolvedTimestamps = new TreeSet<>();
+
+  private long resolvedRangeStart;
+
+  public Committer(EventLoop loop, NodeRuntime runtime, PartitionRouter router) {
+    this.loop = loop;
+    this.runtime = runtime;
+    this.router = router;
+    largeCommits = new LargeCommitQueue(loop);
+    resolvedRangeStart = runtime.getClock().nextTimestamp();
+  }
+
+  /** Returns a new id. The first id of a statement is its age in lock conflicts. */
+  public TransactionId createTransactionId() {
+    return TransactionId.create(
+        runtime.getClock().nextTimestamp(), runtime.getNetwork().getLocalNodeId(), loop.getIndex());
+  }
+
+  /** Runs {@code attempt}, which commits {@code request}. A large one may wait for others first. */
+  public Promise<CommitOutcome> runInTurn(
+      CommitRequest request, TransactionId age, Supplier<Promise<CommitOutcome>> attempt) {
+    return largeCommits.runAttempt(request, age, attempt);
+  }
+
+  /** Makes one attempt to commit {@code request}, which must not be empty. Never fails. */
+  public Promise<CommitOutcome> commit(CommitRequest request, TransactionId age) {
+    var attempt = new Attempt(createTransactionId(), request.getParticipants());
+    attempt.sendPrepares(request, age);
+    return attempt.outcome;
+  }
+
+  /**
+   * Returns whether {@code participant} only inserts, and locks the rows that are referenced. Other
+   * writers rarely wait for such locks, whereas they queue for a changed row, and a cascade starts
+   * with the outcome.
+   */
+  private static boolean isOutcomeDeferrable(Participant participant) {
+    for (Condition condition : participant.conditions()) {
+      if (condition instanceof Condition.RowLive && condition.mode() != LockMode.KEY_SHARE) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private ResolvedRange getResolvedRange(TransactionId id) {
+    long end = unresolvedTimestamps.isEmpty() ? id.timestamp() : unresolvedTimestamps.first();
+    return new ResolvedRange(Math.min(resolvedRangeStart, end), end);
+  }
+
+  /** Stops tracking an attempt. One that may be unresolved is excluded from all later ranges. */
+  private void finishTracking(TransactionId id, boolean resolved) {
+    unresolvedTimestamps.remove(id.timestamp());
+    if (!resolved) {
+      resolvedRangeStart = Math.max(resolvedRangeStart, id.timestamp() + 1);
+    }
+  }
+
+  private final class Attempt {
+    final Promise<CommitOutcome> outcome = new Promise<>();
+    private final TransactionId id;
+    private final Collection<Participant> participants;
+    private final int[] participantIds;
+    private int responseCount;
+    private int yesVoteCount;
+    private long commitTimestamp;
+
+    Attempt(TransactionId id, Collection<Participant> participants) {
+      this.id = id;
+      this.participants = participants;
+      participantIds = new int[participants.size()];
+      int index = 0;
+      for (Participant participant : participants) {
+        participantIds[index++] = participant.partitionId();
+      }
+      ParticipantLists.selectPrimary(participantIds, loop.getRandom());
+    }
+
+    void sendPrepares(CommitRequest request, TransactionId age) {
+      ResolvedRange resolved = getResolvedRange(id);
+      if (participantIds.length > 1) {
+        unresolvedTimestamps.add(id.timestamp());
+      }
+      for (Participant participant : participants) {
+        // Every replica inserts keys that are in order at about half the cost.
+        participant.writes().sort(Write.KEY_ORDER);
+        var prepare =
+            new Prepare(
+                id,
+                age,
+                request.getLockToken(participant.partitionId()),
+                request.getTag(),
+                ParticipantLists.createList(participantIds, participant.partitionId()),
+                participant.conditions(),
+                participant.writes(),
+                resolved);
+        router
+            .send(participant.partitionId(), prepare, request.getWorkClass())
+            .onComplete((response, _) -> handleVote(participant, response));
+      }
+    }
+
+    private void handleVote(Participant participant, @Nullable PartitionResponse response) {
+      if (outcome.isDone()) {
+        return;
+      }
+      responseCount++;
+      if (response instanceof PartitionResponse.Aborted(AbortReason reason, int conditionIndex)) {
+        abort(
+            participant,
+            new CommitOutcome.Aborted(
+                reason, conditionIndex < 0 ? null : participant.conditions().get(conditionIndex)));
+      } else if (response instanceof PartitionResponse.Committed committed) {
+        commit(committed.commitTimestamp(), committed.mayCascade() || participantIds.length > 1);
+      } else {
+        if (response instanceof PartitionResponse.Prepared(long voteTimestamp)) {
+          yesVoteCount++;
+          commitTimestamp = Math.max(commitTimestamp, voteTimestamp);
+        }
+        if (yesVoteCount == participantIds.length) {
+          commit(commitTimestamp, true);
+        } else if (responseCount == participantIds.length) {
+          finishTracking(id, false);
+          outcome.complete(new CommitOutcome.Unknown());
+        }
+      }
+    }
+
+    private void commit(long timestamp, boolean mayCascade) {
+      if (participantIds.length > 1) {
+        var acknowledgements = new ArrayList<Promise<PartitionResponse>>(participantIds.length);
+        for (Participant participant : participants) {
+          var resolve = new Resolve(id, timestamp, isOutcomeDeferrable(participant));
+          acknowledgements.add(router.send(participant.partitionId(), resolve));
+        }
+        Promise.all(acknowledgements)
+            .onComplete((_, failure) -> finishTracking(id, failure == null));
+      }
+      outcome.complete(new CommitOutcome.Committed(timestamp, mayCascade));
+    }
+
+    private void abort(Participant refusingParticipant, CommitOutcome.Aborted aborted) {
+      for (int partitionId : participantIds) {
+        if (partitionId != refusingParticipant.partitionId()) {
+          router.send(partitionId, new Resolve(id, Resolve.ABORT));
+        }
+      }
+      finishTracking(id, true);
+      outcome.complete(aborted);
+    }
+  }
+}

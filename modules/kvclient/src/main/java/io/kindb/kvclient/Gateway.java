@@ -1,0 +1,41 @@
+package io.kindb.kvclient;
+
+import io.kindb.catalog.Schema;
+import io.kindb.kvclient.lock.LockRegistry;
+import io.kindb.partition.FollowedTerms;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HybridClock;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.NodeRuntime;
+
+/** The transaction services of one event loop. */
+public record Gateway(
+    EventLoop loop,
+    HybridClock clock,
+    Network network,
+    ClusterView cluster,
+    PartitionRouter router,
+    Committer committer,
+    LockRegistry lockRegistry) {
+  public static Gateway create(
+      EventLoop loop, NodeRuntime runtime, ClusterView cluster, FollowedTerms followedTerms) {
+    var router = new PartitionRouter(loop, runtime.getNetwork(), cluster, followedTerms);
+    return new Gateway(
+        loop,
+        runtime.getClock(),
+        runtime.getNetwork(),
+        cluster,
+        router,
+        new Committer(loop, runtime, router),
+        new LockRegistry(loop, router));
+  }
+
+  /** Returns the node's newest catalog version. A node that has none serves nothing (I12). */
+  public Schema getLatestSchema() {
+    Schema schema = cluster.getSchemas().findLatestSchema();
+    if (schema == null) {
+      throw new RetryException(RetryException.Reason.STALE_CATALOG).toSqlException();
+    }
+    return schema;
+  }
+}

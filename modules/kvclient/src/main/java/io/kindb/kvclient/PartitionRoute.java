@@ -1,0 +1,350 @@
+package io.kindb.kvclient;
+
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HandlerException;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.WorkClass;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The presumed leader of one partition, and the requests that await its answer.
+ *
+ * <p>A request follows a few redirects by itself. Beyond that the leader is <i>missing</i>:
+ * requests are parked while the replicas are pinged, so the cost of a failover does not grow with
+ * the number or size of the requests. The other replicas are also pinged while the leader's node
+ * answers nothing, not even a ping, with its calls left open. So a paused or isolated leader is
+ * replaced as soon as it has a successor, and one that is only slow gets no duplicates.
+ *
+ * <p>A loop may have <i>background</i> requests open at every node, so the pings for them are
+ * spaced in proportion to the number of nodes.
+ *
+ * <p>A request whose handler fails is not repeated: it fails with {@link HandlerException}.
+ */
+final class PartitionRoute {
+  /** A request that a leader answers at once. */
+  static final PartitionRequest PING = new PartitionRequest.AwaitRows(List.of(), false, 0);
+
+  private static final long CALL_TIMEOUT_MILLIS = 3_000;
+  private static final long PING_REPEAT_MILLIS = 300;
+  private static final long SILENCE_MILLIS = 200;
+  private static final long MIN_PING_INTERVAL_MILLIS = 5;
+  private static final long MAX_PING_INTERVAL_MILLIS = 50;
+
+  private static final int MAX_REDIRECT_COUNT = 2;
+
+  private static final class Delivery {
+    final Promise<PartitionResponse> result = new Promise<>();
+    final PartitionRequest.Envelope envelope;
+    final long deadlineMillis;
+
+    /** The node of the latest call, or {@link Network#NO_NODE} while parked. */
+    int nodeId;
+
+    long callMillis;
+    int callCount;
+    int redirectCount;
+
+    Delivery(PartitionRequest.Envelope envelope, long deadlineMillis) {
+      this.envelope = envelope;
+      this.deadlineMillis = deadlineMillis;
+    }
+  }
+
+  private final EventLoop loop;
+  private final ClusterView cluster;
+  private final int partitionId;
+  private final IntFunction<NodeActivity> activities;
+  private final PingLimiter pingLimiter;
+  private final SequencedSet<Delivery> deliveries = new LinkedHashSet<>();
+
+  /** When each node was sent the latest ping that it has not answered. */
+  private final Map<Integer, Long> pingMillisByNodeId = new HashMap<>();
+
+  private int leaderNodeId;
+  private NodeActivity leaderActivity = new NodeActivity();
+
+  /** Whether {@code leaderNodeId} is only a replica that is expected to name the leader. */
+  private boolean expectsRedirect;
+
+  private boolean leaderMissing;
+
+  /** No request has an earlier deadline. */
+  private long nextDeadlineMillis = Long.MAX_VALUE;
+
+  private long nextPingMillis = Long.MIN_VALUE;
+  private long nextBackgroundPingMillis = Long.MIN_VALUE;
+  private long pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
+
+  /** Whether the router sweeps this route. */
+  boolean active;
+
+  PartitionRoute(
+      EventLoop loop,
+      ClusterView cluster,
+      int partitionId,
+      IntFunction<NodeActivity> activities,
+      PingLimiter pingLimiter) {
+    this.pingLimiter = pingLimiter;
+    this.activities = activities;
+    this.loop = loop;
+    this.cluster = cluster;
+    this.partitionId = partitionId;
+  }
+
+  int getLeaderNodeId() {
+    if (leaderNodeId == Network.NO_NODE) {
+      int[] replicaNodeIds = cluster.getReplicaNodeIds(partitionId);
+      setPresumedLeader(replicaNodeIds.length == 0 ? Network.NO_NODE : replicaNodeIds[0], false);
+    }
+    if (leaderActivity.mayHaveResigned && deliveries.isEmpty()) {
+      Arrays.stream(cluster.getReplicaNodeIds(partitionId))
+          .filter(nodeId -> !activities.apply(nodeId).mayHaveResigned)
+          .findFirst()
+          .ifPresent(nodeId -> setPresumedLeader(nodeId, true));
+    }
+    return leaderNodeId;
+  }
+
+  private void setPresumedLeader(int nodeId, boolean isRedirectExpected) {
+    leaderNodeId = nodeId;
+    leaderActivity = activities.apply(nodeId);
+    expectsRedirect = isRedirectExpected;
+  }
+
+  private void setReportedLeader(int nodeId) {
+    if (nodeId != leaderNodeId && !expectsRedirect) {
+      leaderActivity.mayHaveResigned = true;
+    }
+    setPresumedLeader(nodeId, false);
+    leaderActivity.mayHaveResigned = false;
+  }
+
+  boolean isLeaderMissing() {
+    return leaderMissing;
+  }
+
+  int getUnansweredCount() {
+    return deliveries.size();
+  }
+
+  Promise<PartitionResponse> send(
+      PartitionRequest request, long deadlineMillis, WorkClass workClass) {
+    var delivery =
+        new Delivery(
+            new PartitionRequest.Envelope(partitionId, request, workClass), deadlineMillis);
+    boolean isLeaderUnknown = leaderMissing || getLeaderNodeId() == Network.NO_NODE;
+    deliveries.add(delivery);
+    nextDeadlineMillis = Math.min(nextDeadlineMillis, deadlineMillis);
+    if (isLeaderUnknown) {
+      searchLeader();
+    } else {
+      callLeader(delivery);
+    }
+    return delivery.result;
+  }
+
+  /** Fails the requests that are past their deadline, and pings if the others are not answered. */
+  void checkProgress(long nowMillis) {
+    if (nowMillis >= nextDeadlineMillis) {
+      failExpiredRequests(nowMillis);
+    }
+    if (!deliveries.isEmpty() && (leaderMissing || checkSilence(nowMillis))) {
+      pingReplicas();
+    }
+  }
+
+  /**
+   * Returns whether the leader's node is silent. Halfway there it is pinged, once for all its
+   * partitions, since it may only be holding long polls.
+   */
+  private boolean checkSilence(long nowMillis) {
+    Delivery foreground = findOldestForegroundDelivery();
+    long silenceMillis =
+        Math.max(SILENCE_MILLIS, foreground == null ? 2 * pingLimiter.getSlowIntervalMillis() : 0);
+    long waitMillis =
+        nowMillis - (foreground == null ? deliveries.getFirst() : foreground).callMillis;
+    NodeActivity activity = leaderActivity;
+    if (waitMillis < silenceMillis / 2) {
+      return activity.silent;
+    }
+    if (activity.lastResponseMillis <= nowMillis - silenceMillis / 2
+        && nowMillis >= activity.nextPingMillis
+        && pingLimiter.tryStartPing(activity, nowMillis)) {
+      activity.nextPingMillis = nowMillis + SILENCE_MILLIS / 2;
+      call(
+          leaderNodeId,
+          new PartitionRequest.Envelope(partitionId, PING),
+          CALL_TIMEOUT_MILLIS,
+          (_, _) -> {});
+    }
+    activity.silent |=
+        waitMillis >= silenceMillis && activity.lastResponseMillis <= nowMillis - silenceMillis;
+    return activity.silent;
+  }
+
+  private @Nullable Delivery findOldestForegroundDelivery() {
+    for (Delivery delivery : deliveries) {
+      if (delivery.envelope.workClass() == WorkClass.FOREGROUND) {
+        return delivery;
+      }
+    }
+    return null;
+  }
+
+  private void failExpiredRequests(long nowMillis) {
+    var expired = new ArrayList<Delivery>(0);
+    nextDeadlineMillis = Long.MAX_VALUE;
+    for (Delivery delivery : deliveries) {
+      if (nowMillis >= delivery.deadlineMillis) {
+        expired.add(delivery);
+      } else {
+        nextDeadlineMillis = Math.min(nextDeadlineMillis, delivery.deadlineMillis);
+      }
+    }
+    for (Delivery delivery : expired) {
+      String problem = leaderMissing ? "has no reachable leader" : "did not answer in time";
+      deliveries.remove(delivery);
+      delivery.result.fail(
+          new UnreachableException("partition %d %s".formatted(partitionId, problem)));
+    }
+  }
+
+  private void callLeader(Delivery delivery) {
+    int nodeId = leaderNodeId;
+    delivery.nodeId = nodeId;
+    delivery.callMillis = loop.getMonotonicMillis();
+    // A later call waits longer, so that a slow request is not repeated until its deadline.
+    long timeoutMillis = delivery.callCount++ == 0 ? CALL_TIMEOUT_MILLIS : 2 * CALL_TIMEOUT_MILLIS;
+    call(
+        nodeId,
+        delivery.envelope,
+        timeoutMillis + delivery.envelope.request().getExtraWaitMillis(),
+        (response, failure) -> {
+          if (failure instanceof HandlerException) {
+            deliveries.remove(delivery);
+            delivery.result.fail(failure);
+          } else {
+            handleResponse(delivery, nodeId, response);
+          }
+        });
+  }
+
+  private void handleResponse(Delivery delivery, int nodeId, @Nullable PartitionResponse response) {
+    if (response != null && !(response instanceof PartitionResponse.NotLeader)) {
+      pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
+      expectsRedirect &= nodeId != leaderNodeId;
+      deliveries.remove(delivery);
+      delivery.result.complete(response);
+    } else if (!delivery.result.isDone() && nodeId == delivery.nodeId) {
+      delivery.nodeId = Network.NO_NODE;
+      retry(delivery, nodeId, getSuggestedLeader(response));
+    }
+  }
+
+  private void retry(Delivery delivery, int refusingNodeId, int suggestedNodeId) {
+    if (leaderMissing) {
+      return;
+    }
+    if (refusingNodeId != leaderNodeId) {
+      callLeader(delivery);
+    } else if (suggestedNodeId != Network.NO_NODE
+        && delivery.redirectCount++ < MAX_REDIRECT_COUNT) {
+      setReportedLeader(suggestedNodeId);
+      callLeader(delivery);
+    } else {
+      searchLeader();
+    }
+  }
+
+  private void searchLeader() {
+    leaderMissing = true;
+    pingReplicas();
+  }
+
+  private void pingReplicas() {
+    long nowMillis = loop.getMonotonicMillis();
+    if (nowMillis < nextPingMillis
+        || (nowMillis < nextBackgroundPingMillis && findOldestForegroundDelivery() == null)) {
+      return;
+    }
+    nextPingMillis = nowMillis + pingIntervalMillis;
+    nextBackgroundPingMillis = nowMillis + pingLimiter.getSlowIntervalMillis();
+    if (leaderMissing && pingIntervalMillis > MIN_PING_INTERVAL_MILLIS) {
+      cluster.requestRefresh();
+    }
+    pingIntervalMillis = Math.min(MAX_PING_INTERVAL_MILLIS, 2 * pingIntervalMillis);
+    for (int nodeId : cluster.getReplicaNodeIds(partitionId)) {
+      pingNode(nodeId, true);
+    }
+  }
+
+  /**
+   * An unanswered ping is repeated but stays open, since an overloaded leader answers late. A
+   * suggestion is followed because the leader may be a node that the placement lacks.
+   */
+  private void pingNode(int nodeId, boolean followsSuggestion) {
+    long nowMillis = loop.getMonotonicMillis();
+    Long pingMillis = pingMillisByNodeId.get(nodeId);
+    if (nodeId == Network.NO_NODE
+        || (nodeId == leaderNodeId && !leaderMissing)
+        || (pingMillis != null && nowMillis - pingMillis < PING_REPEAT_MILLIS)
+        || !pingLimiter.tryStartPing(activities.apply(nodeId), nowMillis)) {
+      return;
+    }
+    pingMillisByNodeId.put(nodeId, nowMillis);
+    call(
+        nodeId,
+        new PartitionRequest.Envelope(partitionId, PING),
+        CALL_TIMEOUT_MILLIS,
+        (response, _) -> {
+          pingMillisByNodeId.remove(nodeId, nowMillis);
+          if (response != null && !(response instanceof PartitionResponse.NotLeader)) {
+            adoptLeader(nodeId);
+          } else if (followsSuggestion) {
+            pingNode(getSuggestedLeader(response), false);
+          }
+        });
+  }
+
+  private void adoptLeader(int nodeId) {
+    setReportedLeader(nodeId);
+    leaderMissing = false;
+    for (Delivery delivery : List.copyOf(deliveries)) {
+      if (delivery.nodeId != leaderNodeId && !delivery.result.isDone()) {
+        callLeader(delivery);
+      }
+    }
+  }
+
+  private void call(
+      int nodeId,
+      PartitionRequest.Envelope envelope,
+      long timeoutMillis,
+      Promise.Callback<PartitionResponse> callback) {
+    loop.getMessenger()
+        .call(PartitionRequest.SERVICE, nodeId, partitionId, envelope, timeoutMillis)
+        .onComplete(
+            (response, failure) -> {
+              if (!(failure instanceof UnreachableException)) {
+                activities.apply(nodeId).recordResponse(loop.getMonotonicMillis());
+              }
+              callback.accept(response, failure);
+            });
+  }
+
+  private static int getSuggestedLeader(@Nullable PartitionResponse response) {
+    return response instanceof PartitionResponse.NotLeader(int nodeId) ? nodeId : Network.NO_NODE;
+  }
+}

@@ -1,0 +1,358 @@
+package io.kindb.kvclient;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowProjection;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.partition.FollowedTerms;
+import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.StoredRow;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.WorkClass;
+import io.kindb.runtime.WorkPriority;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers requests to partition leaders. A request is repeated, unchanged, until a leader answers
+ * it or its deadline passes. One event loop owns each instance.
+ */
+public final class PartitionRouter {
+  /** The default time for which a request is retried. */
+  public static final long REQUEST_TIMEOUT_MILLIS = 10_000;
+
+  /** A sender of more requests at once should use {@link #sendInBackground} if it can wait. */
+  public static final int MAX_FOREGROUND_REQUEST_COUNT = 64;
+
+  private static final long SWEEP_INTERVAL_MILLIS = 10;
+  private static final int MAX_UNANSWERED_REQUESTS_PER_PARTITION = 1_024;
+
+  private static final long CASCADE_TARGET_DELAY_MILLIS = 2;
+  private static final long BACKFILL_TARGET_DELAY_MILLIS = 5;
+  private static final long CLEANUP_TARGET_DELAY_MILLIS = 250;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final ClusterView cluster;
+  private final FollowedTerms followedTerms;
+  private final Map<WorkClass, PeerWindows> windowsByClass = new EnumMap<>(WorkClass.class);
+  private final PingLimiter pingLimiter;
+  private @Nullable PartitionRoute[] routes = new PartitionRoute[0];
+
+  /** The routes that have had a request since the last sweep, or still have one. */
+  private List<PartitionRoute> activeRoutes = new ArrayList<>();
+
+  private final Int2ObjectMap<NodeActivity> activityByNodeId = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<ReadBatcher> batchersByNodeId = new Int2ObjectOpenHashMap<>();
+  private boolean sweepScheduled;
+  private long requestCount;
+
+  public PartitionRouter(
+      EventLoop loop, Network network, ClusterView cluster, FollowedTerms followedTerms) {
+    this.network = network;
+    this.followedTerms = followedTerms;
+    this.loop = loop;
+    this.cluster = cluster;
+    pingLimiter = new PingLimiter(this::getPeerCount);
+  }
+
+  /** Returns how many requests have been sent. */
+  public long getRequestCount() {
+    return requestCount;
+  }
+
+  /** Sends {@code request} with the default timeout. */
+  public Promise<PartitionResponse> send(int partitionId, PartitionRequest request) {
+    return send(partitionId, request, loop.getMonotonicMillis() + REQUEST_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Yields the leader's response, which is never {@code NotLeader}. Fails with {@link
+   * UnreachableException} at {@code deadlineMillis}, a value of the loop's monotonic clock.
+   */
+  public Promise<PartitionResponse> send(
+      int partitionId, PartitionRequest request, long deadlineMillis) {
+    return sendOnRoute(partitionId, request, deadlineMillis, WorkClass.FOREGROUND);
+  }
+
+  /**
+   * Sends {@code request} at once, with the default timeout. Unless {@code workClass} is the
+   * foreground, the caller is a sender of {@link #submitRequest}, or polls for work that was.
+   */
+  public Promise<PartitionResponse> send(
+      int partitionId, PartitionRequest request, WorkClass workClass) {
+    long timeoutMillis = REQUEST_TIMEOUT_MILLIS + request.getExtraWaitMillis();
+    return sendOnRoute(partitionId, request, loop.getMonotonicMillis() + timeoutMillis, workClass);
+  }
+
+  /**
+   * Calls {@code sender}, which sends one background request to the partition, when the {@link
+   * PeerWindows} allow it. Partitions without a leader share a window, and block no other.
+   */
+  public void submitRequest(
+      int partitionId, WorkPriority priority, Supplier<BackgroundRequest> sender) {
+    PartitionRoute route = getRoute(partitionId);
+    int nodeId = route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
+    windowsByClass
+        .computeIfAbsent(priority.workClass(), this::createWindows)
+        .submitRequest(nodeId, priority, sender);
+  }
+
+  /** Sends {@code request}, whose work is {@code cost} point reads, when its window has room. */
+  public Promise<PartitionResponse> sendInBackground(
+      int partitionId, PartitionRequest request, WorkClass workClass, int cost) {
+    return runInWindow(partitionId, workClass, cost, () -> send(partitionId, request, workClass));
+  }
+
+  /** Starts {@code operation}, which sends a request to the partition, when its window has room. */
+  public <T> Promise<T> runInWindow(
+      int partitionId, WorkClass workClass, int cost, Supplier<Promise<T>> operation) {
+    var result = new Promise<T>();
+    submitRequest(
+        partitionId,
+        WorkPriority.createFifo(workClass, loop),
+        () -> {
+          Promise.start(operation).forwardTo(result);
+          return new BackgroundRequest(cost, result);
+        });
+    return result;
+  }
+
+  /** Returns how many nodes this loop has addressed. Traffic to all of them is spread by it. */
+  public int getPeerCount() {
+    return activityByNodeId.size();
+  }
+
+  /** A cleanup is answered with its partition's next log entry, which can take a whole tick. */
+  private PeerWindows createWindows(WorkClass workClass) {
+    long targetDelayMillis =
+        switch (workClass) {
+          case CASCADE -> CASCADE_TARGET_DELAY_MILLIS;
+          case BACKFILL -> BACKFILL_TARGET_DELAY_MILLIS;
+          case CLEANUP -> CLEANUP_TARGET_DELAY_MILLIS;
+          case FOREGROUND -> throw new AssertionError("foreground requests have no window");
+        };
+    return new PeerWindows(loop, network::getLocalNodeId, targetDelayMillis);
+  }
+
+  private Promise<PartitionResponse> sendOnRoute(
+      int partitionId, PartitionRequest request, long deadlineMillis, WorkClass workClass) {
+    requestCount++;
+    PartitionRoute route = getRoute(partitionId);
+    if (!route.active) {
+      route.active = true;
+      activeRoutes.add(route);
+      scheduleSweep();
+    }
+    return route.send(request, deadlineMillis, workClass);
+  }
+
+  /** Sends a request that changes no data. An unreachable partition gives SQLSTATE 40001. */
+  public Promise<PartitionResponse> sendOrRefuse(int partitionId, PartitionRequest request) {
+    return send(partitionId, request).recover(failure -> Promise.failed(createRefusal(failure)));
+  }
+
+  /** As {@link #sendOrRefuse}. A small read shares a call with the other reads of this turn. */
+  public Promise<PartitionResponse> sendRead(int partitionId, PartitionRequest.Read request) {
+    int nodeId = findBatchNodeId(partitionId);
+    if (nodeId != Network.NO_NODE && ReadBatcher.acceptsRead(request)) {
+      requestCount++;
+      return getBatcher(nodeId).addRead(partitionId, request);
+    }
+    return startLongRead(nodeId, () -> sendOrRefuse(partitionId, request));
+  }
+
+  /**
+   * Reads one or more {@code keys} as {@link ReadBatch.RowRead}s. Yields their rows in order, with
+   * null for each key that got no answer and needs {@link #sendRead}.
+   */
+  public Promise<@Nullable StoredRow[]> readUnchangedRows(
+      long catalogVersion, long timestamp, List<byte[]> keys, int maxRowBytes) {
+    var fetch = new RowFetch(catalogVersion, timestamp, keys.size(), maxRowBytes);
+    requestCount++;
+    for (int position = 0; position < keys.size(); position++) {
+      byte[] key = keys.get(position);
+      int nodeId = findBatchNodeId(Keys.getPartitionId(key));
+      if (nodeId == Network.NO_NODE) {
+        fetch.setRow(position, null);
+      } else {
+        getBatcher(nodeId).addRowRead(key, fetch, position);
+      }
+    }
+    return fetch.result;
+  }
+
+  /**
+   * Yields the first {@code limit} keys that {@code scan} has in all partitions, or fewer; with a
+   * {@code projection}, the results of the nodes' loops. Yields nothing if a partition cannot
+   * answer at once; the caller then asks each by itself.
+   */
+  public Promise<Optional<PartitionResponse.Page>> sendMergedScan(
+      PartitionRequest.Scan scan,
+      int limit,
+      @Nullable RowProjection projection,
+      int partitionCount) {
+    var partitionsByNodeId = new Int2ObjectLinkedOpenHashMap<IntList>();
+    for (int partitionId = 1; partitionId <= partitionCount; partitionId++) {
+      int nodeId = findBatchNodeId(partitionId);
+      if (nodeId == Network.NO_NODE) {
+        return Promise.of(Optional.empty());
+      }
+      partitionsByNodeId.computeIfAbsent(nodeId, _ -> new IntArrayList()).add(partitionId);
+    }
+    requestCount += partitionCount;
+    var pages = new ArrayList<Promise<List<Optional<PartitionResponse.Page>>>>();
+    partitionsByNodeId.forEach(
+        (nodeId, partitionIds) ->
+            pages.add(
+                startLongRead(
+                    nodeId,
+                    () ->
+                        getBatcher(nodeId)
+                            .sendMergedScans(scan, limit, projection, partitionIds))));
+    return Promise.all(pages)
+        .map(nodePages -> nodePages.stream().flatMap(List::stream).toList())
+        .map(
+            answers ->
+                answers.contains(Optional.empty())
+                    ? Optional.empty()
+                    : Optional.ofNullable(
+                        MergedScan.mergePages(
+                            answers.stream().map(Optional::orElseThrow).toList(),
+                            scan.descending(),
+                            limit)));
+  }
+
+  /** Converts the failure of a request that changed no data into the client's error. */
+  public static SqlException createRefusal(RuntimeException failure) {
+    return new SqlException(
+        failure instanceof UnreachableException
+            ? SqlState.SERIALIZATION_FAILURE
+            : SqlState.INTERNAL_ERROR,
+        String.valueOf(failure.getMessage()));
+  }
+
+  /** Sends {@code request} once, to one node. */
+  public Promise<PartitionResponse> sendToNode(
+      int nodeId, int partitionId, PartitionRequest request, long timeoutMillis) {
+    var envelope = new PartitionRequest.Envelope(partitionId, request);
+    return loop.getMessenger()
+        .call(PartitionRequest.SERVICE, nodeId, partitionId, envelope, timeoutMillis);
+  }
+
+  /**
+   * Admission control for a commit. Waits for the participants that are known to have no leader,
+   * and fails with {@link RetryException} if one has too many unanswered requests. A commit that
+   * waits here holds no locks, and its failure is SQLSTATE 40001 instead of an unknown outcome.
+   */
+  public Promise<Unit> awaitAdmission(CommitRequest request) {
+    var leaderlessIds = new ArrayList<Integer>(0);
+    for (CommitRequest.Participant participant : request.getParticipants()) {
+      PartitionRoute route = getRoute(participant.partitionId());
+      if (route.getUnansweredCount() >= MAX_UNANSWERED_REQUESTS_PER_PARTITION) {
+        return Promise.failed(new RetryException(RetryException.Reason.OVERLOADED));
+      }
+      if (route.isLeaderMissing()) {
+        leaderlessIds.add(participant.partitionId());
+      }
+    }
+    return Parallel.forEach(
+        leaderlessIds, partitionId -> sendOrRefuse(partitionId, PartitionRoute.PING));
+  }
+
+  /** Returns the node that last answered for the partition, or else its preferred leader. */
+  public int getLeaderNodeId(int partitionId) {
+    return getRoute(partitionId).getLeaderNodeId();
+  }
+
+  /** A read of the local node waits a turn, so that the other nodes' reads run at the same time. */
+  private <T> Promise<T> startLongRead(int nodeId, Supplier<Promise<T>> read) {
+    if (nodeId != network.getLocalNodeId()) {
+      return read.get();
+    }
+    var result = new Promise<T>();
+    loop.executeNextTurn(() -> read.get().forwardTo(result));
+    return result;
+  }
+
+  private PartitionRoute getRoute(int partitionId) {
+    if (partitionId >= routes.length) {
+      routes = Arrays.copyOf(routes, 2 * partitionId + 1);
+    }
+    PartitionRoute route = routes[partitionId];
+    if (route == null) {
+      route = new PartitionRoute(loop, cluster, partitionId, this::getActivity, pingLimiter);
+      routes[partitionId] = route;
+    }
+    return route;
+  }
+
+  /**
+   * Returns the presumed leader's node, or {@link Network#NO_NODE} if it accepts no batches now.
+   */
+  private int findBatchNodeId(int partitionId) {
+    PartitionRoute route = getRoute(partitionId);
+    int nodeId = route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
+    return nodeId != Network.NO_NODE && getBatcher(nodeId).isAvailable() ? nodeId : Network.NO_NODE;
+  }
+
+  private ReadBatcher getBatcher(int nodeId) {
+    ReadBatcher batcher = batchersByNodeId.get(nodeId);
+    if (batcher == null) {
+      batcher =
+          new ReadBatcher(
+              loop,
+              nodeId,
+              getActivity(nodeId),
+              followedTerms,
+              item -> sendOrRefuse(item.partitionId(), item.request()));
+      batchersByNodeId.put(nodeId, batcher);
+    }
+    return batcher;
+  }
+
+  private NodeActivity getActivity(int nodeId) {
+    return activityByNodeId.computeIfAbsent(nodeId, _ -> new NodeActivity());
+  }
+
+  /** One timer serves all requests, and none runs while the router is idle. */
+  private void scheduleSweep() {
+    if (!sweepScheduled) {
+      sweepScheduled = true;
+      loop.schedule(SWEEP_INTERVAL_MILLIS, this::sweepRoutes);
+    }
+  }
+
+  private void sweepRoutes() {
+    sweepScheduled = false;
+    List<PartitionRoute> sweptRoutes = activeRoutes;
+    activeRoutes = new ArrayList<>();
+    long nowMillis = loop.getMonotonicMillis();
+    for (PartitionRoute route : sweptRoutes) {
+      route.checkProgress(nowMillis);
+      route.active = route.getUnansweredCount() > 0;
+      if (route.active) {
+        activeRoutes.add(route);
+        scheduleSweep();
+      }
+    }
+  }
+}

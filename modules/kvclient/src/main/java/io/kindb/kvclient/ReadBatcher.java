@@ -1,0 +1,226 @@
+package io.kindb.kvclient;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowProjection;
+import io.kindb.partition.FollowedTerms;
+import io.kindb.partition.protocol.MergedScan;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.StoredRow;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the small reads of one turn to one node, in one call for each of that node's event loops.
+ * It never retries: a read without a usable answer goes to the fallback, which finds the leader.
+ */
+final class ReadBatcher {
+  private static final int MAX_KEYS_PER_READ = 64;
+  private static final int MAX_READS_PER_BATCH = 256;
+  private static final long CALL_TIMEOUT_MILLIS = 100;
+
+  /** After a failed call, reads go alone for this long, so a slow node gets few duplicates. */
+  private static final long SUSPENSION_MILLIS = 500;
+
+  private record RowTarget(RowFetch fetch, int position) {}
+
+  private static final class Batch {
+    final List<ReadBatch.Item> items = new ArrayList<>();
+    final List<Promise<PartitionResponse>> results = new ArrayList<>();
+    final List<ReadBatch.RowRead> rowReads = new ArrayList<>();
+    final List<RowTarget> rowTargets = new ArrayList<>();
+    final int firstPartitionId;
+
+    Batch(int firstPartitionId) {
+      this.firstPartitionId = firstPartitionId;
+    }
+  }
+
+  private final EventLoop loop;
+  private final int nodeId;
+  private final NodeActivity activity;
+  private final FollowedTerms followedTerms;
+  private final Function<ReadBatch.Item, Promise<PartitionResponse>> fallback;
+  private final Runnable flushTask = this::flush;
+
+  /** By the index of the node's loop. The first answer corrects the number of loops. */
+  private @Nullable Batch[] batches = new Batch[1];
+
+  private int loopCount = 1;
+  private boolean flushScheduled;
+  private boolean suspended;
+
+  ReadBatcher(
+      EventLoop loop,
+      int nodeId,
+      NodeActivity activity,
+      FollowedTerms followedTerms,
+      Function<ReadBatch.Item, Promise<PartitionResponse>> fallback) {
+    this.loop = loop;
+    this.nodeId = nodeId;
+    this.activity = activity;
+    this.followedTerms = followedTerms;
+    this.fallback = fallback;
+  }
+
+  static boolean acceptsRead(PartitionRequest.Read request) {
+    // The entries under one key are usually far fewer than the limit.
+    return request.limit() <= MAX_KEYS_PER_READ || request instanceof PartitionRequest.ScanEntries;
+  }
+
+  boolean isAvailable() {
+    return !suspended && !activity.silent;
+  }
+
+  /** Yields the merged page of each loop that leads some of {@code partitionIds}, or nothing. */
+  Promise<List<Optional<PartitionResponse.Page>>> sendMergedScans(
+      PartitionRequest.Scan scan,
+      int limit,
+      @Nullable RowProjection projection,
+      IntList partitionIds) {
+    var groups = new IntArrayList[loopCount];
+    Arrays.setAll(groups, _ -> new IntArrayList());
+    partitionIds.forEach(partitionId -> groups[partitionId % groups.length].add(partitionId));
+    var pages = new ArrayList<Promise<Optional<PartitionResponse.Page>>>(groups.length);
+    for (IntArrayList group : groups) {
+      if (!group.isEmpty()) {
+        long[] terms = new long[group.size()];
+        Arrays.setAll(terms, index -> followedTerms.getTerm(group.getInt(index)));
+        var request = new MergedScan(scan, limit, projection, group.toIntArray(), terms);
+        pages.add(
+            loop.getMessenger()
+                .call(MergedScan.SERVICE, nodeId, group.getInt(0), request, CALL_TIMEOUT_MILLIS)
+                .handle(
+                    answer -> Promise.of(acceptPage(request, answer)),
+                    _ -> {
+                      suspend();
+                      return Promise.of(Optional.empty());
+                    }));
+      }
+    }
+    return Promise.all(pages);
+  }
+
+  Promise<PartitionResponse> addRead(int partitionId, PartitionRequest.Read request) {
+    Batch batch = getOpenBatch(partitionId);
+    var result = new Promise<PartitionResponse>();
+    batch.items.add(new ReadBatch.Item(partitionId, followedTerms.getTerm(partitionId), request));
+    batch.results.add(result);
+    return result;
+  }
+
+  /** Reads {@code key} into {@code position} of {@code fetch}, without a fallback. */
+  void addRowRead(byte[] key, RowFetch fetch, int position) {
+    int partitionId = Keys.getPartitionId(key);
+    Batch batch = getOpenBatch(partitionId);
+    batch.rowReads.add(
+        new ReadBatch.RowRead(
+            followedTerms.getTerm(partitionId),
+            fetch.catalogVersion,
+            fetch.timestamp,
+            key,
+            fetch.maxRowBytes));
+    batch.rowTargets.add(new RowTarget(fetch, position));
+  }
+
+  /** Returns a batch that has capacity for one more read of the partition. */
+  private Batch getOpenBatch(int partitionId) {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      batches = batches.length == loopCount ? batches : new Batch[loopCount];
+      loop.executeAtEndOfTurn(flushTask);
+    }
+    int loopIndex = partitionId % batches.length;
+    Batch batch = batches[loopIndex];
+    if (batch == null || batch.items.size() + batch.rowReads.size() == MAX_READS_PER_BATCH) {
+      sendBatch(loopIndex);
+      batch = new Batch(partitionId);
+      batches[loopIndex] = batch;
+    }
+    return batch;
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    for (int loopIndex = 0; loopIndex < batches.length; loopIndex++) {
+      sendBatch(loopIndex);
+    }
+  }
+
+  private void sendBatch(int loopIndex) {
+    Batch batch = batches[loopIndex];
+    if (batch != null) {
+      batches[loopIndex] = null;
+      var request = new ReadBatch(batch.items, batch.rowReads);
+      loop.getMessenger()
+          .call(ReadBatch.SERVICE, nodeId, batch.firstPartitionId, request, CALL_TIMEOUT_MILLIS)
+          .onComplete((answers, _) -> handleAnswers(batch, answers));
+    }
+  }
+
+  private void handleAnswers(Batch batch, ReadBatch.@Nullable Answers answers) {
+    if (answers != null) {
+      recordAnswer(answers.loopCount());
+    } else {
+      suspend();
+    }
+    for (int index = 0; index < batch.items.size(); index++) {
+      ReadBatch.Item item = batch.items.get(index);
+      PartitionResponse response = answers == null ? null : answers.responses().get(index);
+      if (response != null && isTermUnchanged(item.partitionId(), item.followedTerm())) {
+        batch.results.get(index).complete(response);
+      } else {
+        fallback.apply(item).forwardTo(batch.results.get(index));
+      }
+    }
+    for (int index = 0; index < batch.rowReads.size(); index++) {
+      ReadBatch.RowRead read = batch.rowReads.get(index);
+      StoredRow row =
+          answers != null && isTermUnchanged(Keys.getPartitionId(read.key()), read.followedTerm())
+              ? answers.rows().get(index)
+              : null;
+      RowTarget target = batch.rowTargets.get(index);
+      target.fetch.setRow(target.position, row);
+    }
+  }
+
+  /**
+   * The answer has raised this node's clock. So a replica that has not voted since then confirms
+   * the leader, and passes the read's timestamp on to any successor.
+   */
+  private boolean isTermUnchanged(int partitionId, long followedTerm) {
+    return followedTerm == 0 || followedTerm == followedTerms.getTerm(partitionId);
+  }
+
+  private Optional<PartitionResponse.Page> acceptPage(
+      MergedScan request, MergedScan.Answer answer) {
+    recordAnswer(answer.loopCount());
+    for (int index = 0; index < request.partitionIds().length; index++) {
+      if (!isTermUnchanged(request.partitionIds()[index], request.followedTerms()[index])) {
+        return Optional.empty();
+      }
+    }
+    return Optional.ofNullable(answer.page());
+  }
+
+  private void recordAnswer(int nodeLoopCount) {
+    activity.recordResponse(loop.getMonotonicMillis());
+    loopCount = nodeLoopCount;
+  }
+
+  private void suspend() {
+    if (!suspended) {
+      suspended = true;
+      loop.schedule(SUSPENSION_MILLIS, () -> suspended = false);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.kindb.kvclient;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+
+/**
+ * Admission control for the statements of one event loop. Under overload, the excess waits here,
+ * where it holds no locks and lengthens no queue that cascades and replication share.
+ *
+ * <p>A statement counts towards the limit for at most two periods, so those that wait for a lock, a
+ * cascade or an election cannot block the others. A burst is queued and served. Only a queue that
+ * has not been empty for {@link #OVERLOAD_MILLIS} refuses statements. See journal/overload.md.
+ */
+public final class StatementQueue {
+  static final int MAX_RUNNING_COUNT = 256;
+  static final long PERIOD_MILLIS = 100;
+  static final long OVERLOAD_MILLIS = 5_000;
+  static final long MAX_OVERLOAD_WAIT_MILLIS = 50;
+
+  private record Waiter(Promise<Unit> admission, long arrivalMillis) {}
+
+  /** The running statements that started in one period. */
+  private static final class Period {
+    int runningCount;
+  }
+
+  private final EventLoop loop;
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private Period currentPeriod = new Period();
+  private Period previousPeriod = new Period();
+  private boolean isPeriodEndScheduled;
+  private boolean isAdmissionScheduled;
+  private long lastEmptyMillis;
+
+  public StatementQueue(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Starts {@code statement} now or later, or fails with SQLSTATE 40001 without starting it. */
+  public <T> Promise<T> executeStatement(Supplier<Promise<T>> statement) {
+    if (waiters.isEmpty() && hasCapacity()) {
+      return startStatement(statement);
+    }
+    var waiter = new Waiter(new Promise<>(), loop.getMonotonicMillis());
+    if (waiters.isEmpty()) {
+      lastEmptyMillis = waiter.arrivalMillis;
+    }
+    waiters.add(waiter);
+    return waiter.admission.then(_ -> startStatement(statement));
+  }
+
+  private boolean hasCapacity() {
+    return currentPeriod.runningCount + previousPeriod.runningCount < MAX_RUNNING_COUNT;
+  }
+
+  private <T> Promise<T> startStatement(Supplier<Promise<T>> statement) {
+    Period period = currentPeriod;
+    period.runningCount++;
+    schedulePeriodEnd();
+    Promise<T> result = Promise.start(statement);
+    result.onComplete(
+        (_, _) -> {
+          period.runningCount--;
+          scheduleAdmission();
+        });
+    return result;
+  }
+
+  private void schedulePeriodEnd() {
+    if (!isPeriodEndScheduled) {
+      isPeriodEndScheduled = true;
+      loop.schedule(PERIOD_MILLIS, this::endPeriod);
+    }
+  }
+
+  private void endPeriod() {
+    isPeriodEndScheduled = false;
+    previousPeriod = currentPeriod;
+    currentPeriod = new Period();
+    if (previousPeriod.runningCount > 0) {
+      schedulePeriodEnd();
+    }
+    scheduleAdmission();
+  }
+
+  private void scheduleAdmission() {
+    if (!waiters.isEmpty() && !isAdmissionScheduled) {
+      isAdmissionScheduled = true;
+      loop.execute(this::admitWaiters);
+    }
+  }
+
+  private void admitWaiters() {
+    isAdmissionScheduled = false;
+    long nowMillis = loop.getMonotonicMillis();
+    while (!waiters.isEmpty() && hasCapacity()) {
+      waiters.remove().admission.complete(Unit.VALUE);
+    }
+    while (!waiters.isEmpty()
+        && nowMillis - lastEmptyMillis >= OVERLOAD_MILLIS
+        && nowMillis - waiters.getFirst().arrivalMillis > MAX_OVERLOAD_WAIT_MILLIS) {
+      waiters
+          .remove()
+          .admission
+          .fail(new SqlException(SqlState.SERIALIZATION_FAILURE, "the node is overloaded"));
+    }
+  }
+}

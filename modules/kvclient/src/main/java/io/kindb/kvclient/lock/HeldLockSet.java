@@ -1,0 +1,122 @@
+package io.kindb.kvclient.lock;
+
+import io.kindb.catalog.Keys;
+import io.kindb.kvclient.RetryException;
+import io.kindb.partition.protocol.LockRequest;
+import io.kindb.partition.protocol.LockResult;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.state.KeyMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The gateway's record of the row locks that one transaction holds. It sends nothing. */
+final class HeldLockSet {
+  /** One lock, in a list with the earlier ones on its key. */
+  static final class Lock {
+    final LockRequest request;
+    final @Nullable Lock earlier;
+
+    /** The value is dropped when the statement ends, since later ones read the same row. */
+    LockResult result;
+
+    private Lock(LockRequest request, LockResult result, @Nullable Lock earlier) {
+      this.request = request;
+      this.result = result;
+      this.earlier = earlier;
+    }
+  }
+
+  /** In the order of their numbers. */
+  private final List<Lock> locks = new ArrayList<>();
+
+  private final Map<byte[], Lock> lastLocksByKey = KeyMap.createLookupMap();
+  private final Int2LongMap tokensByPartitionId = new Int2LongLinkedOpenHashMap(2);
+  private final Int2IntMap lockCountsByPartitionId = new Int2IntOpenHashMap(2);
+  private int readLockCount;
+
+  int getSize() {
+    return locks.size();
+  }
+
+  int getReadLockCount() {
+    return readLockCount;
+  }
+
+  /** Returns the ids of the tables and indexes in which locks are held. */
+  IntSet listRelationIds() {
+    var relationIds = new IntLinkedOpenHashSet();
+    locks.forEach(lock -> relationIds.add(Keys.getRelationId(lock.request.key())));
+    return relationIds;
+  }
+
+  /** Returns the tokens of the partitions in which locks are held. */
+  Int2LongMap getTokens() {
+    return tokensByPartitionId;
+  }
+
+  /** Returns the last lock on {@code key} whose mode satisfies {@code predicate}. */
+  @Nullable Lock findLock(byte[] key, Predicate<RowLockMode> predicate) {
+    Lock lock = locks.isEmpty() ? null : lastLocksByKey.get(key);
+    while (lock != null && !predicate.test(lock.request.mode())) {
+      lock = lock.earlier;
+    }
+    return lock;
+  }
+
+  /** Throws if {@code token} shows that the earlier locks in the partition are lost. */
+  void checkToken(int partitionId, long token) {
+    if (tokensByPartitionId.getOrDefault(partitionId, token) != token) {
+      throw new RetryException(RetryException.Reason.LOCKS_LOST);
+    }
+  }
+
+  void addLock(LockRequest request, LockResult result, long token) {
+    int partitionId = Keys.getPartitionId(request.key());
+    var lock = new Lock(request, result, lastLocksByKey.get(request.key()));
+    locks.add(lock);
+    readLockCount += request.mode().isReadLock() ? 1 : 0;
+    lastLocksByKey.put(request.key(), lock);
+    tokensByPartitionId.put(partitionId, token);
+    lockCountsByPartitionId.put(partitionId, lockCountsByPartitionId.get(partitionId) + 1);
+  }
+
+  /** Removes the locks from {@code startNumber} on, and returns their partitions. */
+  IntSet removeLocks(long startNumber) {
+    var partitionIds = new IntLinkedOpenHashSet(2);
+    while (!locks.isEmpty() && locks.getLast().request.number() >= startNumber) {
+      Lock lock = locks.removeLast();
+      readLockCount -= lock.request.mode().isReadLock() ? 1 : 0;
+      int partitionId = Keys.getPartitionId(lock.request.key());
+      partitionIds.add(partitionId);
+      if (lock.earlier == null) {
+        lastLocksByKey.remove(lock.request.key());
+      } else {
+        lastLocksByKey.put(lock.request.key(), lock.earlier);
+      }
+      if (lockCountsByPartitionId.put(partitionId, lockCountsByPartitionId.get(partitionId) - 1)
+          == 1) {
+        tokensByPartitionId.remove(partitionId);
+      }
+    }
+    return partitionIds;
+  }
+
+  /** Drops the rows that came with the locks from {@code startNumber} on. */
+  void discardValues(long startNumber) {
+    for (Lock lock : locks.reversed()) {
+      if (lock.request.number() < startNumber) {
+        break;
+      }
+      lock.result = new LockResult(lock.result.status(), null);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.kindb.kvclient.lock;
+
+import io.kindb.partition.protocol.FenceTag;
+
+/**
+ * How one attempt at a statement acquires locks.
+ *
+ * @param restartable whether the attempt can be repeated without the client noticing, which makes
+ *     it the preferred victim of a deadlock
+ * @param stagesSchema whether the transaction has staged schema changes, for which others may wait
+ * @param cancellationCheck runs before each request, and throws to prevent it
+ */
+public record LockContext(
+    FenceTag tag,
+    LockSettings settings,
+    boolean restartable,
+    boolean stagesSchema,
+    Runnable cancellationCheck) {}

@@ -1,0 +1,111 @@
+package io.kindb.kvclient.lock;
+
+import io.kindb.kvclient.Parallel;
+import io.kindb.kvclient.PartitionRouter;
+import io.kindb.partition.protocol.HolderQuery;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Service;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactions of one event loop that use row locks. It tells leaders which of them are
+ * running, and other gateways what they wait for.
+ */
+public final class LockRegistry {
+  /** A transaction as its gateway knows it. The process id is 0 if it has ended. */
+  record Status(int processId, @Nullable LockWait currentWait) {}
+
+  /** With {@code endsSchemaWait}, the owner gives up if it is waiting for a schema change. */
+  record StatusQuery(TransactionId owner, boolean endsSchemaWait) {}
+
+  private static final Service<StatusQuery, Status> STATUS_SERVICE =
+      new Service<>(37, RecordCodec.create(StatusQuery.class), RecordCodec.create(Status.class));
+  private static final Status ENDED = new Status(0, null);
+  private static final long QUERY_TIMEOUT_MILLIS = 1_000;
+
+  private final EventLoop loop;
+  private final PartitionRouter router;
+  private final Map<TransactionId, TransactionLocks> transactionsByOwner = new LinkedHashMap<>();
+
+  /** Must be called on {@code loop} when the node starts, to answer for its earlier runs. */
+  public LockRegistry(EventLoop loop, PartitionRouter router) {
+    this.loop = loop;
+    this.router = router;
+    loop.getMessenger().serve(STATUS_SERVICE, (_, query) -> Promise.of(answerStatusQuery(query)));
+    loop.getMessenger().serve(HolderQuery.SERVICE, (_, query) -> Promise.of(answerQuery(query)));
+  }
+
+  /** Yields the sessions that the session {@code processId} of this loop waits for. */
+  public Promise<List<Integer>> listBlockers(int processId) {
+    for (TransactionLocks transaction : transactionsByOwner.values()) {
+      Status status = transaction.getStatus();
+      if (status.processId == processId && status.currentWait != null) {
+        return fetchBlockers(status.currentWait)
+            .then(blockers -> Parallel.map(blockers, owner -> fetchStatus(owner, false)))
+            .map(
+                statuses ->
+                    statuses.stream().map(Status::processId).filter(id -> id != 0).toList());
+      }
+    }
+    return Promise.of(List.of());
+  }
+
+  void addTransaction(TransactionId owner, TransactionLocks transaction) {
+    transactionsByOwner.put(owner, transaction);
+  }
+
+  void removeTransaction(TransactionId owner) {
+    transactionsByOwner.remove(owner);
+  }
+
+  /** A transaction whose gateway does not answer counts as ended, since its locks will be. */
+  Promise<Status> fetchStatus(TransactionId owner, boolean endsSchemaWait) {
+    return !owner.hasGateway()
+        ? Promise.of(ENDED)
+        : loop.getMessenger()
+            .call(
+                STATUS_SERVICE,
+                owner.getNodeId(),
+                owner.getLoopIndex(),
+                new StatusQuery(owner, endsSchemaWait),
+                QUERY_TIMEOUT_MILLIS)
+            .recover(_ -> Promise.of(ENDED));
+  }
+
+  /** Asks the leader that holds the queue. Yields no blocker if there is no leader. */
+  Promise<List<TransactionId>> fetchBlockers(LockWait wait) {
+    return router
+        .send(
+            wait.partitionId(),
+            new PartitionRequest.DescribeLocks(wait.owner()),
+            loop.getMonotonicMillis() + QUERY_TIMEOUT_MILLIS)
+        .handle(
+            response -> Promise.of(((PartitionResponse.LockStatus) response).blockers()),
+            _ -> Promise.of(List.of()));
+  }
+
+  private Status answerStatusQuery(StatusQuery query) {
+    TransactionLocks transaction = transactionsByOwner.get(query.owner);
+    if (transaction == null) {
+      return ENDED;
+    }
+    if (query.endsSchemaWait) {
+      transaction.endSchemaWait();
+    }
+    return transaction.getStatus();
+  }
+
+  private HolderQuery.Answer answerQuery(HolderQuery query) {
+    return new HolderQuery.Answer(
+        query.ids().stream().filter(id -> !transactionsByOwner.containsKey(id)).toList(),
+        transactionsByOwner.values().stream().mapToLong(TransactionLocks::getLockCount).sum());
+  }
+}

@@ -1,0 +1,12 @@
+package io.kindb.kvclient.lock;
+
+/**
+ * A session's settings for lock waits.
+ *
+ * @param processId identifies the session to {@link LockRegistry#listBlockers}, or is 0
+ * @param lockTimeoutMillis the longest wait for one lock, or 0 for no limit
+ * @param deadlockTimeoutMillis how long a wait lasts before it is checked for a deadlock
+ */
+public record LockSettings(int processId, long lockTimeoutMillis, long deadlockTimeoutMillis) {
+  public static final LockSettings DEFAULT = new LockSettings(0, 0, 1_000);
+}

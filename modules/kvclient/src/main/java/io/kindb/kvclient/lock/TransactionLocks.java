@@ -1,0 +1,378 @@
+package io.kindb.kvclient.lock;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.KeyBatch;
+import io.kindb.kvclient.Parallel;
+import io.kindb.kvclient.RetryException;
+import io.kindb.partition.protocol.LockRequest;
+import io.kindb.partition.protocol.LockResult;
+import io.kindb.partition.protocol.LockResult.Status;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionRequest.ReleaseLocks;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Acquires and releases the row locks of one transaction. Operations run one at a time, in the
+ * order of the calls. Locks are released from the newest back to a <i>mark</i>.
+ *
+ * <p>Invariant: the transaction never waits for a lock while it holds one that follows it in the
+ * same call. So the result is that of locking the targets one by one, and transactions that lock in
+ * the same order cannot deadlock. Yet a call without conflicts takes one round trip.
+ */
+public final class TransactionLocks {
+  /** What to do about a lock that another transaction holds. */
+  public enum OnConflict {
+    WAIT,
+    /** Report it as {@code BUSY}, and go on. */
+    SKIP,
+    /** Report it and all later targets as {@code BUSY}. */
+    STOP
+  }
+
+  private static final int MAX_WINDOW_SIZE = 16_384;
+  private static final int WINDOW_GROWTH_FACTOR = 8;
+  private static final int MAX_LOCKS_PER_REQUEST = 512;
+  private static final LockResult BUSY = new LockResult(Status.BUSY, null);
+
+  /** A release is awaited for this long, and is still delivered afterwards. */
+  private static final long MAX_RELEASE_WAIT_MILLIS = 100;
+
+  private final Gateway gateway;
+  private final TransactionId owner;
+  private final HeldLockSet held = new HeldLockSet();
+
+  private Promise<?> lastOperation = Promise.done();
+  private long nextNumber;
+  private long waitMillis;
+  private int processId;
+  private @Nullable LockWait currentWait;
+  private boolean schemaWaitEnded;
+  private boolean closed;
+
+  /** The caller must call {@link #close}. */
+  public TransactionLocks(Gateway gateway, TransactionId owner) {
+    this.gateway = gateway;
+    this.owner = owner;
+    gateway.lockRegistry().addTransaction(owner, this);
+  }
+
+  /** Returns a position after all locks that have been requested so far. */
+  public long getMark() {
+    return nextNumber;
+  }
+
+  /** Returns how long the transaction has waited for locks. */
+  public long getWaitMillis() {
+    return waitMillis;
+  }
+
+  public int getLockCount() {
+    return held.getSize();
+  }
+
+  /** Returns how many of the locks belong to no write of the same row. */
+  public int getReadLockCount() {
+    return held.getReadLockCount();
+  }
+
+  /** Returns the ids of the tables and indexes in which locks are held. */
+  public IntSet listRelationIds() {
+    return held.listRelationIds();
+  }
+
+  LockRegistry.Status getStatus() {
+    return new LockRegistry.Status(processId, currentWait);
+  }
+
+  /** Returns whether a held lock on the target's key covers its mode. */
+  public boolean isHeld(LockTarget target) {
+    return findCoveringLock(target) != null;
+  }
+
+  /** Returns whether {@code key} is locked for an insert, and had no stored row or entry then. */
+  public boolean isReservedAndFree(byte[] key) {
+    HeldLockSet.Lock lock = findCoveringLock(new LockTarget(key, RowLockMode.INSERT));
+    return lock != null && lock.result.status() == Status.LOCKED_FREE;
+  }
+
+  /**
+   * Locks {@code targets} in their order, and yields a result for each. A lock that an earlier
+   * statement took yields no value, since the current one has read the row under it.
+   */
+  public Promise<List<LockResult>> acquireLocks(
+      LockContext context, List<LockTarget> targets, OnConflict onConflict) {
+    return targets.isEmpty()
+        ? Promise.of(List.of())
+        : runInTurn(() -> new Acquisition(context, targets, onConflict).run());
+  }
+
+  /** Ends a statement that began at {@code mark}. */
+  public void discardValues(long mark) {
+    held.discardValues(mark);
+  }
+
+  /** Releases the locks that were requested after {@code mark}. Never fails. */
+  public Promise<Unit> releaseLocks(long mark) {
+    return runInTurn(() -> sendReleases(held.removeLocks(mark), mark, nextNumber));
+  }
+
+  /** Makes {@code request} commit only if no lock has been lost (I17). */
+  public void addTokens(CommitRequest request) {
+    request.requireLocks(held.getTokens());
+  }
+
+  /** Records that a request with {@link #addTokens} has committed, which releases its locks. */
+  public void recordCommit() {
+    held.removeLocks(0);
+  }
+
+  /**
+   * Fails with {@link RetryException} if a lock is lost.
+   *
+   * @param awaitsCascade whether the transaction waits for a cascade. If a cascade step also waits
+   *     for it, that counts as a deadlock, since the step would break its locks anyway.
+   */
+  public Promise<Unit> verifyLocks(boolean awaitsCascade) {
+    return Parallel.forEach(
+        List.copyOf(held.getTokens().keySet()),
+        partitionId ->
+            gateway
+                .router()
+                .sendOrRefuse(partitionId, new PartitionRequest.DescribeLocks(owner))
+                .map(
+                    response -> {
+                      var status = (PartitionResponse.LockStatus) response;
+                      held.checkToken(partitionId, status.token());
+                      if (awaitsCascade && status.blocksCascade()) {
+                        throw new RetryException(RetryException.Reason.DEADLOCK);
+                      }
+                      return Unit.VALUE;
+                    }));
+  }
+
+  /**
+   * Follows {@code wait}, a short wait for a schema change. Fails with SQLSTATE 40P01 if the block
+   * of that change reports meanwhile that it waits for this transaction.
+   */
+  public Promise<Unit> awaitSchemaChange(Promise<Unit> wait) {
+    schemaWaitEnded = false;
+    return wait.then(
+        unit ->
+            schemaWaitEnded
+                ? Promise.failed(
+                    new RetryException(RetryException.Reason.DEADLOCK).toSqlException())
+                : Promise.of(unit));
+  }
+
+  /** Has no effect outside {@link #awaitSchemaChange}. */
+  void endSchemaWait() {
+    schemaWaitEnded = true;
+  }
+
+  /** Releases all locks. An acquisition in progress fails. The result never fails. */
+  public Promise<Unit> close() {
+    closed = true;
+    gateway.lockRegistry().removeTransaction(owner);
+    return sendReleases(held.removeLocks(0), 0, ReleaseLocks.END_OF_TRANSACTION);
+  }
+
+  private HeldLockSet.@Nullable Lock findCoveringLock(LockTarget target) {
+    return held.findLock(target.key(), mode -> mode.covers(target.mode()));
+  }
+
+  private <T> Promise<T> runInTurn(Supplier<Promise<T>> operation) {
+    var result = new Promise<T>();
+    Promise<?> previous = lastOperation;
+    lastOperation = result;
+    previous.onComplete((_, _) -> Promise.start(operation).forwardTo(result));
+    return result;
+  }
+
+  private Promise<Unit> sendReleases(IntSet partitionIds, long startNumber, long endNumber) {
+    if (partitionIds.isEmpty()) {
+      return Promise.done();
+    }
+    var request = new ReleaseLocks(owner, startNumber, endNumber);
+    var released = new Promise<Unit>();
+    EventLoop.Timer timer =
+        gateway.loop().schedule(MAX_RELEASE_WAIT_MILLIS, () -> released.complete(Unit.VALUE));
+    Parallel.forEach(List.copyOf(partitionIds), partitionId -> sendRelease(partitionId, request))
+        .forwardTo(released);
+    return released.andFinally(timer::cancel);
+  }
+
+  /** After {@link #close}, a leader that gets no release learns of it from its own queries. */
+  private Promise<Unit> sendRelease(int partitionId, ReleaseLocks request) {
+    return Promise.repeatWhile(
+        () ->
+            gateway
+                .router()
+                .send(partitionId, request)
+                .handle(_ -> Promise.of(false), _ -> Promise.of(!closed)));
+  }
+
+  /** One call of {@link #acquireLocks}. It tries a window of targets at once, without waiting. */
+  private final class Acquisition {
+    private final LockContext context;
+    private final List<LockTarget> targets;
+    private final OnConflict onConflict;
+    private final List<LockResult> results;
+    private int windowSize = MAX_WINDOW_SIZE;
+
+    Acquisition(LockContext context, List<LockTarget> targets, OnConflict onConflict) {
+      this.context = context;
+      this.targets = targets;
+      this.onConflict = onConflict;
+      results = new ArrayList<>(targets.size());
+    }
+
+    Promise<List<LockResult>> run() {
+      return Promise.repeatWhile(() -> runWindow().map(_ -> results.size() < targets.size()))
+          .then(_ -> LockedRows.completeRows(gateway, context, targets, results));
+    }
+
+    private Promise<Unit> runWindow() {
+      checkRunning();
+      List<LockTarget> window =
+          targets.subList(results.size(), Math.min(targets.size(), results.size() + windowSize));
+      long startNumber = nextNumber;
+      var requests = new ArrayList<LockRequest>(window.size());
+      for (LockTarget target : window) {
+        if (!isHeld(target)) {
+          requests.add(new LockRequest(nextNumber, target.key(), target.mode()));
+        }
+        nextNumber++;
+      }
+      var partitionIds = new IntLinkedOpenHashSet(2);
+      requests.forEach(request -> partitionIds.add(Keys.getPartitionId(request.key())));
+
+      processId = context.settings().processId();
+      var answers = new Answer[window.size()];
+      // A single lock needs no try before its wait, unless its row may be too new to wait for.
+      LockTarget single =
+          requests.size() == 1
+              ? window.get((int) (requests.getFirst().number() - startNumber))
+              : null;
+      boolean waits =
+          onConflict == OnConflict.WAIT
+              && single != null
+              && (windowSize == 1 || single.maxVersion() == LockTarget.ANY_VERSION);
+      return (waits
+              ? awaitLock(requireNonNull(single), requests.getFirst(), startNumber, answers)
+              : tryLocks(requests, startNumber, answers))
+          .then(_ -> recordAnswers(window, startNumber, answers, partitionIds))
+          .recover(
+              failure -> {
+                held.removeLocks(startNumber);
+                long endNumber = closed ? ReleaseLocks.END_OF_TRANSACTION : nextNumber;
+                return sendReleases(partitionIds, startNumber, endNumber)
+                    .then(_ -> Promise.failed(failure));
+              });
+    }
+
+    private Promise<Unit> awaitLock(
+        LockTarget target, LockRequest request, long startNumber, Answer[] answers) {
+      var waiter = new LockWaiter(gateway, context, owner, target, request);
+      currentWait = waiter.getWait();
+      return waiter
+          .awaitLock()
+          .andFinally(
+              () -> {
+                currentWait = null;
+                waitMillis += waiter.getElapsedMillis();
+              })
+          .map(response -> storeAnswers(List.of(request), response, startNumber, answers));
+    }
+
+    private Promise<Unit> tryLocks(List<LockRequest> requests, long startNumber, Answer[] answers) {
+      return Parallel.forEach(
+          KeyBatch.groupByPartition(
+              requests.stream().map(LockRequest::key).toList(), MAX_LOCKS_PER_REQUEST),
+          batch -> {
+            List<LockRequest> locks = batch.positions().stream().map(requests::get).toList();
+            return gateway
+                .router()
+                .sendOrRefuse(
+                    batch.partitionId(),
+                    new PartitionRequest.AcquireLocks(context.tag(), owner, locks, 0))
+                .map(response -> storeAnswers(locks, response, startNumber, answers));
+          });
+    }
+
+    private static Unit storeAnswers(
+        List<LockRequest> locks, PartitionResponse response, long startNumber, Answer[] answers) {
+      RetryException.throwIfFenced(response);
+      var granted = (PartitionResponse.Locks) response;
+      for (int index = 0; index < locks.size(); index++) {
+        LockRequest lock = locks.get(index);
+        answers[(int) (lock.number() - startNumber)] =
+            new Answer(lock, granted.results().get(index), granted.token());
+      }
+      return Unit.VALUE;
+    }
+
+    /** Keeps the locks before the first conflict. The next window then waits for that one alone. */
+    private Promise<Unit> recordAnswers(
+        List<LockTarget> window,
+        long startNumber,
+        @Nullable Answer[] answers,
+        IntSet partitionIds) {
+      checkRunning();
+      for (int index = 0; index < answers.length; index++) {
+        Answer answer = answers[index];
+        LockResult result =
+            answer == null
+                ? requireNonNull(findCoveringLock(window.get(index))).result
+                : answer.result;
+        window.get(index).checkVersion(result);
+        if (result.status() == Status.BUSY && onConflict != OnConflict.SKIP) {
+          if (onConflict == OnConflict.STOP) {
+            results.add(result);
+            results.addAll(Collections.nCopies(targets.size() - results.size(), BUSY));
+          }
+          windowSize = 1;
+          return index == answers.length - 1
+              ? Promise.done()
+              : sendReleases(partitionIds, startNumber + index, nextNumber);
+        }
+        if (answer != null
+            && result.isLocked()
+            && answer.request.mode() != RowLockMode.DUPLICATE_CHECK) {
+          int partitionId = Keys.getPartitionId(answer.request.key());
+          held.checkToken(partitionId, answer.token);
+          held.addLock(answer.request, window.get(index).trimResult(result), answer.token);
+        }
+        results.add(result);
+      }
+      windowSize = Math.min(MAX_WINDOW_SIZE, WINDOW_GROWTH_FACTOR * windowSize);
+      return Promise.done();
+    }
+
+    private void checkRunning() {
+      context.cancellationCheck().run();
+      if (closed) {
+        throw new SqlException(SqlState.QUERY_CANCELED, "the statement's transaction has ended");
+      }
+    }
+  }
+
+  private record Answer(LockRequest request, LockResult result, long token) {}
+}

@@ -1,0 +1,120 @@
+package io.kindb.kvclient.read;
+
+import io.kindb.kvclient.Parallel;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Scans all partitions in no particular order, one page from each of several per round. The larger
+ * the pages prove to be, the fewer partitions a round reads.
+ */
+final class ParallelCursor implements KeyCursor {
+  private static final int PARTITIONS_PER_ROUND = 128;
+  private static final int MAX_KEYS_PER_ROUND = 16_384;
+
+  /** Projected rows are small, and are decoded one page at a time. */
+  private static final int MAX_PROJECTED_KEYS_PER_ROUND = 65_536;
+
+  static final int SMALL_RANGE_KEY_COUNT = 8_192;
+  private static final int MIN_PAGE_SIZE = 8;
+  private static final int MAX_PAGE_BYTES = 1 << 20;
+
+  private final KeyReader reader;
+  private final boolean readsRows;
+  private final int maxKeysPerRound;
+  private final Deque<PartitionCursor> unfinishedCursors;
+  private int roundCount;
+
+  /** The size that pages need, as the last round suggests. */
+  private int minPageBytes = 1;
+
+  ParallelCursor(KeyReader reader, KeyRange range) {
+    readsRows = range.rowTableId() == 0;
+    this.reader = reader;
+    maxKeysPerRound =
+        range.projection() != null ? MAX_PROJECTED_KEYS_PER_ROUND : MAX_KEYS_PER_ROUND;
+    unfinishedCursors = new ArrayDeque<>(PartitionCursor.openAll(reader, range));
+  }
+
+  @Override
+  public Promise<List<KeyValue>> fetchKeys(int expectedCount) {
+    var keys = new ArrayList<KeyValue>();
+    return Promise.repeatWhile(
+            () ->
+                unfinishedCursors.isEmpty()
+                    ? Promise.of(false)
+                    : readNextRound(expectedCount, keys).map(_ -> keys.isEmpty()))
+        .map(_ -> keys);
+  }
+
+  /**
+   * A limited scan starts with a few partitions. An unlimited one first tries to read the whole
+   * range in one round of small pages, and restarts the statement if the range is larger.
+   */
+  private Promise<Unit> readNextRound(int expectedCount, List<KeyValue> keys) {
+    boolean first = roundCount++ == 0;
+    if (expectedCount <= MAX_UNCERTAIN_KEY_COUNT && reader.beginUncertainScan()) {
+      int partitionCount = Math.min(PARTITIONS_PER_ROUND, 1 << Math.min(2 * roundCount, 16));
+      return readRound(partitionCount, expectedCount, keys);
+    }
+    int cursorCount = unfinishedCursors.size();
+    if (first && reader.beginUncertainScan()) {
+      return readRound(cursorCount, Math.min(SMALL_RANGE_KEY_COUNT, expectedCount), keys)
+          .then(_ -> unfinishedCursors.isEmpty() ? Promise.done() : reader.requireCertainty());
+    }
+    return reader
+        .requireCertainty()
+        .then(_ -> readRound(PARTITIONS_PER_ROUND, Math.min(expectedCount, maxKeysPerRound), keys));
+  }
+
+  private Promise<Unit> readRound(int partitionCount, int keyCount, List<KeyValue> keys) {
+    int cursorCount = Math.min(partitionCount, unfinishedCursors.size());
+    int pageSize = Math.max(MIN_PAGE_SIZE, keyCount / cursorCount);
+    ReadWindow window = reader.getWindow();
+    int roundBytes =
+        window.computeRoundBytes(
+            cursorCount * Math.max(minPageBytes, (long) pageSize * ReadWindow.INITIAL_ROW_BYTES));
+    int pageBytes = Math.max(roundBytes / cursorCount, Math.min(minPageBytes, roundBytes));
+    var cursors = new ArrayList<PartitionCursor>();
+    long byteCount = 0;
+    while (cursors.size() < cursorCount) {
+      int nextBytes = Math.max(pageBytes, unfinishedCursors.getFirst().getRequiredBytes());
+      if (!cursors.isEmpty() && byteCount + nextBytes > roundBytes) {
+        break;
+      }
+      byteCount += nextBytes;
+      cursors.add(unfinishedCursors.removeFirst());
+    }
+    return window
+        .runRound(
+            byteCount,
+            () ->
+                Parallel.map(
+                    cursors,
+                    cursor ->
+                        cursor.fetchPage(pageSize, Math.max(pageBytes, cursor.getRequiredBytes()))))
+        .map(
+            pages -> {
+              pages.forEach(keys::addAll);
+              adjustPageBytes(pages, pageBytes);
+              cursors.reversed().stream()
+                  .filter(PartitionCursor::hasMore)
+                  .forEach(unfinishedCursors::addFirst);
+              return Unit.VALUE;
+            });
+  }
+
+  /** A page without values has a row that exceeds {@code pageBytes}, and is read a second time. */
+  private void adjustPageBytes(List<List<KeyValue>> pages, int pageBytes) {
+    long largestBytes = 0;
+    for (List<KeyValue> page : pages) {
+      boolean lacksValues = readsRows && !page.isEmpty() && page.getFirst().rowValue() == null;
+      largestBytes = Math.max(largestBytes, lacksValues ? pageBytes : KeyValue.estimateBytes(page));
+    }
+    minPageBytes = Math.clamp(2 * largestBytes, 1, MAX_PAGE_BYTES);
+  }
+}

@@ -1,0 +1,117 @@
+package io.kindb.kvclient.read;
+
+import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
+
+import io.kindb.catalog.MemoryRefusals;
+import io.kindb.partition.protocol.StoredRow;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Divides the large reads of one {@link KeyReader} into rounds. Every request states how many bytes
+ * its response may have, and a round waits until their sum is reserved.
+ *
+ * <p>Invariant: a round needs no further reservation before it ends, so rounds cannot deadlock.
+ */
+final class ReadWindow {
+  /** The size that a round assumes for a row before it has seen one. */
+  static final int INITIAL_ROW_BYTES = 1 << 10;
+
+  /** Rounds shrink as scans fill their share, so that further scans still fit. */
+  private static final int ROUNDS_PER_FREE_SHARE = 32;
+
+  private static final int MAX_ROUND_BYTES = 8 << 20;
+
+  private final KeyReader reader;
+  private final EventLoop loop;
+  private int expectedRowBytes = INITIAL_ROW_BYTES;
+
+  ReadWindow(KeyReader reader, EventLoop loop) {
+    this.reader = reader;
+    this.loop = loop;
+  }
+
+  /** Returns the size of a round that would be of use for {@code desiredBytes}. */
+  int computeRoundBytes(long desiredBytes) {
+    if (desiredBytes <= UNRESERVED_BYTES) {
+      return UNRESERVED_BYTES;
+    }
+    long freeBytes = loop.getMemoryBudget().getFreeBytes(MemoryClass.SCANS);
+    return Math.clamp(
+        Math.min(desiredBytes, freeBytes / ROUNDS_PER_FREE_SHARE),
+        UNRESERVED_BYTES,
+        MAX_ROUND_BYTES);
+  }
+
+  /** Runs {@code round}, whose responses have at most {@code byteCount}, under a reservation. */
+  <T> Promise<T> runRound(long byteCount, Supplier<Promise<T>> round) {
+    if (byteCount <= UNRESERVED_BYTES) {
+      return round.get();
+    }
+    return loop.getMemoryBudget()
+        .createReservation(MemoryClass.READS)
+        .runWithSize(loop, byteCount, reader::throwIfCancelled, round);
+  }
+
+  /** Records that a row has {@code sizeBytes}, and was not sent. */
+  void recordLargeRow(int sizeBytes) {
+    expectedRowBytes = Math.max(expectedRowBytes, addMargin(sizeBytes));
+  }
+
+  /** Yields the rows of all {@code keys}, or fails if they cannot be held together. */
+  Promise<List<StoredRow>> readAllRows(List<byte[]> keys) {
+    var rows = new ArrayList<StoredRow>(keys.size());
+    MemoryReservation reservation = loop.getMemoryBudget().createReservation(MemoryClass.SCANS);
+    long[] byteCount = {0};
+    return Promise.repeatWhile(
+            () ->
+                readFirstRows(keys.subList(rows.size(), keys.size()))
+                    .map(
+                        firstRows -> {
+                          rows.addAll(firstRows);
+                          byteCount[0] +=
+                              firstRows.stream().mapToLong(StoredRow::getSizeBytes).sum();
+                          if (rows.size() == keys.size()) {
+                            return false;
+                          }
+                          MemoryRefusals.resizeOrRefuse(reservation, byteCount[0]);
+                          return true;
+                        }))
+        .andFinally(reservation::close)
+        .map(_ -> rows);
+  }
+
+  /** Yields the rows of as many of the first {@code keys} as one round holds, and at least one. */
+  Promise<List<StoredRow>> readFirstRows(List<byte[]> keys) {
+    int rowBytes = expectedRowBytes;
+    int roundBytes = Math.max(rowBytes, computeRoundBytes((long) rowBytes * keys.size()));
+    var rows = new StoredRow[Math.min(keys.size(), roundBytes / rowBytes)];
+    return runRound(
+            roundBytes, () -> reader.fillRows(keys.subList(0, rows.length), rows, roundBytes))
+        .then(
+            _ -> {
+              int rowCount = 0;
+              int largestBytes = 0;
+              for (; rowCount < rows.length && rows[rowCount] != null; rowCount++) {
+                largestBytes = Math.max(largestBytes, rows[rowCount].getSizeBytes());
+              }
+              expectedRowBytes =
+                  rowCount == rows.length
+                      ? Math.max(addMargin(largestBytes), rowBytes / 2)
+                      : Math.max(expectedRowBytes, rows.length == 1 ? 0 : 2 * rowBytes);
+              return rowCount == 0
+                  ? readFirstRows(keys)
+                  : Promise.of(Arrays.asList(rows).subList(0, rowCount));
+            });
+  }
+
+  private static int addMargin(int sizeBytes) {
+    return sizeBytes + Math.max(sizeBytes / 8, INITIAL_ROW_BYTES / 4);
+  }
+}

@@ -1,0 +1,161 @@
+package io.kindb.kvclient.read;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.kvclient.Gateway;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.Promise;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The timestamp at which a statement or transaction reads, and what is known about it (I6).
+ *
+ * <p>A snapshot starts without a timestamp; the first read chooses one. It is <i>uncertain</i>
+ * while a commit that was acknowledged before the statement began may have a later timestamp. A
+ * read that meets such a commit moves the timestamp and restarts the statement. The clock first
+ * observed at each partition is kept across restarts, so each partition causes at most one. A
+ * snapshot is <i>certain</i> if its timestamp was taken after observing the clock of every
+ * partition.
+ */
+public final class Snapshot {
+  private final Gateway gateway;
+  private final Int2LongMap observedClocks = new Int2LongOpenHashMap(1);
+  private final boolean repeatable;
+  private long timestamp;
+  private boolean closed;
+  private boolean retainsCatalog;
+  private boolean certaintyRequired;
+  private @Nullable SnapshotPin pin;
+  private @Nullable Promise<?> pendingTimestamp;
+
+  public Snapshot(Gateway gateway) {
+    this(gateway, false);
+  }
+
+  /** A {@code repeatable} snapshot keeps its first certain timestamp even if that is unreadable. */
+  public Snapshot(Gateway gateway, boolean repeatable) {
+    this.gateway = gateway;
+    this.repeatable = repeatable;
+  }
+
+  public boolean isCertain() {
+    return pin != null;
+  }
+
+  /**
+   * Makes the snapshot, once it is certain, hold no write of a later catalog version than the one
+   * that took it. That version can then read it for as long as it is pinned.
+   */
+  public void retainCatalog() {
+    retainsCatalog = true;
+  }
+
+  public boolean retainsCatalog() {
+    return retainsCatalog;
+  }
+
+  /** Returns a repeatable copy of this certain snapshot, which is readable until its own close. */
+  public Snapshot createCopy() {
+    var copy = new Snapshot(gateway, true);
+    copy.timestamp = timestamp;
+    copy.pin = requireNonNull(pin);
+    pin.addOwner(copy);
+    // A leader that takes over before the pin would not have this timestamp.
+    pin.acquire();
+    return copy;
+  }
+
+  /** Releases the pins that a long read has taken. */
+  public void close() {
+    closed = true;
+    releasePin();
+  }
+
+  public long getTimestamp() {
+    return timestamp;
+  }
+
+  /** Returns whether the caller may choose the timestamp, with {@link #useLocalClock}. */
+  boolean isTimestampOpen() {
+    return !hasTimestamp() && !certaintyRequired && getPendingTimestamp() == null;
+  }
+
+  boolean hasTimestamp() {
+    return timestamp != 0;
+  }
+
+  /** Returns the pin of a certain snapshot, or null if the snapshot is uncertain. */
+  @Nullable SnapshotPin getPin() {
+    return pin;
+  }
+
+  boolean isCertaintyRequired() {
+    return certaintyRequired;
+  }
+
+  /** Returns the request in progress that will choose the timestamp, which other reads await. */
+  @Nullable Promise<?> getPendingTimestamp() {
+    return pendingTimestamp == null || pendingTimestamp.isDone() ? null : pendingTimestamp;
+  }
+
+  void setPendingTimestamp(Promise<?> request) {
+    pendingTimestamp = request;
+  }
+
+  ReadTime getReadTime(int partitionId) {
+    long observedClock =
+        pin != null ? ReadTime.Snapshot.CERTAIN : observedClocks.getOrDefault(partitionId, 0L);
+    return new ReadTime.Snapshot(timestamp, observedClock);
+  }
+
+  /** Returns the read time for any partition, whether or not its clock has been observed. */
+  ReadTime getUnobservedReadTime() {
+    return new ReadTime.Snapshot(timestamp, 0);
+  }
+
+  void useLocalClock() {
+    timestamp = gateway.clock().nextTimestamp();
+  }
+
+  /** {@code certainTimestamp} is the highest of the clocks that all partitions have reported. */
+  void becomeCertain(long certainTimestamp, int partitionCount) {
+    timestamp = certainTimestamp;
+    pin = new SnapshotPin(gateway, timestamp, partitionCount);
+    pin.addOwner(this);
+    if (closed) {
+      releasePin();
+    }
+  }
+
+  void recordResponse(int partitionId, long readTimestamp, long observedClock) {
+    if (timestamp == 0 && !certaintyRequired) {
+      timestamp = readTimestamp;
+    }
+    observedClocks.putIfAbsent(partitionId, observedClock);
+  }
+
+  void restartAbove(long restartTimestamp) {
+    checkInvariant(pin == null, "the certain snapshot at timestamp=%d was restarted", timestamp);
+    gateway.clock().observeTimestamp(restartTimestamp);
+    useLocalClock();
+  }
+
+  /** Discards the timestamp. The next read obtains a certain one. */
+  void restartWithCertainty() {
+    if (!repeatable) {
+      releasePin();
+      pin = null;
+      timestamp = 0;
+      certaintyRequired = true;
+    }
+  }
+
+  private void releasePin() {
+    if (pin != null) {
+      pin.release(this);
+    }
+  }
+}

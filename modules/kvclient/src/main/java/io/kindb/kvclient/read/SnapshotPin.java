@@ -1,0 +1,130 @@
+package io.kindb.kvclient.read;
+
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.Parallel;
+import io.kindb.kvclient.PartitionRouter;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a certain snapshot readable for as long as it is open. Partitions retain old row versions
+ * only briefly, so a snapshot that is still open after {@link #PIN_DELAY_MILLIS} is pinned on every
+ * partition. A pin is read from the node that took it, so it survives moves and leader changes.
+ */
+final class SnapshotPin {
+  private static final long PIN_DELAY_MILLIS = 1_000;
+  private static final long RENEWAL_INTERVAL_MILLIS = 20_000;
+
+  private final Gateway gateway;
+  private final long timestamp;
+  private final long pinId;
+
+  /** By partition id, the node that holds the pin. */
+  private final int[] nodeIds;
+
+  private final List<Snapshot> owners = new ArrayList<>(1);
+  private EventLoop.Timer timer;
+  private @Nullable Promise<Unit> acquisition;
+  private boolean released;
+
+  SnapshotPin(Gateway gateway, long timestamp, int partitionCount) {
+    this.gateway = gateway;
+    this.timestamp = timestamp;
+    pinId = gateway.loop().getRandom().nextLong();
+    nodeIds = new int[partitionCount + 1];
+    timer = gateway.loop().schedule(PIN_DELAY_MILLIS, this::acquire);
+  }
+
+  ReadTime getReadTime() {
+    return new ReadTime.Pinned(pinId);
+  }
+
+  /** Returns the node that holds the pin, or {@link Network#NO_NODE}. */
+  int getNodeId(int partitionId) {
+    return nodeIds[partitionId];
+  }
+
+  void recordLoss(int partitionId) {
+    nodeIds[partitionId] = Network.NO_NODE;
+  }
+
+  /** Pins every partition that can be pinned. The others are still read at the timestamp. */
+  Promise<Unit> acquire() {
+    if (released) {
+      return Promise.done();
+    }
+    if (acquisition == null) {
+      timer.cancel();
+      timer = gateway.loop().schedule(RENEWAL_INTERVAL_MILLIS, this::renew);
+      acquisition = Parallel.forEachPartition(nodeIds.length - 1, this::pinPartition);
+    }
+    return acquisition;
+  }
+
+  void addOwner(Snapshot owner) {
+    owners.add(owner);
+  }
+
+  /** Releases the pin once it has no other owner. */
+  void release(Snapshot owner) {
+    owners.remove(owner);
+    if (!released && owners.isEmpty()) {
+      released = true;
+      timer.cancel();
+      sendToHolders(new PartitionRequest.Unpin(pinId));
+    }
+  }
+
+  private Promise<Unit> pinPartition(int partitionId) {
+    if (released) {
+      return Promise.done();
+    }
+    return gateway
+        .router()
+        .send(partitionId, new PartitionRequest.Pin(pinId, timestamp))
+        .handle(
+            response -> {
+              if (response instanceof PartitionResponse.Pinned(int nodeId)) {
+                nodeIds[partitionId] = nodeId;
+                if (released) {
+                  sendToHolder(partitionId, new PartitionRequest.Unpin(pinId));
+                }
+              }
+              return Promise.done();
+            },
+            _ -> Promise.done());
+  }
+
+  private void renew() {
+    sendToHolders(new PartitionRequest.GetRows(createTag(), getReadTime(), List.of()));
+    timer = gateway.loop().schedule(RENEWAL_INTERVAL_MILLIS, this::renew);
+  }
+
+  private FenceTag createTag() {
+    return FenceTag.forTransaction(gateway.cluster().getSchemas().getLatestVersion());
+  }
+
+  private void sendToHolders(PartitionRequest request) {
+    for (int partitionId = 1; partitionId < nodeIds.length; partitionId++) {
+      if (nodeIds[partitionId] != Network.NO_NODE) {
+        sendToHolder(partitionId, request);
+      }
+    }
+  }
+
+  private void sendToHolder(int partitionId, PartitionRequest request) {
+    gateway
+        .router()
+        .sendToNode(
+            nodeIds[partitionId], partitionId, request, PartitionRouter.REQUEST_TIMEOUT_MILLIS);
+  }
+}

@@ -1,0 +1,2 @@
+/** Finishes multi-partition transactions without their gateway. There is no coordinator log. */
+package io.kindb.kvclient.recovery;

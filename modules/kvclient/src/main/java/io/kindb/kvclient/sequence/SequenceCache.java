@@ -1,0 +1,40 @@
+package io.kindb.kvclient.sequence;
+
+import io.kindb.catalog.Sequence;
+import io.kindb.partition.protocol.SequenceCounter;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A node's unused values of the sequences whose CACHE exceeds 1. Thread-safe. */
+public final class SequenceCache {
+  /** The {@code remainingCount} values that follow {@code counter}. */
+  private record Block(SequenceCounter counter, long remainingCount) {}
+
+  private final Map<Integer, Block> blocksBySequenceId = new HashMap<>();
+
+  /** Returns the next cached value, or null if there is none. */
+  synchronized @Nullable Long takeValue(Sequence sequence) {
+    Block block = blocksBySequenceId.get(sequence.id());
+    if (block == null || block.remainingCount == 0) {
+      return null;
+    }
+    SequenceCounter counter = block.counter.advance(sequence, 1);
+    blocksBySequenceId.put(sequence.id(), new Block(counter, block.remainingCount - 1));
+    return counter.value();
+  }
+
+  /** Replaces the block, unless another event loop has installed a later one. */
+  synchronized void installBlock(Sequence sequence, SequenceCounter counter, long remainingCount) {
+    Block block = blocksBySequenceId.get(sequence.id());
+    if (block == null || !isLater(sequence, block.counter, counter)) {
+      blocksBySequenceId.put(sequence.id(), new Block(counter, remainingCount));
+    }
+  }
+
+  private static boolean isLater(Sequence sequence, SequenceCounter first, SequenceCounter second) {
+    return first.generation() != second.generation()
+        ? first.generation() > second.generation()
+        : Long.compare(first.value(), second.value()) * Long.signum(sequence.increment()) > 0;
+  }
+}

@@ -1,0 +1,229 @@
+package io.kindb.kvclient.sequence;
+
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.RetryException;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse.SequenceValues;
+import io.kindb.partition.protocol.SequenceCounter;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's access to sequences. The calls for a sequence take effect in their order, with
+ * one request in progress at a time. Consecutive calls of {@code nextval} share a request, but only
+ * one that is sent after they began, so that each value follows all values returned before its
+ * call.
+ *
+ * <p>Each call names the catalog version in which it found the sequence, and fails with a {@link
+ * RetryException} if a later version has dropped it.
+ */
+public final class SequenceGenerator {
+  private sealed interface Call {}
+
+  private record NextValue(Sequence sequence, long catalogVersion, Promise<Long> result)
+      implements Call {}
+
+  private record SetValue(
+      Sequence sequence, long catalogVersion, long value, boolean isCalled, Promise<Unit> result)
+      implements Call {}
+
+  private final Gateway gateway;
+  private final SequenceCache cache;
+
+  /** The calls that have not been sent. A sequence has a queue until its last call completes. */
+  private final Map<Integer, ArrayDeque<Call>> queuesBySequenceId = new HashMap<>();
+
+  public SequenceGenerator(Gateway gateway, SequenceCache cache) {
+    this.gateway = gateway;
+    this.cache = cache;
+  }
+
+  /** Yields the newest state. No node has returned a value beyond it. */
+  public static Promise<SequenceCounter> readCounter(Gateway gateway, Sequence sequence) {
+    return allocateValues(gateway, sequence, Long.MAX_VALUE, 0).map(SequenceValues::previous);
+  }
+
+  public Promise<Long> getNextValue(Sequence sequence, long catalogVersion) {
+    Long value = queuesBySequenceId.containsKey(sequence.id()) ? null : takeCachedValue(sequence);
+    if (value != null) {
+      return Promise.of(value);
+    }
+    var call = new NextValue(sequence, catalogVersion, new Promise<>());
+    enqueueCall(sequence, call);
+    return call.result;
+  }
+
+  public Promise<Unit> setValue(
+      Sequence sequence, long catalogVersion, long value, boolean isCalled) {
+    if (value < sequence.minimum() || value > sequence.maximum()) {
+      return Promise.failed(
+          new SqlException(
+              SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+              "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
+                  .formatted(value, sequence.name(), sequence.minimum(), sequence.maximum())));
+    }
+    var call = new SetValue(sequence, catalogVersion, value, isCalled, new Promise<>());
+    enqueueCall(sequence, call);
+    return call.result;
+  }
+
+  private @Nullable Long takeCachedValue(Sequence sequence) {
+    return sequence.cacheSize() > 1 ? cache.takeValue(sequence) : null;
+  }
+
+  private void enqueueCall(Sequence sequence, Call call) {
+    ArrayDeque<Call> queue = queuesBySequenceId.get(sequence.id());
+    if (queue == null) {
+      queue = new ArrayDeque<>();
+      queuesBySequenceId.put(sequence.id(), queue);
+      scheduleCalls(sequence.id(), queue);
+    }
+    queue.add(call);
+  }
+
+  /** Waits for the end of the turn, in which a statement makes the calls of a batch of rows. */
+  private void scheduleCalls(int sequenceId, ArrayDeque<Call> queue) {
+    gateway
+        .loop()
+        .executeNextTurn(
+            () ->
+                executeFirstCalls(queue)
+                    .onValue(
+                        _ -> {
+                          if (queue.isEmpty()) {
+                            queuesBySequenceId.remove(sequenceId);
+                          } else {
+                            scheduleCalls(sequenceId, queue);
+                          }
+                        }));
+  }
+
+  /** Completes after the calls that it removes from {@code queue}, and never fails. */
+  private Promise<Unit> executeFirstCalls(ArrayDeque<Call> queue) {
+    return switch (queue.getFirst()) {
+      case SetValue call -> {
+        queue.remove();
+        Promise.start(() -> storeValue(call)).forwardTo(call.result);
+        yield call.result.recover(_ -> Promise.done());
+      }
+      case NextValue first -> {
+        var batch = new ArrayList<Promise<Long>>();
+        while (queue.peek() instanceof NextValue call
+            && call.sequence.equals(first.sequence)
+            && call.catalogVersion == first.catalogVersion) {
+          queue.remove();
+          batch.add(call.result);
+        }
+        yield completeBatch(first.sequence, first.catalogVersion, batch);
+      }
+    };
+  }
+
+  private Promise<Unit> completeBatch(
+      Sequence sequence, long catalogVersion, List<Promise<Long>> batch) {
+    int cachedCount = 0;
+    while (cachedCount < batch.size()) {
+      Long value = takeCachedValue(sequence);
+      if (value == null) {
+        break;
+      }
+      batch.get(cachedCount++).complete(value);
+    }
+    List<Promise<Long>> results = batch.subList(cachedCount, batch.size());
+    if (results.isEmpty()) {
+      return Promise.done();
+    }
+    long count = Math.ceilDiv(results.size(), sequence.cacheSize()) * sequence.cacheSize();
+    return Promise.start(() -> allocateValues(gateway, sequence, catalogVersion, count))
+        .handle(
+            values -> distributeValues(sequence, values, results),
+            failure -> {
+              results.forEach(result -> result.fail(failure));
+              return Promise.done();
+            });
+  }
+
+  private Promise<Unit> distributeValues(
+      Sequence sequence, SequenceValues values, List<Promise<Long>> results) {
+    int usedCount = (int) Math.min(results.size(), values.count());
+    if (sequence.cacheSize() > 1) {
+      cache.installBlock(
+          sequence, values.previous().advance(sequence, usedCount), values.count() - usedCount);
+    }
+    for (int index = 0; index < results.size(); index++) {
+      if (index < usedCount) {
+        results.get(index).complete(values.previous().advance(sequence, index + 1L).value());
+      } else {
+        results.get(index).fail(createLimitError(sequence));
+      }
+    }
+    return Promise.done();
+  }
+
+  /** The request names its generation, so a duplicate of it cannot set the sequence back. */
+  private Promise<Unit> storeValue(SetValue call) {
+    Sequence sequence = call.sequence;
+    return readCounter(gateway, sequence)
+        .then(
+            current -> {
+              var counter =
+                  new SequenceCounter(call.value, call.isCalled, current.generation() + 1);
+              return gateway
+                  .router()
+                  .send(
+                      getPartitionId(gateway, sequence),
+                      new PartitionRequest.SetSequenceValue(sequence, call.catalogVersion, counter))
+                  .handle(
+                      response -> {
+                        RetryException.throwIfFenced(response);
+                        cache.installBlock(sequence, counter, 0);
+                        return Promise.done();
+                      },
+                      failure ->
+                          Promise.failed(
+                              new SqlException(
+                                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                  "setval of sequence \"%s\" has an unknown outcome: %s"
+                                      .formatted(sequence.name(), failure.getMessage()))));
+            });
+  }
+
+  /** A request that is repeated or gets no answer at worst leaves a gap. */
+  private static Promise<SequenceValues> allocateValues(
+      Gateway gateway, Sequence sequence, long catalogVersion, long count) {
+    return gateway
+        .router()
+        .sendOrRefuse(
+            getPartitionId(gateway, sequence),
+            new PartitionRequest.AllocateSequenceValues(sequence, catalogVersion, count))
+        .map(
+            response -> {
+              RetryException.throwIfFenced(response);
+              return (SequenceValues) response;
+            });
+  }
+
+  private static int getPartitionId(Gateway gateway, Sequence sequence) {
+    return 1 + sequence.id() % gateway.getLatestSchema().getPartitionCount();
+  }
+
+  private static SqlException createLimitError(Sequence sequence) {
+    boolean ascending = sequence.increment() > 0;
+    return new SqlException(
+        SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+        "nextval: reached %s value of sequence \"%s\" (%d)"
+            .formatted(
+                ascending ? "maximum" : "minimum",
+                sequence.name(),
+                ascending ? sequence.maximum() : sequence.minimum()));
+  }
+}

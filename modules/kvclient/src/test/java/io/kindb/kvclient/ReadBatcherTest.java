@@ -1,0 +1,92 @@
+package io.kindb.kvclient;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.Keys;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadBatch;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.partition.protocol.StoredRow;
+import io.kindb.runtime.Promise;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A read that is answered in a batch yields {@code BATCHED}, and one that is sent alone Done. */
+class ReadBatcherTest {
+  private static final PartitionResponse BATCHED = new PartitionResponse.TimedOut();
+  private static final StoredRow ABSENT_ROW = new StoredRow(null, false);
+  private static final PartitionRequest.Read READ =
+      new PartitionRequest.GetRows(FenceTag.forTransaction(1), ReadTime.LATEST, List.of());
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final List<List<Integer>> batches = new ArrayList<>();
+  private Function<ReadBatch, Promise<ReadBatch.Answers>> script = ReadBatcherTest::answerAll;
+
+  @BeforeEach
+  void serveBatches() {
+    cluster
+        .getNode(1)
+        .getProcess()
+        .getEventLoop(0)
+        .getMessenger()
+        .serve(
+            ReadBatch.SERVICE,
+            (_, batch) -> {
+              batches.add(batch.items().stream().map(ReadBatch.Item::partitionId).toList());
+              return script.apply(batch);
+            });
+  }
+
+  @Test
+  void groupsReadsByTheLoopCountOfTheFirstAnswer() {
+    assertThat(readPartitions(1, 2, 3, 4)).containsOnly(BATCHED);
+    assertThat(readPartitions(1, 2, 3, 4)).containsOnly(BATCHED);
+    assertThat(batches)
+        .containsExactlyInAnyOrder(List.of(1, 2, 3, 4), List.of(1, 3), List.of(2, 4));
+  }
+
+  @Test
+  void discardsAnAnswerIfTheLocalReplicaLeftTheTermMeanwhile() {
+    cluster.followedTerms.setTerm(1, 7);
+    cluster.followedTerms.setTerm(2, 7);
+    script =
+        batch -> {
+          cluster.followedTerms.setTerm(1, 0);
+          return answerAll(batch);
+        };
+    List<byte[]> keys = List.of(Keys.createRelationPrefix(1, 1), Keys.createRelationPrefix(2, 1));
+    Promise<StoredRow[]> rows = cluster.gateway.router().readUnchangedRows(1, 1, keys, 1 << 10);
+    assertThat(readPartitions(1, 2)).containsExactly(PartitionResponse.DONE, BATCHED);
+    assertThat(cluster.simulation.await(rows)).containsExactly(null, ABSENT_ROW);
+  }
+
+  @Test
+  void sendsReadsAloneForAWhileAfterATimeout() {
+    script = _ -> new Promise<>();
+    assertThat(readPartitions(1)).containsOnly(PartitionResponse.DONE);
+    script = ReadBatcherTest::answerAll;
+    assertThat(readPartitions(1)).containsOnly(PartitionResponse.DONE);
+    cluster.simulation.runFor(1_000);
+    assertThat(readPartitions(1)).containsOnly(BATCHED);
+  }
+
+  private List<PartitionResponse> readPartitions(int... partitionIds) {
+    PartitionRouter router = cluster.gateway.router();
+    return cluster.simulation.await(
+        Promise.all(IntStream.of(partitionIds).mapToObj(id -> router.sendRead(id, READ)).toList()));
+  }
+
+  private static Promise<ReadBatch.Answers> answerAll(ReadBatch batch) {
+    return Promise.of(
+        new ReadBatch.Answers(
+            2,
+            batch.items().stream().map(_ -> BATCHED).toList(),
+            batch.rowReads().stream().map(_ -> ABSENT_ROW).toList()));
+  }
+}

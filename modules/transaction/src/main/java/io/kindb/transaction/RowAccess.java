@@ -1,0 +1,141 @@
+package io.kindb.transaction;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.RowPatch;
+import io.kindb.catalog.RowProjection;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a statement, under one catalog version and one snapshot.
+ *
+ * <p>Reads see the transaction's earlier statements, but not the writes of this one. Writes are
+ * buffered; primary keys, UNIQUE indexes and foreign keys are enforced after the body has finished.
+ * The caller enforces NOT NULL and CHECK. Row values are indexed by column id, key values are in
+ * key order, and both have the Java class of the column's {@link DataType}. Arrays are never
+ * modified after they are passed in or out.
+ */
+public interface RowAccess {
+  /**
+   * Returns the attempt's catalog version. Once this is called, the body's result or {@link
+   * SqlException} is delivered only after a partition has confirmed the version (I13).
+   */
+  Schema getSchema();
+
+  /** Reads rows by primary key. The result has the order of the keys, with null for no row. */
+  Promise<List<@Nullable Row>> getRows(TableSchema table, List<@Nullable Object[]> keyValues);
+
+  /** Opens a cursor. It needs no closing: it ends with the attempt. */
+  RowCursor scanRows(ScanRange range);
+
+  /**
+   * Opens an unordered scan of a primary-key range that may leave out the rows and columns which
+   * {@code projection} does not need.
+   */
+  ValueCursor scanValues(ScanRange range, RowProjection projection);
+
+  /**
+   * For ON CONFLICT: returns, for each proposed row, the row that has its key, or null. Unlike
+   * other reads it sees this statement's writes. Results are cached, so a call with many rows makes
+   * later calls for those rows complete at once. A conflict that appears before the commit restarts
+   * the statement.
+   *
+   * @param uniqueIndex null for the primary key
+   */
+  Promise<List<@Nullable Row>> findConflicts(
+      TableSchema table, @Nullable IndexSchema uniqueIndex, List<@Nullable Object[]> rowValues);
+
+  /** Returns whether this statement has inserted, updated or deleted the row at this row's key. */
+  boolean isWrittenByStatement(Row row);
+
+  void insertRow(TableSchema table, @Nullable Object[] values);
+
+  /** Updates a row that this attempt read and has not written. The primary key may change. */
+  void updateRow(TableSchema table, Row row, @Nullable Object[] values);
+
+  /**
+   * Returns the fill that replaces {@link #lockRows} and {@link #updateRow} for an UPDATE of the
+   * columns whose ids satisfy {@code isAssigned}, or null if the statement does not qualify.
+   */
+  @Nullable ColumnFill beginFill(TableSchema table, IntPredicate isAssigned);
+
+  /** Deletes a row that this attempt read and has not written. */
+  void deleteRow(TableSchema table, Row row);
+
+  /**
+   * Deletes the row with this primary key, and yields whether it existed. An autocommit statement
+   * assumes that it does, without a read, and is run again if it does not.
+   */
+  Promise<Boolean> deleteByKey(TableSchema table, @Nullable Object[] keyValues);
+
+  /**
+   * Declares that the statement does nothing but apply {@code patch} to the row with this primary
+   * key. Returns true, on the first attempt of an autocommit statement, if the partition will apply
+   * it: the statement assumes that it does, and is run again if not. Otherwise the statement must
+   * read and update the row.
+   */
+  boolean offerPatch(TableSchema table, @Nullable Object[] keyValues, RowPatch patch);
+
+  /**
+   * Returns whether the statement should call {@link #lockRows} for the rows that it updates or
+   * deletes, before it computes their values. Otherwise a concurrent change runs the body again.
+   */
+  boolean locksWrites();
+
+  /**
+   * Locks rows that this attempt read, in their order, until the transaction ends. Yields for each
+   * the same object if it is unchanged, its newest version if not, or null if it was deleted or
+   * skipped. Under REPEATABLE READ, a change fails the statement with SQLSTATE 40001.
+   */
+  Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy);
+
+  /**
+   * As {@link #getRows} for one key, whose row is probably passed to {@link #lockRows} in {@code
+   * mode} next. The two calls then share one request. The row may be newer than the snapshot.
+   */
+  Promise<List<@Nullable Row>> getRowToLock(
+      TableSchema table, @Nullable Object[] keyValues, RowLockMode mode);
+
+  /**
+   * Locks rows that {@link #findConflicts} has returned, so that its later calls return their
+   * newest versions. If one has lost its key, the body runs again.
+   */
+  Promise<Unit> lockConflicts(List<RowToLock> rows);
+
+  /**
+   * Fails the attempt so that the body runs again at a new snapshot, unless it cannot be run again.
+   * A statement that finds its row by a UNIQUE key calls it if that row has lost the key, since
+   * another row may have taken it in the same commit.
+   */
+  void restartIfPossible();
+
+  /**
+   * Must complete before rows are sent to the client from inside the body, which is needed only for
+   * a large result. It may restart the attempt, to obtain a snapshot that needs no later restart.
+   * Afterwards the body is never run again, and a failure that needs a retry is SQLSTATE 40001.
+   */
+  Promise<Unit> beginStreaming();
+
+  /**
+   * Completes when the node has memory for more writes, or after a timeout. A statement that cannot
+   * be run again calls it between batches, so that concurrent ones take turns instead of all
+   * failing.
+   */
+  Promise<Unit> awaitWriteMemory();
+
+  /**
+   * Declares that running the body again has no side effect. Short scans of all partitions then
+   * start without the round that rules out a restart.
+   */
+  void allowUncertainScans();
+
+  /** Ensures that the body is not run again, because it consumes input that cannot be replayed. */
+  void disableRetry();
+}

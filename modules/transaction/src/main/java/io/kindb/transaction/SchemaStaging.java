@@ -1,0 +1,83 @@
+package io.kindb.transaction;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.CommitRequest;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a {@link Transaction} through which it gets a catalog of its own. Such a catalog has
+ * the number of the published version that holds its staged elements, which fences its requests. If
+ * a later version appears, the changes were reversed, and the transaction fails with SQLSTATE
+ * 40001.
+ *
+ * <p>The <i>changed tables</i> are those whose definition, or a foreign key at either end of which,
+ * the transaction has changed. No method may be called while a statement runs.
+ */
+public interface SchemaStaging {
+  /** Returns the error of a transaction whose schema changes were reversed without its request. */
+  static SqlException createReversedError() {
+    return new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "the schema changes of this transaction were rolled back")
+        .withField(SqlException.Field.HINT, "This node lost contact with the metadata leader.");
+  }
+
+  /** Returns the transaction's own catalog, or null if it has none. */
+  @Nullable Schema findStagedSchema();
+
+  /** Moves the transaction to the published {@code catalog}, on which its changes will build. */
+  void beginStaging(Catalog catalog);
+
+  /**
+   * Carries out the cascades of the buffered deletes that reach {@code changedTableIds}, under the
+   * present catalog. A partition would apply the published foreign keys to them.
+   */
+  Promise<Unit> expandDeletes(Set<Integer> changedTableIds, Cancellation cancellation);
+
+  /** Makes later statements run under {@code catalog}, and converts the buffered rows to it. */
+  void setCatalog(Catalog catalog, Set<Integer> changedTableIds);
+
+  /** Makes the commit run under {@code catalog}, and pass its request to {@code decision} first. */
+  void setCommitCatalog(Catalog catalog, Consumer<CommitRequest> decision);
+
+  /** Exempts the writes so far from a foreign key that the transaction adds as NOT VALID. */
+  void exemptEarlierWrites(int foreignKeyId);
+
+  /**
+   * Fails with SQLSTATE 40001 if another transaction has changed a row that this one has written.
+   */
+  Promise<Unit> checkWrittenRows(Cancellation cancellation);
+
+  /**
+   * Runs the statements of {@code validation}, whose reads copy no data that the block may drop.
+   */
+  Promise<Unit> runValidation(Supplier<Promise<Unit>> validation);
+
+  /**
+   * Returns the changed tables that the transaction may have copied from while others wrote them.
+   */
+  Set<Integer> listCopySourceIds();
+
+  /**
+   * Fails with SQLSTATE 40001 if another session has written one of {@link #listCopySourceIds}
+   * since the transaction read it. A delete counts only with {@code checksDeletes}. Called after
+   * {@link #setCommitCatalog}, while the table is locked.
+   */
+  Promise<Unit> checkCopySource(int tableId, boolean checksDeletes, Cancellation cancellation);
+
+  SortedSet<Integer> listWrittenTableIds();
+
+  boolean holdsRowLocks();
+
+  /** Returns whether later statements read a snapshot that has been taken already. */
+  boolean hasRepeatableSnapshot();
+}

@@ -1,0 +1,27 @@
+package io.kindb.transaction;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.kvclient.lock.LockSettings;
+import java.util.function.Consumer;
+
+/**
+ * The session's settings for one statement or commit.
+ *
+ * @param cascadeWaitMillis how long a commit waits for its cascades before it sends a notice
+ * @param minCatalogVersion the least catalog version that may plan the statement, or 0
+ */
+public record StatementSettings(
+    long cascadeWaitMillis,
+    long minCatalogVersion,
+    LockSettings lockSettings,
+    Cancellation cancellation,
+    Consumer<SqlException> noticeListener) {
+  /** Creates settings with {@link LockSettings#DEFAULT}. */
+  public StatementSettings(
+      long cascadeWaitMillis,
+      long minCatalogVersion,
+      Cancellation cancellation,
+      Consumer<SqlException> noticeListener) {
+    this(cascadeWaitMillis, minCatalogVersion, LockSettings.DEFAULT, cancellation, noticeListener);
+  }
+}

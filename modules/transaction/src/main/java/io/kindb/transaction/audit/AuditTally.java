@@ -1,0 +1,51 @@
+package io.kindb.transaction.audit;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The counts and findings of an audit in progress. */
+final class AuditTally {
+  private static final int MAX_LISTED_FINDINGS = 1_000;
+
+  private final List<Finding> findings = new ArrayList<>();
+  private long findingCount;
+  final EntryDigest digest;
+  long rowCount;
+  long referenceCount;
+  int uncheckedReplicaCount;
+
+  AuditTally(int partitionCount) {
+    digest = EntryDigest.createEmpty(partitionCount);
+  }
+
+  void addFinding(Finding finding) {
+    findingCount++;
+    if (findings.size() < MAX_LISTED_FINDINGS) {
+      findings.add(finding);
+    }
+  }
+
+  void addFindings(AuditReport report) {
+    report.findings().forEach(this::addFinding);
+    findingCount += report.findingCount() - report.findings().size();
+  }
+
+  void addResult(SliceResult result) {
+    AuditReport report = result.report();
+    addFindings(report);
+    digest.addDigest(result.digest());
+    rowCount += report.rowCount();
+    referenceCount += report.referenceCount();
+    uncheckedReplicaCount += report.uncheckedReplicaCount();
+  }
+
+  AuditReport createReport(int partitionCount) {
+    return new AuditReport(
+        rowCount,
+        referenceCount,
+        partitionCount,
+        findingCount,
+        List.copyOf(findings),
+        uncheckedReplicaCount);
+  }
+}

@@ -1,0 +1,118 @@
+package io.kindb.transaction.audit;
+
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.Parallel;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.Cancellation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Compares the replicas of each partition by a hash of their whole state at one log index. */
+final class ReplicaAudit {
+  /** Each partition in progress occupies a worker thread on every replica, in every slice. */
+  private static final int CONCURRENT_PARTITION_COUNT = 2;
+
+  /** A replica that is behind or moving at one log index is usually present at a later one. */
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  private static final long CHECKSUM_TIMEOUT_MILLIS = 30_000;
+  private static final long CATCH_UP_TIMEOUT_MILLIS = 2_000;
+  private static final long POLL_INTERVAL_MILLIS = 10;
+
+  private final Gateway gateway;
+  private final Cancellation cancellation;
+  private final AuditTally tally;
+  private final Set<Integer> unreachableNodeIds = new HashSet<>();
+
+  ReplicaAudit(Gateway gateway, Cancellation cancellation, AuditTally tally) {
+    this.gateway = gateway;
+    this.cancellation = cancellation;
+    this.tally = tally;
+  }
+
+  Promise<Unit> run(List<Integer> partitionIds) {
+    Iterator<Integer> remainingIds = partitionIds.iterator();
+    var workers = new ArrayList<Promise<Unit>>();
+    while (workers.size() < CONCURRENT_PARTITION_COUNT) {
+      workers.add(
+          Promise.repeatWhile(
+              () ->
+                  remainingIds.hasNext()
+                      ? checkPartition(remainingIds.next(), MAX_ATTEMPT_COUNT).map(_ -> true)
+                      : Promise.of(false)));
+    }
+    return Promise.all(workers).map(_ -> Unit.VALUE);
+  }
+
+  private Promise<Unit> checkPartition(int partitionId, int remainingAttemptCount) {
+    cancellation.throwIfCancelled();
+    long checksumId = gateway.clock().nextTimestamp();
+    List<Integer> nodeIds =
+        Arrays.stream(gateway.cluster().getReplicaNodeIds(partitionId)).boxed().toList();
+    var checksumsByNodeId = new TreeMap<Integer, String>();
+    return gateway
+        .router()
+        .sendOrRefuse(partitionId, new PartitionRequest.ComputeChecksum(checksumId))
+        .then(
+            _ ->
+                Parallel.forEach(
+                    nodeIds,
+                    nodeId -> fetchChecksum(partitionId, nodeId, checksumId, checksumsByNodeId)))
+        .then(
+            _ -> {
+              List<Integer> missingNodeIds =
+                  nodeIds.stream().filter(id -> !checksumsByNodeId.containsKey(id)).toList();
+              if (checksumsByNodeId.values().stream().distinct().count() > 1) {
+                String detail =
+                    "Partition %d has different checksums by node: %s."
+                        .formatted(partitionId, checksumsByNodeId);
+                tally.addFinding(new Finding(Finding.Kind.REPLICA_DIVERGENCE, "", "", "", detail));
+              } else if (remainingAttemptCount > 1
+                  && !unreachableNodeIds.containsAll(missingNodeIds)) {
+                return checkPartition(partitionId, remainingAttemptCount - 1);
+              }
+              tally.uncheckedReplicaCount += missingNodeIds.size();
+              return Promise.done();
+            });
+  }
+
+  private Promise<Unit> fetchChecksum(
+      int partitionId, int nodeId, long checksumId, Map<Integer, String> checksumsByNodeId) {
+    if (unreachableNodeIds.contains(nodeId)) {
+      return Promise.done();
+    }
+    EventLoop loop = gateway.loop();
+    long deadlineMillis = loop.getMonotonicMillis() + CATCH_UP_TIMEOUT_MILLIS;
+    var request = new PartitionRequest.GetChecksum(checksumId);
+    return Promise.repeatWhile(
+            () ->
+                gateway
+                    .router()
+                    .sendToNode(nodeId, partitionId, request, CHECKSUM_TIMEOUT_MILLIS)
+                    .then(
+                        response -> {
+                          if (response instanceof PartitionResponse.Checksum(long value)) {
+                            checksumsByNodeId.put(nodeId, Long.toHexString(value));
+                            return Promise.of(false);
+                          }
+                          return loop.sleep(POLL_INTERVAL_MILLIS)
+                              .map(_ -> loop.getMonotonicMillis() < deadlineMillis);
+                        }))
+        .reportDefect(loop, "the audit of a replica")
+        .recover(
+            _ -> {
+              unreachableNodeIds.add(nodeId);
+              return Promise.done();
+            });
+  }
+}

@@ -1,0 +1,123 @@
+package io.kindb.transaction.buffer;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.read.KeyCursor;
+import io.kindb.kvclient.read.KeyRange;
+import io.kindb.kvclient.read.KeyReader;
+import io.kindb.kvclient.read.KeyValue;
+import io.kindb.partition.protocol.StoredRow;
+import io.kindb.runtime.Promise;
+import io.kindb.transaction.RowCursor;
+import io.kindb.transaction.ScanRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges a scan of committed rows with the transaction's own. Entries of all partitions are merged
+ * before they are confirmed, so an ordered scan with a limit reads only the rows that it returns.
+ */
+final class MergedRowCursor implements RowCursor {
+  /** A decoded row, apart from the contents of its values. */
+  private static final long ROW_OVERHEAD_BYTES = 200;
+
+  private final KeyReader keys;
+  private final WriteBuffer buffer;
+  private final int visibleChangeCount;
+  private final TableSchema table;
+  private final @Nullable IndexSchema index;
+  private final boolean ordered;
+  private final KeyCursor storedKeys;
+
+  /** The transaction's rows that have not been returned yet, in scan order. */
+  private final NavigableMap<byte[], Row> ownRows;
+
+  /** The end of the last page, whose rows did not fit one fetch. */
+  private List<KeyValue> unreadItems = List.of();
+
+  private int fetchSize;
+  private long rowBytes;
+
+  MergedRowCursor(KeyReader keys, WriteBuffer buffer, ScanRange range) {
+    this.keys = keys;
+    this.buffer = buffer;
+    visibleChangeCount = buffer.getSize();
+    table = range.table();
+    index = range.index();
+    ordered = range.order() != ScanRange.Order.UNORDERED;
+    fetchSize = Math.max(1, range.expectedRowCount());
+    KeyRange keyRange = ScanKeys.computeKeyRange(range);
+    storedKeys = KeyCursor.open(keys, keyRange, ordered);
+    NavigableMap<byte[], Row> ascendingRows = buffer.findRows(table, index, keyRange);
+    ownRows = keyRange.descending() ? ascendingRows.descendingMap() : ascendingRows;
+  }
+
+  @Override
+  public Promise<List<Row>> fetchRows() {
+    var rows = new ArrayList<Row>();
+    rowBytes = 0;
+    return Promise.repeatWhile(
+            () ->
+                unreadItems.isEmpty()
+                    ? storedKeys.fetchKeys(fetchSize).then(page -> addPage(page, rows))
+                    : addPage(unreadItems, rows))
+        .map(_ -> rows);
+  }
+
+  @Override
+  public long getHeldBytes() {
+    return rowBytes + KeyValue.estimateBytes(unreadItems) + storedKeys.getBufferedBytes();
+  }
+
+  /** Yields whether another page is needed because this one had no visible row. */
+  private Promise<Boolean> addPage(List<KeyValue> page, List<Row> rows) {
+    fetchSize = (int) Math.min(Integer.MAX_VALUE, 2L * fetchSize);
+    if (page.isEmpty()) {
+      moveRows(ownRows, rows);
+      return Promise.of(false);
+    }
+    return RowReader.fetchFirstRows(keys, page, this::getRowKey)
+        .map(
+            storedRows -> {
+              for (int position = 0; position < storedRows.size(); position++) {
+                byte[] scanKey = page.get(position).key();
+                StoredRow stored = storedRows.get(position);
+                Row row = RowReader.decodeRow(table, getRowKey(scanKey), stored.value());
+                boolean confirmed =
+                    row != null && (index == null || index.confirmEntry(scanKey, row));
+                rowBytes += confirmed ? ROW_OVERHEAD_BYTES + stored.getSizeBytes() : 0;
+                addRow(scanKey, confirmed ? row : null, rows);
+              }
+              unreadItems =
+                  storedRows.size() == page.size()
+                      ? List.of()
+                      : new ArrayList<>(page.subList(storedRows.size(), page.size()));
+              return rows.isEmpty();
+            });
+  }
+
+  private byte[] getRowKey(byte[] scanKey) {
+    return index == null ? scanKey : Keys.getRowKey(scanKey, table.getId());
+  }
+
+  private void addRow(byte[] scanKey, @Nullable Row row, List<Row> rows) {
+    if (ordered && !ownRows.isEmpty()) {
+      moveRows(ownRows.headMap(scanKey, true), rows);
+    }
+    if (row != null && buffer.findChange(row.key(), visibleChangeCount) == null) {
+      rows.add(row);
+    }
+  }
+
+  private static void moveRows(Map<byte[], Row> source, List<Row> rows) {
+    if (!source.isEmpty()) {
+      rows.addAll(source.values());
+      source.clear();
+    }
+  }
+}

@@ -1,0 +1,273 @@
+package io.kindb.transaction.buffer;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.RowProjection;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.read.KeyCursor;
+import io.kindb.kvclient.read.KeyRange;
+import io.kindb.kvclient.read.KeyReader;
+import io.kindb.kvclient.read.KeyValue;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.StoredRow;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.transaction.RowCursor;
+import io.kindb.transaction.ScanRange;
+import io.kindb.transaction.ValueCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Reads rows as the transaction sees them: a key that it has written hides the committed row. */
+public final class RowReader {
+  /** A lookup starts with a small page, since its first row often decides it. */
+  public static final int FIRST_PAGE_SIZE = 32;
+
+  private final KeyReader keys;
+  private final WriteBuffer buffer;
+
+  public RowReader(KeyReader keys, WriteBuffer buffer) {
+    this.keys = keys;
+    this.buffer = buffer;
+  }
+
+  /** Reads rows by key. The result has null for a null key and for an absent row. */
+  public Promise<List<@Nullable Row>> getRows(TableSchema table, List<byte @Nullable []> rowKeys) {
+    @Nullable Row[] rows = new Row[rowKeys.size()];
+    var storedKeys = new ArrayList<byte[]>(rows.length);
+    int[] positions = new int[rows.length];
+    for (int position = 0; position < rows.length; position++) {
+      byte[] key = rowKeys.get(position);
+      RowChange change = key == null ? null : buffer.findChange(key);
+      if (change != null) {
+        rows[position] = change.row();
+      } else if (key != null) {
+        positions[storedKeys.size()] = position;
+        storedKeys.add(key);
+      }
+    }
+    return keys.getRows(storedKeys)
+        .map(
+            storedRows -> {
+              for (int index = 0; index < storedRows.size(); index++) {
+                rows[positions[index]] =
+                    decodeRow(table, storedKeys.get(index), storedRows.get(index).value());
+              }
+              return Arrays.asList(rows);
+            });
+  }
+
+  /** Looks up row keys of any tables. The result has the order of {@code rowKeys}. */
+  public Promise<List<KeyMatches>> matchRowKeys(Schema schema, List<byte[]> rowKeys) {
+    var results = new ArrayList<KeyMatches>(rowKeys.size());
+    var storedKeys = new ArrayList<byte[]>();
+    var storedResults = new ArrayList<KeyMatches>();
+    for (byte[] key : rowKeys) {
+      var matches = new KeyMatches();
+      results.add(matches);
+      RowChange change = buffer.findChange(key);
+      if (change == null) {
+        storedKeys.add(key);
+        storedResults.add(matches);
+      } else if (change.row() != null) {
+        matches.rows.add(change.row());
+      } else {
+        matches.ownChanges.add(change);
+      }
+    }
+    return keys.getRows(storedKeys)
+        .map(
+            storedRows -> {
+              for (int index = 0; index < storedRows.size(); index++) {
+                addStoredRow(
+                    storedResults.get(index), schema, storedKeys.get(index), storedRows.get(index));
+              }
+              return results;
+            });
+  }
+
+  /** Looks up all rows under {@code prefix}. More than the transaction size limit gives 54000. */
+  public Promise<KeyMatches> matchPrefix(TableSchema table, IndexSchema index, byte[] prefix) {
+    return index.isUnique()
+        ? matchUniqueKey(table, index, prefix, List.of())
+        : matchAllPages(table, index, prefix);
+  }
+
+  /**
+   * Without a snapshot, an entry is read before its row, and a commit in between may replace both.
+   * So the lookup is repeated until each entry that its row does not confirm was already known to
+   * be stale, in {@code staleEntryKeys}, before the scan. A stale entry never becomes valid again.
+   */
+  private Promise<KeyMatches> matchUniqueKey(
+      TableSchema table, IndexSchema index, byte[] prefix, List<byte[]> staleEntryKeys) {
+    return matchAllPages(table, index, prefix)
+        .then(
+            matches -> {
+              var knownKeys = new TreeSet<byte[]>(Bytes.ORDER);
+              knownKeys.addAll(staleEntryKeys);
+              return knownKeys.containsAll(matches.unconfirmedEntryKeys)
+                  ? Promise.of(matches)
+                  : matchUniqueKey(table, index, prefix, matches.unconfirmedEntryKeys);
+            });
+  }
+
+  private Promise<KeyMatches> matchAllPages(TableSchema table, IndexSchema index, byte[] prefix) {
+    return matchFirstPage(table, index, prefix)
+        .then(
+            matches ->
+                Promise.repeatWhile(
+                        () -> {
+                          KeyRange range = matches.remainder;
+                          TransactionSize.checkRowCount(matches.entryKeys.size());
+                          if (range != null) {
+                            buffer.checkCapacity(0, 0, matches.rowBytes);
+                          }
+                          return range == null
+                              ? Promise.of(false)
+                              : readPage(table, index, range, KeyCursor.MAX_PAGE_SIZE, matches)
+                                  .map(_ -> true);
+                        })
+                    .map(_ -> matches));
+  }
+
+  /** Looks up the transaction's own rows under {@code prefix} and the first stored entries. */
+  public Promise<KeyMatches> matchFirstPage(TableSchema table, IndexSchema index, byte[] prefix) {
+    KeyRange range = KeyRange.forPrefix(prefix, table.getId());
+    var matches = new KeyMatches();
+    matches.rows.addAll(buffer.findRows(table, index, range).values());
+    return readPage(table, index, range, FIRST_PAGE_SIZE, matches);
+  }
+
+  /** Continues after a page, with a page of the largest size. */
+  public Promise<KeyMatches> matchNextPage(
+      TableSchema table, IndexSchema index, KeyRange remainder) {
+    return readPage(table, index, remainder, KeyCursor.MAX_PAGE_SIZE, new KeyMatches());
+  }
+
+  /** Opens a scan. It sees the changes that are buffered now, and no later ones. */
+  public RowCursor openCursor(ScanRange range) {
+    return new MergedRowCursor(keys, buffer, range);
+  }
+
+  /** Projected rows have no keys, so they cannot be merged with buffered changes. */
+  public ValueCursor openValueCursor(ScanRange range, RowProjection projection) {
+    if (buffer.getSize() == 0) {
+      return new ProjectedCursor(keys, range, projection);
+    }
+    return openCursor(range).toValueCursor();
+  }
+
+  /**
+   * Yields the rows of the first {@code items}: of all unless they are large, and of at least one.
+   * Those that did not come with their item are read by {@code rowKeyFunction} of its key.
+   */
+  public static Promise<List<StoredRow>> fetchFirstRows(
+      KeyReader keys, List<KeyValue> items, UnaryOperator<byte[]> rowKeyFunction) {
+    var missingKeys = new ArrayList<byte[]>();
+    for (KeyValue item : items) {
+      if (item.rowValue() == null) {
+        missingKeys.add(rowKeyFunction.apply(item.key()));
+      }
+    }
+    return keys.getFirstRows(missingKeys)
+        .map(
+            fetchedRows -> {
+              Iterator<StoredRow> fetched = fetchedRows.iterator();
+              var rows = new ArrayList<StoredRow>(items.size());
+              for (KeyValue item : items) {
+                if (item.rowValue() != null) {
+                  rows.add(new StoredRow(item.rowValue(), false));
+                } else if (fetched.hasNext()) {
+                  rows.add(fetched.next());
+                } else {
+                  break;
+                }
+              }
+              return rows;
+            });
+  }
+
+  static @Nullable Row decodeRow(TableSchema table, byte[] key, byte @Nullable [] storedValue) {
+    return storedValue == null ? null : table.getRowCodec().decodeRow(key, storedValue);
+  }
+
+  private static void addStoredRow(
+      KeyMatches matches, Schema schema, byte[] key, StoredRow stored) {
+    Row row = decodeRow(schema.getTable(Keys.getRelationId(key)), key, stored.value());
+    if (row != null) {
+      matches.rows.add(row);
+    } else if (stored.tombstone()) {
+      matches.tombstoneKey = key;
+    }
+  }
+
+  private Promise<KeyMatches> readPage(
+      TableSchema table, IndexSchema index, KeyRange range, int limit, KeyMatches matches) {
+    return keys.readPage(range, limit)
+        .then(
+            page -> {
+              List<KeyValue> entries =
+                  KeyValue.listPage(page).stream()
+                      .filter(entry -> findOwnChange(table, entry.key()) == null)
+                      .toList();
+              return fetchFirstRows(keys, entries, key -> Keys.getRowKey(key, table.getId()))
+                  .map(rows -> addEntries(table, index, range, page, rows.iterator(), matches));
+            });
+  }
+
+  /**
+   * Adds the entries of {@code page}, as far as {@code storedRows} has the rows that the
+   * transaction has not written. The others remain for the next page.
+   */
+  private KeyMatches addEntries(
+      TableSchema table,
+      IndexSchema index,
+      KeyRange range,
+      PartitionResponse.Page page,
+      Iterator<StoredRow> storedRows,
+      KeyMatches matches) {
+    for (int position = 0; position < page.keys().size(); position++) {
+      byte[] entryKey = page.keys().get(position);
+      RowChange change = findOwnChange(table, entryKey);
+      if (change == null && !storedRows.hasNext()) {
+        matches.remainder = range.getRemainder(page.getPrefix(position));
+        return matches;
+      } else if (change == null) {
+        confirmEntry(table, index, entryKey, storedRows.next(), matches);
+      } else if (change.base() != null && index.confirmEntry(entryKey, change.base())) {
+        matches.ownChanges.add(change);
+      }
+      matches.entryKeys.add(entryKey);
+    }
+    matches.remainder = range.getRemainder(page);
+    return matches;
+  }
+
+  private @Nullable RowChange findOwnChange(TableSchema table, byte[] entryKey) {
+    return buffer.findChange(Keys.getRowKey(entryKey, table.getId()));
+  }
+
+  private static void confirmEntry(
+      TableSchema table, IndexSchema index, byte[] entryKey, StoredRow stored, KeyMatches matches) {
+    byte[] rowKey = Keys.getRowKey(entryKey, table.getId());
+    Row row = decodeRow(table, rowKey, stored.value());
+    if (row != null && index.confirmEntry(entryKey, row)) {
+      matches.rows.add(row);
+      matches.rowBytes += stored.getSizeBytes();
+      return;
+    }
+    matches.unconfirmedEntryKeys.add(entryKey);
+    if (stored.tombstone()) {
+      matches.tombstoneKey = rowKey;
+    } else {
+      matches.staleEntryKeys.add(entryKey);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.kindb.transaction.buffer;
+
+import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A write that a statement or a referential action has asked for, before it is buffered. */
+public sealed interface RowWrite {
+  TableSchema table();
+
+  /** Returns the key of the row that the write finds, or for an insert the key that it takes. */
+  byte[] getKey();
+
+  /** Returns the row that the write replaces, if it has read one. */
+  default @Nullable Row getOldRow() {
+    return switch (this) {
+      case Put put -> put.oldRow();
+      case Delete delete -> delete.row();
+
+      case BlindDelete _ -> null;
+    };
+  }
+
+  /** Stores {@code row}. It is an insert if {@code oldRow} is null. */
+  record Put(TableSchema table, @Nullable Row oldRow, Row row, byte[] payload) implements RowWrite {
+    @Override
+    public byte[] getKey() {
+      return oldRow == null ? row.key() : oldRow.key();
+    }
+
+    public boolean changesPrimaryKey() {
+      return oldRow != null && oldRow.creationStamp() != row.creationStamp();
+    }
+  }
+
+  record Delete(TableSchema table, Row row) implements RowWrite {
+    @Override
+    public byte[] getKey() {
+      return row.key();
+    }
+  }
+
+  record BlindDelete(TableSchema table, byte[] key) implements RowWrite {
+    @Override
+    public byte[] getKey() {
+      return key;
+    }
+  }
+
+  /** Returns the write that gives {@code oldRow}, or else a new row, these values. */
+  static Put createPut(
+      TableSchema table, @Nullable Row oldRow, @Nullable Object[] values, RandomGenerator random) {
+    KeyCodec keyCodec = table.getPrimaryKeyCodec();
+    long stamp = Row.generateStamp(random);
+    Row row =
+        oldRow != null
+                && Arrays.equals(
+                    oldRow.key(), keyCodec.encodePrefix(keyCodec.extractValues(values)))
+            ? table.updateRow(oldRow, values, stamp)
+            : table.createRow(values, stamp);
+    return new Put(table, oldRow, row, table.getRowCodec().encodePayload(row));
+  }
+}

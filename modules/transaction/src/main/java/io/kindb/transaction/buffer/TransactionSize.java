@@ -1,0 +1,131 @@
+package io.kindb.transaction.buffer;
+
+import io.kindb.catalog.HeapSizes;
+import io.kindb.catalog.MemoryRefusals;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.MemoryClass;
+import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import org.jspecify.annotations.Nullable;
+
+/** The size limits of one transaction, and the memory that it has reserved for its writes. */
+public final class TransactionSize {
+  /** The most rows that one transaction may write or lock, expanded cascades included. */
+  public static final int MAX_ROW_COUNT = 300_000;
+
+  /** The most bytes of keys and encoded rows that one transaction may write. */
+  public static final long MAX_BYTE_COUNT = 128L << 20;
+
+  private static final long HEAP_BYTES_PER_ROW = 400;
+  private static final long HEAP_BYTES_PER_ENCODED_BYTE = 3;
+
+  /** At the gateway and the leader together. The estimate for a row includes one lock. */
+  private static final long HEAP_BYTES_PER_LOCK = 300;
+
+  private static final long MAX_WAIT_MILLIS = 30_000;
+
+  private final EventLoop loop;
+  private @Nullable MemoryReservation reservation;
+  private long heapBytes;
+  private long lockCount;
+  private long heapBytesAtLastWait;
+  private long largestBatchBytes;
+  private boolean released;
+
+  public TransactionSize(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Throws SQLSTATE 54000 if {@code rowCount} exceeds the limit. */
+  public static void checkRowCount(long rowCount) {
+    if (rowCount > MAX_ROW_COUNT) {
+      throw createLimitError("%d rows".formatted(MAX_ROW_COUNT));
+    }
+  }
+
+  /** Returns the heap of the row that a write replaces, beyond what the write itself counts. */
+  public static long estimateOldRowBytes(@Nullable Row oldRow, byte @Nullable [] payload) {
+    if (oldRow == null) {
+      return 0;
+    }
+    long countedBytes = HEAP_BYTES_PER_ROW + (payload == null ? 0 : payload.length);
+    return Math.max(0, HeapSizes.estimateRowBytes(oldRow.values()) - countedBytes);
+  }
+
+  /**
+   * Allows the transaction to grow to this total size, or throws.
+   *
+   * @param oldRowBytes the heap of the stored rows that it holds
+   */
+  void reserve(long rowCount, long byteCount, long oldRowBytes) {
+    checkRowCount(rowCount);
+    if (byteCount > MAX_BYTE_COUNT) {
+      throw createLimitError("%d bytes".formatted(MAX_BYTE_COUNT));
+    }
+    heapBytes =
+        rowCount * HEAP_BYTES_PER_ROW
+            + byteCount * HEAP_BYTES_PER_ENCODED_BYTE
+            + oldRowBytes
+            + Math.max(0, lockCount - rowCount) * HEAP_BYTES_PER_LOCK;
+    if (heapBytes > Math.max(MemoryReservation.UNRESERVED_BYTES, getReservedBytes()) && !released) {
+      MemoryRefusals.resizeOrRefuse(getReservation(), heapBytes);
+    }
+  }
+
+  /**
+   * Completes when a load's next batch is unlikely to be refused: twice the largest so far is
+   * reserved. {@code cancellationCheck} throws to end the wait.
+   */
+  Promise<Unit> awaitBatchMemory(Runnable cancellationCheck) {
+    largestBatchBytes = Math.max(largestBatchBytes, heapBytes - heapBytesAtLastWait);
+    heapBytesAtLastWait = heapBytes;
+    if (released) {
+      return Promise.done();
+    }
+    long deadlineMillis = loop.getMonotonicMillis() + MAX_WAIT_MILLIS;
+    return getReservation()
+        .awaitSize(
+            loop,
+            Math.min(heapBytes + 2 * largestBatchBytes, getReservation().getLimitBytes()),
+            () -> {
+              cancellationCheck.run();
+              if (loop.getMonotonicMillis() > deadlineMillis) {
+                throw MemoryRefusals.createRefusal(MemoryClass.WRITE_BUFFERS);
+              }
+            });
+  }
+
+  long getReservedBytes() {
+    return reservation == null ? 0 : reservation.getSizeBytes();
+  }
+
+  /** Sets the number of row locks that later calls of {@link #reserve} count. */
+  void setLockCount(long count) {
+    lockCount = count;
+  }
+
+  /** A statement that is still unwinding reserves nothing afterwards. */
+  void release() {
+    released = true;
+    if (reservation != null) {
+      reservation.close();
+    }
+  }
+
+  private MemoryReservation getReservation() {
+    if (reservation == null) {
+      reservation = loop.getMemoryBudget().createReservation(MemoryClass.WRITE_BUFFERS);
+    }
+    return reservation;
+  }
+
+  private static SqlException createLimitError(String limit) {
+    return new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED, "transaction exceeds the size limit of " + limit)
+        .withField(SqlException.Field.HINT, "Split the work into smaller transactions.");
+  }
+}

@@ -1,0 +1,416 @@
+package io.kindb.transaction.buffer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.read.KeyRange;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.RowChange.Kind;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The uncommitted changes of one transaction, as a log. A savepoint is a length of the log.
+ *
+ * <p>Invariant: {@code latestChanges} holds the last change of each key, and {@code rowsByEntry}
+ * holds the entries of the live rows among them, for the indexes that have been searched so far.
+ */
+public final class WriteBuffer {
+  private static final long YIELD_MILLIS = 2;
+
+  private final EventLoop loop;
+  private final TransactionSize transactionSize;
+  private final List<RowChange> log = new ArrayList<>();
+  private final NavigableMap<byte[], RowChange> latestChanges = new TreeMap<>(Keys.LOGICAL_ORDER);
+  private final NavigableMap<byte[], Row> rowsByEntry = new TreeMap<>(Keys.LOGICAL_ORDER);
+  private final SortedMap<Integer, List<IndexSchema>> searchedIndexesByTableId = new TreeMap<>();
+  private final SortedMap<Integer, Integer> tombstoneCountsByTableId = new TreeMap<>();
+
+  /** Includes every table of the log. It spares the search for the parents of inserted rows. */
+  private final IntSet writtenTableIds = new IntArraySet();
+
+  private final Map<Integer, Integer> exemptStatementCountsByKeyId = new TreeMap<>();
+
+  private int liveRowCount;
+  private long rowCount;
+  private long byteCount;
+  private long oldRowBytes;
+  private int statementCount;
+  private int statementNumber;
+
+  public WriteBuffer(EventLoop loop) {
+    this.loop = loop;
+    transactionSize = new TransactionSize(loop);
+  }
+
+  public int getSize() {
+    return log.size();
+  }
+
+  public boolean hasLiveRows() {
+    return liveRowCount > 0;
+  }
+
+  /** Later changes belong to a new statement. */
+  public void beginStatement() {
+    statementNumber = ++statementCount;
+  }
+
+  /** Changes until the next {@link #beginStatement} are the effects of an earlier statement. */
+  public void resumeStatement(int earlierNumber) {
+    statementNumber = earlierNumber;
+  }
+
+  /** Exempts the statements so far from a foreign key that the transaction adds as NOT VALID. */
+  public void exemptStatements(int foreignKeyId) {
+    exemptStatementCountsByKeyId.put(foreignKeyId, statementCount);
+  }
+
+  /** Returns how many of the first statements {@code edge} does not apply to, or -1 for none. */
+  public int countExemptStatements(Edge edge) {
+    return edge.getForeignKey().validated()
+        ? -1
+        : exemptStatementCountsByKeyId.getOrDefault(edge.getForeignKey().id(), -1);
+  }
+
+  /** Returns the tables in which a row is written. */
+  public SortedSet<Integer> listChangedTableIds() {
+    var tableIds = new TreeSet<Integer>();
+    for (RowChange change : log) {
+      tableIds.add(change.tableId());
+    }
+    return tableIds;
+  }
+
+  /** Visits every row that was written to the table, including those that were replaced since. */
+  public void forEachPut(int tableId, Consumer<RowChange> visitor) {
+    for (RowChange change : log) {
+      if (change.tableId() == tableId && change.kind() == Kind.PUT) {
+        visitor.accept(change);
+      }
+    }
+  }
+
+  /** Completes after the event loop has had a turn for its timers and its other tasks. */
+  public Promise<Unit> yieldLoop() {
+    return loop.sleep(YIELD_MILLIS);
+  }
+
+  /** Returns false if the buffer has no change of the table, and possibly true otherwise. */
+  public boolean mayHaveChanges(int tableId) {
+    return writtenTableIds.contains(tableId);
+  }
+
+  /**
+   * Replaces every change of a table with the result of {@code rewriter}, which receives it and the
+   * replacement of its predecessor. If that throws, the buffer is unchanged.
+   */
+  void rewriteChanges(int tableId, BiFunction<RowChange, @Nullable RowChange, RowChange> rewriter) {
+    var rewrittenLog = new ArrayList<>(log);
+    for (RowChange change : log) {
+      if (change.tableId() == tableId) {
+        RowChange previous = change.previous();
+        rewrittenLog.set(
+            change.position(),
+            rewriter.apply(
+                change, previous == null ? null : rewrittenLog.get(previous.position())));
+      }
+    }
+    searchedIndexesByTableId.clear();
+    rowsByEntry.clear();
+    for (RowChange change : rewrittenLog) {
+      if (change.tableId() == tableId) {
+        RowChange original = log.set(change.position(), change);
+        updateSize(original, -1);
+        updateSize(change, 1);
+        updateLookups(latestChanges.put(change.key(), change), false);
+        updateLookups(change, true);
+      }
+    }
+  }
+
+  public boolean hasSeveralStatements() {
+    for (RowChange change : log) {
+      if (change.statementNumber() != log.getFirst().statementNumber()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Throws unless the transaction may grow by this much. */
+  public void checkCapacity(long extraRowCount, long extraByteCount) {
+    checkCapacity(extraRowCount, extraByteCount, 0);
+  }
+
+  /**
+   * Throws unless the transaction may hold {@code lockCount} row locks. It counts until a
+   * truncation.
+   */
+  public void reserveLocks(long lockCount) {
+    transactionSize.setLockCount(lockCount);
+    checkCapacity(0, 0);
+  }
+
+  /** Also counts {@code extraOldRowBytes}, the heap of stored rows that the transaction holds. */
+  public void checkCapacity(long extraRowCount, long extraByteCount, long extraOldRowBytes) {
+    transactionSize.reserve(
+        rowCount + extraRowCount, byteCount + extraByteCount, oldRowBytes + extraOldRowBytes);
+  }
+
+  /** See {@link TransactionSize#awaitBatchMemory}. */
+  public Promise<Unit> awaitBatchMemory(Runnable cancellationCheck) {
+    return transactionSize.awaitBatchMemory(cancellationCheck);
+  }
+
+  public long getReservedBytes() {
+    return transactionSize.getReservedBytes();
+  }
+
+  public @Nullable RowChange findChange(byte[] key) {
+    return writtenTableIds.contains(Keys.getRelationId(key)) ? latestChanges.get(key) : null;
+  }
+
+  /** Returns the last change of {@code key} among the first {@code size} changes. */
+  public @Nullable RowChange findChange(byte[] key, int size) {
+    RowChange change = size == 0 ? null : latestChanges.get(key);
+    while (change != null && change.position() >= size) {
+      change = change.previous();
+    }
+    return change;
+  }
+
+  /** Returns the last change that wrote {@code row}, whose key it may since have lost. */
+  public @Nullable RowChange findChange(Row row) {
+    RowChange change = findChange(row.key());
+    while (change != null
+        && (change.row() == null || change.row().creationStamp() != row.creationStamp())) {
+      change = change.previous();
+    }
+    return change;
+  }
+
+  /** Returns the tables in which the commit would create tombstones. */
+  public Set<Integer> getTombstoneTableIds() {
+    return tombstoneCountsByTableId.keySet();
+  }
+
+  /**
+   * Appends a change of {@code key}.
+   *
+   * @param observedRow the row that the writer saw at the key, which is the base of a first change
+   * @param put the new row, for {@link Kind#PUT}
+   */
+  public void append(
+      Kind kind,
+      int tableId,
+      byte[] key,
+      @Nullable Row observedRow,
+      RowWrite.@Nullable Put put,
+      boolean rekeyed) {
+    appendChange(kind, tableId, key, observedRow, put, rekeyed, null, List.of(), false);
+  }
+
+  /** Appends the row that a primary-key update has removed from its old key. */
+  public void appendMove(RowWrite.Put put, List<Integer> keptForeignKeyIds) {
+    Row oldRow = requireNonNull(put.oldRow());
+    RowChange oldChange = findChange(oldRow);
+    byte[] originKey =
+        oldChange == null || oldChange.originKey() == null ? oldRow.key() : oldChange.originKey();
+    appendChange(
+        Kind.PUT,
+        put.table().getId(),
+        put.row().key(),
+        null,
+        put,
+        true,
+        originKey,
+        keptForeignKeyIds,
+        false);
+  }
+
+  /** Appends the delete of {@code row}, by the statement itself or by its cascade. */
+  public void appendDelete(Kind kind, int tableId, Row row, boolean cascaded) {
+    appendChange(kind, tableId, row.key(), row, null, false, null, List.of(), cascaded);
+  }
+
+  private void appendChange(
+      Kind kind,
+      int tableId,
+      byte[] key,
+      @Nullable Row observedRow,
+      RowWrite.@Nullable Put put,
+      boolean rekeyed,
+      byte @Nullable [] originKey,
+      List<Integer> keptForeignKeyIds,
+      boolean cascaded) {
+    RowChange previous = findChange(key);
+    Row row = put != null ? put.row() : null;
+    var change =
+        new RowChange(
+            kind,
+            tableId,
+            key,
+            previous == null ? observedRow : previous.base(),
+            row,
+            put == null ? null : put.payload(),
+            rekeyed || (put != null && previous != null && previous.rekeyed()),
+            originKey == null && put != null && previous != null ? previous.originKey() : originKey,
+            keptForeignKeyIds,
+            cascaded,
+            statementNumber,
+            log.size(),
+            previous);
+    log.add(change);
+    writtenTableIds.add(tableId);
+    latestChanges.put(key, change);
+    updateLookups(previous, false);
+    updateLookups(change, true);
+    updateSize(change, 1);
+    checkCapacity(0, 0);
+  }
+
+  /** Undoes all changes after the first {@code size}. */
+  public void truncate(int size) {
+    transactionSize.setLockCount(0);
+    while (log.size() > size) {
+      RowChange change = log.removeLast();
+      RowChange previous = change.previous();
+      if (previous == null) {
+        latestChanges.remove(change.key());
+      } else {
+        latestChanges.put(change.key(), previous);
+      }
+      updateLookups(change, false);
+      updateLookups(previous, true);
+      updateSize(change, -1);
+    }
+  }
+
+  /** Returns the memory reservation to the node. The buffer is not used afterwards. */
+  public void close() {
+    transactionSize.release();
+  }
+
+  /**
+   * Returns the net effect of the changes after the first {@code size}, in the order of writing. It
+   * omits the tables that {@code schema} lacks, which the transaction has dropped.
+   */
+  public List<RowDelta> collectDeltas(Schema schema, int size) {
+    var deltas = new ArrayList<RowDelta>(log.size() - size);
+    boolean keysAreDistinct = log.size() == latestChanges.size();
+    for (RowChange change : log.subList(size, log.size())) {
+      TableSchema table = schema.findTable(change.tableId());
+      if (table != null
+          && (keysAreDistinct
+              || requireNonNull(latestChanges.get(change.key())).position() == change.position())) {
+        RowChange earlier = findChange(change.key(), size);
+        Row oldRow = earlier == null ? change.base() : earlier.row();
+        deltas.add(new RowDelta(table, oldRow, change));
+      }
+    }
+    return deltas;
+  }
+
+  /**
+   * Returns a copy of the live rows in {@code range}, by row key or by their entry in {@code
+   * index}.
+   */
+  public NavigableMap<byte[], Row> findRows(
+      TableSchema table, @Nullable IndexSchema index, KeyRange range) {
+    if (liveRowCount == 0 || range.isEmpty()) {
+      return Collections.emptyNavigableMap();
+    }
+    if (index != null) {
+      addSearchedIndex(table, index);
+      return new TreeMap<>(rowsByEntry.subMap(range.startKey(), range.endKey()));
+    }
+    var rows = new TreeMap<byte[], Row>(Keys.LOGICAL_ORDER);
+    for (RowChange change : latestChanges.subMap(range.startKey(), range.endKey()).values()) {
+      if (change.row() != null) {
+        rows.put(change.key(), change.row());
+      }
+    }
+    return rows;
+  }
+
+  /** Returns a copy of the live rows whose entries on {@code edge} are under {@code prefix}. */
+  public Collection<Row> findChildren(Edge edge, byte[] prefix) {
+    TableSchema table = edge.getChild();
+    return findRows(table, edge.getReverseIndex(), KeyRange.forPrefix(prefix, table.getId()))
+        .values();
+  }
+
+  private void addSearchedIndex(TableSchema table, IndexSchema index) {
+    List<IndexSchema> indexes =
+        searchedIndexesByTableId.computeIfAbsent(table.getId(), _ -> new ArrayList<>());
+    for (IndexSchema searched : indexes) {
+      if (searched.getIndex().id() == index.getIndex().id()) {
+        return;
+      }
+    }
+    indexes.add(index);
+    byte[] tablePrefix = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, table.getId());
+    for (Row row : findRows(table, null, KeyRange.forPrefix(tablePrefix, 0)).values()) {
+      updateEntry(index, row, true);
+    }
+  }
+
+  private void updateLookups(@Nullable RowChange change, boolean present) {
+    if (change == null) {
+      return;
+    }
+    int step = present ? 1 : -1;
+    Row row = change.row();
+    if (row != null) {
+      liveRowCount += step;
+      for (IndexSchema index : searchedIndexesByTableId.getOrDefault(change.tableId(), List.of())) {
+        updateEntry(index, row, present);
+      }
+    } else if (change.kind().createsTombstone()
+        && tombstoneCountsByTableId.merge(change.tableId(), step, Integer::sum) == 0) {
+      tombstoneCountsByTableId.remove(change.tableId());
+    }
+  }
+
+  private void updateEntry(IndexSchema index, Row row, boolean present) {
+    byte[] entryKey = index.computeEntryKey(row);
+    if (entryKey != null && present) {
+      rowsByEntry.put(entryKey, row);
+    } else if (entryKey != null) {
+      rowsByEntry.remove(entryKey);
+    }
+  }
+
+  /** A primary-key update counts as one row. */
+  private void updateSize(RowChange change, int sign) {
+    byte[] payload = change.payload();
+    rowCount += change.kind() == Kind.REMOVE && change.rekeyed() ? 0 : sign;
+    byteCount += (long) sign * (change.key().length + (payload == null ? 0 : payload.length));
+    if (change.previous() == null) {
+      oldRowBytes += sign * TransactionSize.estimateOldRowBytes(change.base(), payload);
+    }
+  }
+}

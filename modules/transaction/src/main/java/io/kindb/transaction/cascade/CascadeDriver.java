@@ -1,0 +1,48 @@
+package io.kindb.transaction.cascade;
+
+import io.kindb.kvclient.Gateway;
+import io.kindb.partition.leader.CascadeExecutor;
+import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.Tombstone;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkClass;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Drives the tombstones of the partitions that one event loop leads. */
+public final class CascadeDriver implements CascadeExecutor {
+
+  private final Gateway gateway;
+
+  private final Map<CascadeLevel.Id, CascadeLevel> levelsById = new HashMap<>();
+
+  public CascadeDriver(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  @Override
+  public Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys) {
+    return gateway
+        .router()
+        .sendInBackground(
+            partitionId,
+            new PartitionRequest.RemoveEntries(entryKeys),
+            WorkClass.CLEANUP,
+            entryKeys.size())
+        .map(_ -> Unit.VALUE);
+  }
+
+  @Override
+  public void driveTombstone(TombstoneHandle handle) {
+    Tombstone tombstone = handle.getTombstone();
+    var levelId =
+        new CascadeLevel.Id(
+            tombstone.getCascade(), tombstone.catalogVersion(), tombstone.depth() + 1);
+    levelsById
+        .computeIfAbsent(levelId, id -> new CascadeLevel(gateway, id, () -> levelsById.remove(id)))
+        .addTombstone(handle);
+  }
+}

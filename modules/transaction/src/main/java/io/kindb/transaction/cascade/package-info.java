@@ -1,0 +1,8 @@
+/**
+ * Does the work of tombstones on the leader of their partition. A cascade has no coordinator: each
+ * deleted row with children becomes a tombstone where it is stored, and is driven from there.
+ *
+ * <p>Nothing here is durable. After a leader change the tombstone is driven again from its
+ * remaining entries, which is safe because every step is idempotent (I8).
+ */
+package io.kindb.transaction.cascade;

@@ -1,0 +1,84 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Row;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.lock.LockTarget;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.AncestorGraph.Node;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a loaded graph into key-share locks (I10). The lock on an ancestor requires the references
+ * that were read, and an absent ancestor is locked as absent. So a delete's lock on any ancestor
+ * excludes the write, and the write never commits under a tombstone.
+ */
+final class AncestorCheck {
+  private AncestorCheck() {}
+
+  static AncestorGraph createGraph(WriteScope scope, CheckRequest request) {
+    return new AncestorGraph(scope, Edge::isCascadeForWriters, request.isOptimistic());
+  }
+
+  /**
+   * Fails with {@link RetryException} if a node has a tombstone, or changes before it is locked.
+   */
+  static Promise<Unit> lockNodes(AncestorGraph graph, WriteScope scope, CommitPlan plan) {
+    addConditions(graph, scope.buffer(), plan);
+    return scope.locks().isLocking() ? acquireRowLocks(graph, scope) : Promise.done();
+  }
+
+  private static Promise<Unit> acquireRowLocks(AncestorGraph graph, WriteScope scope) {
+    var targets = new ArrayList<LockTarget>();
+    var rows = new ArrayList<@Nullable Row>();
+    for (Node node : graph.getNodes()) {
+      Row row = node.getRow();
+      if (node.assumedLive || (row != null && scope.buffer().findChange(row.key()) == null)) {
+        targets.add(new LockTarget(row == null ? node.key : row.key(), node.getLockMode()));
+        rows.add(row);
+      }
+    }
+
+    return scope
+        .locks()
+        .acquireLocks(targets)
+        .map(
+            results -> {
+              for (int index = 0; index < results.size(); index++) {
+                Row row = rows.get(index);
+                if (row != null && !AttemptLocks.hasSameKeys(results.get(index), row)) {
+                  throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
+                }
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  private static void addConditions(AncestorGraph graph, WriteBuffer buffer, CommitPlan plan) {
+    for (Node node : graph.getNodes()) {
+      Row row = node.getRow();
+      boolean byPrimaryKey = node.edge.getForeignKey().referencesPrimaryKey();
+      byte[] tombstoneKey = node.matches.getTombstoneKey();
+      if (node.assumedLive) {
+        plan.requireLive(node.key, Condition.ANY, node.getLockMode());
+      } else if (row != null) {
+        if (buffer.findChange(row.key()) == null) {
+          plan.requireLive(
+              row.key(),
+              byPrimaryKey && !node.walked ? Condition.ANY : row.keyStamp(),
+              node.getLockMode());
+        }
+      } else if (tombstoneKey != null) {
+        throw new RetryException(RetryException.Reason.CASCADE_RUNNING, tombstoneKey);
+      } else if (node.getOwnRemoval() == null && byPrimaryKey) {
+        plan.requireAbsent(node.key);
+      } else if (node.getOwnRemoval() == null) {
+        plan.requireNoOtherEntries(node.key, node.matches);
+      }
+    }
+  }
+}

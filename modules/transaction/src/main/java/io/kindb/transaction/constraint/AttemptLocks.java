@@ -1,0 +1,113 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.Row;
+import io.kindb.catalog.RowCodec;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.lock.LockContext;
+import io.kindb.kvclient.lock.LockTarget;
+import io.kindb.kvclient.lock.TransactionLocks;
+import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
+import io.kindb.partition.protocol.LockResult;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.runtime.Promise;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** The row locks of a transaction, as one attempt at a statement uses them. */
+public final class AttemptLocks {
+  private final Supplier<TransactionLocks> locks;
+  private final LockContext context;
+  private final boolean locking;
+  private final Predicate<byte[]> hasAwaitedRow;
+
+  /**
+   * Creates the view. {@code locks} is not called until a lock is needed.
+   *
+   * @param locking whether the attempt locks all that it writes or references, and waits for those
+   *     locks. Otherwise only its commit finds the locks of other transactions.
+   */
+  public AttemptLocks(
+      Supplier<TransactionLocks> locks,
+      LockContext context,
+      boolean locking,
+      Predicate<byte[]> hasAwaitedRow) {
+    this.hasAwaitedRow = hasAwaitedRow;
+    this.locks = locks;
+    this.context = context;
+    this.locking = locking;
+  }
+
+  public boolean isLocking() {
+    return locking;
+  }
+
+  /** Returns how many locks the transaction holds once it has acquired {@code targets}. */
+  long countLocksWith(List<LockTarget> targets) {
+    TransactionLocks held = locks.get();
+    return held.getLockCount() + targets.stream().filter(target -> !held.isHeld(target)).count();
+  }
+
+  /** Returns whether an earlier attempt at the statement has waited for a writer of the row. */
+  boolean hasAwaitedRow(byte[] key) {
+    return hasAwaitedRow.test(key);
+  }
+
+  /** See {@link TransactionLocks#acquireLocks}. */
+  public Promise<List<LockResult>> acquireLocks(List<LockTarget> targets, OnConflict onConflict) {
+    return locks.get().acquireLocks(context, targets, onConflict);
+  }
+
+  /**
+   * Waits for {@code targets} if the attempt is locking, and otherwise acts as {@link
+   * #lockOrRetry}.
+   */
+  Promise<List<LockResult>> acquireLocks(List<LockTarget> targets) {
+    return locking ? acquireLocks(targets, OnConflict.WAIT) : lockOrRetry(targets);
+  }
+
+  /** Fails with a {@link RetryException} that names the first busy target, instead of waiting. */
+  Promise<List<LockResult>> lockOrRetry(List<LockTarget> targets) {
+    return acquireLocks(targets, OnConflict.STOP)
+        .map(
+            results -> {
+              for (int index = 0; index < results.size(); index++) {
+                if (results.get(index).status() == LockResult.Status.BUSY) {
+                  throw RetryException.forLock(targets.get(index));
+                }
+              }
+              return results;
+            });
+  }
+
+  /** Returns whether a lock shows that the row {@code key} exists until the transaction ends. */
+  boolean isKnownLive(byte[] key) {
+    return locking && locks.get().isHeld(new LockTarget(key, RowLockMode.KEY_SHARE));
+  }
+
+  /**
+   * Returns whether a lock shows that no stored row has the primary key or UNIQUE value {@code
+   * key}.
+   */
+  boolean isKnownFree(byte[] key) {
+    return locking && locks.get().isReservedAndFree(key);
+  }
+
+  /** Returns whether the row that {@code result} has locked has the version of {@code row}. */
+  static boolean hasSameVersion(LockResult result, Row row) {
+    return result.isLocked()
+        && (result.value() == null || RowCodec.getVersion(result.value()) == row.version());
+  }
+
+  /**
+   * Returns whether the row that {@code result} has locked has the keys of {@code row}. A weak lock
+   * that was already held comes with no value, or with one that may be older than {@code row}.
+   */
+  static boolean hasSameKeys(LockResult result, Row row) {
+    byte[] value = result.value();
+    return result.isLocked()
+        && (value == null
+            || RowCodec.getVersion(value) <= row.version()
+            || RowCodec.getKeyStamp(value) == row.keyStamp());
+  }
+}

@@ -1,0 +1,216 @@
+package io.kindb.transaction.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.RetryException;
+import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowDelta;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys and references that a transaction block's rows had after each of its statements.
+ *
+ * <p>A block commits only if every foreign key would hold after each statement, were all of them
+ * run at the commit. The other commit checks see only the net effect. Row locks close most of that
+ * gap, but not for a constraint that was added after the statement, or an ancestor that was moved
+ * since.
+ */
+final class BlockHistory {
+  /** The history of one statement, which its net effect describes. */
+  static final BlockHistory EMPTY = new BlockHistory(List.of());
+
+  private final Map<Integer, List<RowDelta>> deltasByTableId = new LinkedHashMap<>();
+  private final Map<Integer, Map<byte[], List<KeySpan>>> holdersByForeignKeyId = new HashMap<>();
+  private final Map<Integer, Map<byte[], List<KeySpan>>> releasesByForeignKeyId = new HashMap<>();
+
+  BlockHistory(List<RowDelta> deltas) {
+    for (RowDelta delta : deltas) {
+      deltasByTableId.computeIfAbsent(delta.table().getId(), _ -> new ArrayList<>()).add(delta);
+    }
+  }
+
+  /** Throws if a written row referenced a key while the block's own rows show it to be absent. */
+  void checkOwnParents() {
+    forEachEdge(
+        (edge, children) -> {
+          Map<byte[], List<KeySpan>> holders = getHolders(edge);
+          for (RowDelta child : holders.isEmpty() ? List.<RowDelta>of() : children) {
+            for (KeySpan reference : listReferences(edge, child.change())) {
+              List<KeySpan> spans = holders.get(reference.key());
+              if (spans != null && isOrphaned(edge, reference, spans)) {
+                throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+              }
+            }
+          }
+        });
+  }
+
+  /**
+   * Throws if a statement after {@code statementNumber} released a blocking reference to {@code
+   * parent}, which that statement's cascade deletes, or if that cascade itself released a RESTRICT
+   * reference.
+   */
+  void checkCascadedParent(Edge edge, Row parent, int statementNumber) {
+    Map<byte[], List<KeySpan>> releases = getReleases(edge);
+    byte[] key = releases.isEmpty() ? null : Edges.computeReferencedKey(edge, parent);
+    if (key != null
+        && !Edges.mayDeferRemoval(edge, edge.getDeleteBehavior())
+        && releases.getOrDefault(key, List.of()).stream()
+            .anyMatch(reference -> isBlocker(edge, reference, statementNumber))) {
+      throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+    }
+  }
+
+  private static boolean isBlocker(Edge edge, KeySpan reference, int statementNumber) {
+    return reference.contains(statementNumber)
+        || (edge.getDeleteBehavior() == DeleteBehavior.RESTRICT
+            && reference.getEnd() == statementNumber
+            && requireNonNull(reference.release()).cascaded());
+  }
+
+  /** Visits the parent keys that one statement referenced and a later one released. */
+  void forEachTransientReference(BiConsumer<Edge, byte[]> visitor) {
+    forEachEdge(
+        (edge, _) ->
+            getReleases(edge)
+                .forEach(
+                    (key, references) -> {
+                      if (references.stream().anyMatch(span -> isImmediate(edge, span))) {
+                        visitor.accept(edge, key);
+                      }
+                    }));
+  }
+
+  /** Returns whether a row that the block wrote had {@code parentKey} at any time. */
+  boolean hasHolder(Edge edge, byte[] parentKey) {
+    return getHolders(edge).containsKey(parentKey);
+  }
+
+  /**
+   * Returns the first statement that left the key of the committed row {@code parent} without any
+   * row, or {@link KeySpan#UNRELEASED}.
+   */
+  int findRemoval(Edge edge, Row parent) {
+    Map<byte[], List<KeySpan>> holders = getHolders(edge);
+    byte[] key = holders.isEmpty() ? null : Edges.computeReferencedKey(edge, parent);
+    List<KeySpan> spans = key == null ? null : holders.get(key);
+    return spans == null ? KeySpan.UNRELEASED : findGap(spans, KeySpan.STORED);
+  }
+
+  /** Returns the statement since which the live row of {@code change} has had its reference. */
+  static int findReferenceStart(Edge edge, @Nullable RowChange change) {
+    return change == null ? KeySpan.STORED : listReferences(edge, change).getLast().start();
+  }
+
+  /** Returns the statement in which the committed row of {@code change} lost its referenced key. */
+  static int findStoredKeyRelease(Edge edge, RowChange change) {
+    return listHeldKeys(edge, change).getFirst().getEnd();
+  }
+
+  /**
+   * A reference that is never released is judged by {@link RemovedKeyCheck}, since a cascade may
+   * excuse it. A stored reference may dangle until the key is first taken.
+   */
+  private static boolean isOrphaned(Edge edge, KeySpan reference, List<KeySpan> holders) {
+    if (isImmediate(edge, reference) && findGap(holders, reference.start()) == reference.start()) {
+      return true;
+    }
+    int gap = findGap(holders, Math.max(reference.start(), holders.getFirst().start()));
+    if (reference.release() == null || gap >= reference.getEnd()) {
+      return false;
+    }
+    if (reference.start() != KeySpan.STORED && edge.allowsTransientViolations()) {
+      return false;
+    }
+    DeleteBehavior behavior = findRemovalBehavior(edge, holders, gap);
+    return behavior != DeleteBehavior.IGNORE && !Edges.mayDeferRemoval(edge, behavior);
+  }
+
+  private static boolean isImmediate(Edge edge, KeySpan reference) {
+    return reference.start() != KeySpan.STORED && !edge.allowsTransientViolations();
+  }
+
+  private static DeleteBehavior findRemovalBehavior(Edge edge, List<KeySpan> holders, int gap) {
+    for (KeySpan holder : holders) {
+      if (holder.getEnd() == gap) {
+        RowChange release = requireNonNull(holder.release());
+        if (release.row() != null || release.rekeyed()) {
+          return Edges.getUpdateBehavior(edge);
+        }
+      }
+    }
+    return edge.getDeleteBehavior();
+  }
+
+  /** Returns the first statement from {@code start} on that none of {@code holders} contains. */
+  private static int findGap(List<KeySpan> holders, int start) {
+    int gap = start;
+    for (KeySpan holder : holders) {
+      gap = holder.contains(gap) ? holder.getEnd() : gap;
+    }
+    return gap;
+  }
+
+  private static List<KeySpan> listReferences(Edge edge, RowChange change) {
+    return KeySpan.listSpans(
+        change,
+        row -> Edges.computeParentKey(edge, row),
+        move -> move.keptForeignKeyIds().contains(edge.getForeignKey().id()));
+  }
+
+  private static List<KeySpan> listHeldKeys(Edge edge, RowChange change) {
+    return KeySpan.listSpans(change, row -> Edges.computeReferencedKey(edge, row));
+  }
+
+  private void forEachEdge(BiConsumer<Edge, List<RowDelta>> visitor) {
+    for (List<RowDelta> deltas : deltasByTableId.values()) {
+      for (Edge edge : deltas.getFirst().table().getParentEdges()) {
+        if (edge.isEnforcedOnWrites()) {
+          visitor.accept(edge, deltas);
+        }
+      }
+    }
+  }
+
+  /** Returns the spans of the written parents by key. */
+  private Map<byte[], List<KeySpan>> getHolders(Edge edge) {
+    return getSpans(
+        holdersByForeignKeyId, edge, edge.getParent(), change -> listHeldKeys(edge, change));
+  }
+
+  /** Returns the spans of the references that written children have released, by parent key. */
+  private Map<byte[], List<KeySpan>> getReleases(Edge edge) {
+    return getSpans(
+        releasesByForeignKeyId,
+        edge,
+        edge.getChild(),
+        change ->
+            !KeySpan.mayRelease(change)
+                ? List.of()
+                : listReferences(edge, change).stream()
+                    .filter(span -> span.release() != null)
+                    .toList());
+  }
+
+  private Map<byte[], List<KeySpan>> getSpans(
+      Map<Integer, Map<byte[], List<KeySpan>>> cache,
+      Edge edge,
+      TableSchema table,
+      Function<RowChange, List<KeySpan>> lister) {
+    List<RowDelta> deltas = deltasByTableId.get(table.getId());
+    return deltas == null
+        ? Map.of()
+        : cache.computeIfAbsent(edge.getForeignKey().id(), _ -> KeySpan.groupSpans(deltas, lister));
+  }
+}

@@ -1,0 +1,158 @@
+package io.kindb.transaction.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.Parallel;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.constraint.AncestorGraph.Node;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Checks the RESTRICT references of rows that a statement's cascade removes in the buffer. No probe
+ * finds those rows, but such a reference refuses the statement if it also deletes the parent. So
+ * the result is the same whether or not a delete is expanded. Likewise, an ON UPDATE action that
+ * changes a shared column does not excuse an ON UPDATE RESTRICT reference.
+ */
+final class CascadedBlockerCheck {
+  private record Reference(Edge edge, Row child, byte[] parentKey) {}
+
+  /** An update that changes only the representation of a key, so that no other check sees it. */
+  private record EqualKeyUpdate(Edge edge, Row oldRow) {}
+
+  private final WriteScope scope;
+  private final List<Reference> references = new ArrayList<>(0);
+  private final List<RowWrite.Delete> uncommittedDeletes = new ArrayList<>(0);
+  private final List<EqualKeyUpdate> equalKeyUpdates = new ArrayList<>(0);
+  private final Map<Integer, Set<byte[]>> updatedKeysByForeignKeyId = new HashMap<>();
+
+  CascadedBlockerCheck(WriteScope scope) {
+    this.scope = scope;
+  }
+
+  void addRow(TableSchema table, Row row) {
+    for (Edge edge : table.getParentEdges()) {
+      byte[] parentKey =
+          edge.getDeleteBehavior() == DeleteBehavior.RESTRICT
+              ? Edges.computeParentKey(edge, row)
+              : null;
+      if (parentKey != null) {
+        references.add(new Reference(edge, row, parentKey));
+      }
+    }
+  }
+
+  /** Adds a deleted row whose keys are not the committed ones, so that no lookup finds it. */
+  void addUncommittedRow(TableSchema table, Row row) {
+    uncommittedDeletes.add(new RowWrite.Delete(table, row));
+  }
+
+  /** Remembers the old key of an updated parent, whose change {@code edge} restricts. */
+  void addKeyUpdate(Edge edge, Row oldRow, Row newRow) {
+    if (Edges.computeChangedPrefix(edge, oldRow, newRow) == null) {
+      equalKeyUpdates.add(new EqualKeyUpdate(edge, oldRow));
+    }
+    updatedKeysByForeignKeyId
+        .computeIfAbsent(edge.getForeignKey().id(), _ -> new TreeSet<>(Bytes.ORDER))
+        .add(requireNonNull(Edges.computeReferencedKey(edge, oldRow)));
+  }
+
+  /** Throws if {@code row}, which an action is about to change, restricts a key update. */
+  void checkUpdatedRow(TableSchema table, Row row) {
+    for (Edge edge : table.getParentEdges()) {
+      Set<byte[]> updatedKeys = updatedKeysByForeignKeyId.get(edge.getForeignKey().id());
+      byte[] parentKey = updatedKeys == null ? null : Edges.computeParentKey(edge, row);
+      if (updatedKeys != null && parentKey != null && updatedKeys.contains(parentKey)) {
+        throw scope.errors().createStillReferencedBy(edge, row);
+      }
+    }
+  }
+
+  /** Runs after all of the statement's writes are in the buffer. */
+  Promise<Unit> checkReferences() {
+    return equalKeyUpdates.isEmpty()
+        ? checkCascadedRows()
+        : Parallel.forEach(equalKeyUpdates, this::checkEqualKey).then(_ -> checkCascadedRows());
+  }
+
+  private Promise<Unit> checkEqualKey(EqualKeyUpdate update) {
+    Edge edge = update.edge;
+    byte[] prefix = requireNonNull(edge.computeChildrenPrefix(update.oldRow.values()));
+    return scope
+        .createRowReader()
+        .matchPrefix(edge.getChild(), edge.getReverseIndex(), prefix)
+        .then(
+            children ->
+                new DoomCheck(scope)
+                    .checkBlockers(
+                        edge,
+                        DeleteBehavior.RESTRICT,
+                        new RowPath(update.oldRow, null),
+                        children.getRows(),
+                        requireNonNull(scope.buffer().findChange(update.oldRow.key()))
+                            .statementNumber()));
+  }
+
+  private Promise<Unit> checkCascadedRows() {
+    if (references.isEmpty()) {
+      return Promise.done();
+    }
+    checkUncommittedParents();
+    var graph =
+        new AncestorGraph(scope, edge -> edge.getDeleteBehavior() == DeleteBehavior.CASCADE);
+    List<Node> parents =
+        references.stream()
+            .map(reference -> graph.addKey(reference.edge, reference.parentKey, true))
+            .toList();
+    return graph
+        .load()
+        .map(
+            unit -> {
+              scope.keys().throwIfCancelled();
+              for (int index = 0; index < references.size(); index++) {
+                checkReference(references.get(index), parents.get(index));
+              }
+              return unit;
+            });
+  }
+
+  private void checkUncommittedParents() {
+    var deletedKeys = new TreeSet<byte[]>(Bytes.ORDER);
+    for (RowWrite.Delete delete : uncommittedDeletes) {
+      for (Edge edge : delete.table().getChildEdges()) {
+        byte[] key = Edges.computeReferencedKey(edge, delete.row());
+        if (key != null) {
+          deletedKeys.add(key);
+        }
+      }
+    }
+    for (Reference reference : references) {
+      if (deletedKeys.contains(reference.parentKey)) {
+        throw scope.errors().createStillReferencedBy(reference.edge, reference.child);
+      }
+    }
+  }
+
+  private void checkReference(Reference reference, Node parent) {
+    int statementNumber =
+        requireNonNull(scope.buffer().findChange(reference.child.key())).statementNumber();
+    for (Node node : AncestorGraph.listReachableNodes(List.of(parent))) {
+      RowChange removal = node.getOwnRemoval();
+      if (removal != null && !removal.rekeyed() && removal.statementNumber() == statementNumber) {
+        throw scope.errors().createStillReferencedBy(reference.edge, reference.child);
+      }
+    }
+  }
+}

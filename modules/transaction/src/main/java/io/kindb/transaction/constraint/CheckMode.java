@@ -1,0 +1,11 @@
+package io.kindb.transaction.constraint;
+
+/** The purpose of a constraint check. */
+public enum CheckMode {
+  /** Reports violations at the end of a statement in a transaction block. */
+  STATEMENT,
+  /** Plans a commit, and assumes without reading whatever a commit condition can verify. */
+  OPTIMISTIC_COMMIT,
+  /** Plans a commit from reads, after an assumption has failed. */
+  VERIFIED_COMMIT
+}

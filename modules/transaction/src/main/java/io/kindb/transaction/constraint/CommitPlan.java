@@ -1,0 +1,90 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.Schema;
+import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.RetryException;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.Write;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.transaction.buffer.KeyMatches;
+import io.kindb.transaction.buffer.RowDelta;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Collects the conditions that the checks rely on, and adds the buffered rows with their index
+ * entries. Each row key has one condition: that of a written row is at least as strong as a
+ * key-share lock, so the checks add none for such a row.
+ */
+final class CommitPlan {
+  private final Map<byte[], Condition> keyShareConditions = KeyMap.createMap();
+  private final List<Condition> rangeConditions = new ArrayList<>(0);
+  private final List<byte[]> staleEntryKeys = new ArrayList<>(0);
+
+  /**
+   * Requires a live row, with {@code keyStamp} unless that is {@link Condition#ANY}.
+   *
+   * @param mode the row lock of a parent, of an ancestor, or of a row whose subtree is closed
+   */
+  void requireLive(byte[] key, long keyStamp, RowLockMode mode) {
+    Condition existing = keyShareConditions.get(key);
+    if (existing == null) {
+      keyShareConditions.put(key, RowConditions.createParentCondition(key, keyStamp, mode));
+      return;
+    }
+    if (!(existing instanceof Condition.RowLive live)
+        || (keyStamp != Condition.ANY
+            && live.keyStamp() != Condition.ANY
+            && keyStamp != live.keyStamp())) {
+      throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
+    }
+    keyShareConditions.put(
+        key,
+        RowConditions.createParentCondition(
+            key,
+            keyStamp == Condition.ANY ? live.keyStamp() : keyStamp,
+            live.rowLockMode().covers(mode) ? live.rowLockMode() : mode));
+  }
+
+  void requireAbsent(byte[] key) {
+    if (keyShareConditions.put(key, new Condition.RowAbsent(key, LockMode.KEY_SHARE))
+        instanceof Condition.RowLive) {
+      throw new RetryException(RetryException.Reason.CHECK_CONFLICT);
+    }
+  }
+
+  /**
+   * Makes a new entry under {@code prefix} conflict with a {@code NoEntries} condition on it. The
+   * entries that reference a UNIQUE key are not in the parent row's partition, so the lock on that
+   * row does not cover them. No row is ever stored at a prefix, so the condition only locks.
+   */
+  void shareEntryPrefix(byte[] prefix) {
+    requireAbsent(prefix);
+  }
+
+  void requireNoEntries(byte[] prefix, List<byte[]> ignoredEntryKeys) {
+    rangeConditions.add(new Condition.NoEntries(prefix, ignoredEntryKeys));
+  }
+
+  /**
+   * Requires that {@code prefix} has no entries but those that were read, and removes stale ones.
+   */
+  void requireNoOtherEntries(byte[] prefix, KeyMatches matches) {
+    requireNoEntries(prefix, matches.getEntryKeys());
+    staleEntryKeys.addAll(matches.getStaleEntryKeys());
+  }
+
+  CommitRequest createRequest(Schema schema, List<RowDelta> deltas) {
+    var request = new CommitRequest(FenceTag.forTransaction(schema.getVersion()));
+    // The conditions go first, so that an entry's removal finds all participants that they make.
+    keyShareConditions.values().forEach(request::addCondition);
+    rangeConditions.forEach(request::addCondition);
+    deltas.forEach(delta -> RowConditions.addDelta(request, delta));
+    staleEntryKeys.forEach(key -> request.addWrite(new Write.RemoveEntry(key)));
+    return request;
+  }
+}

@@ -1,0 +1,216 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.RetryException;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowChange.Kind;
+import io.kindb.transaction.buffer.RowDelta;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One check of a range of buffered changes. The parts run in parallel. If several fail, the error
+ * is the one that PostgreSQL would raise first: unique keys, then removed keys, then new
+ * references.
+ */
+public final class ConstraintChecker {
+  private static final int MIN_YIELDING_DELTA_COUNT = 10_000;
+
+  private final WriteScope scope;
+  private final CheckRequest request;
+
+  private final List<RowDelta> deltas;
+  private final BlockHistory history;
+  private final CommitPlan plan = new CommitPlan();
+  private @Nullable PendingCascades ownCascades;
+
+  public ConstraintChecker(WriteScope scope, CheckRequest request) {
+    this.scope = scope;
+
+    deltas = scope.buffer().collectDeltas(scope.schema(), request.startPosition());
+    history =
+        request.isCommit() && scope.buffer().hasSeveralStatements()
+            ? new BlockHistory(deltas)
+            : BlockHistory.EMPTY;
+    // A probe is expensive enough to be run once, so nothing is assumed beside it.
+    boolean verifies = request.isOptimistic() && hasProbeRoot();
+    this.request = verifies ? request.withMode(CheckMode.VERIFIED_COMMIT) : request;
+  }
+
+  public List<RowDelta> getDeltas() {
+    return deltas;
+  }
+
+  /**
+   * Returns whether reads were skipped. A violation that such a check finds may not be the first,
+   * so the check has to be repeated before it is reported.
+   */
+  public boolean isOptimistic() {
+    return request.isOptimistic();
+  }
+
+  /** Fails with a violation or a {@link RetryException}. Either way it may leave row locks held. */
+  public Promise<Unit> checkConstraints() {
+    deltas.forEach(ConstraintChecker::checkTableState);
+    history.checkOwnParents();
+    if (!scope.locks().isLocking()) {
+      return checkInParallel();
+    }
+    var locks = new WriteLocks(scope, request, deltas);
+    return runPass(locks::tryLockAll)
+        .then(locked -> locked ? checkInParallel() : checkInTurn(locks));
+  }
+
+  /**
+   * Runs {@code pass}, which visits every delta. If there are many, the event loop first runs its
+   * other tasks. All passes in one task would stall it until the node lost its leaderships, and the
+   * transaction its locks.
+   */
+  public <T> Promise<T> runPass(Supplier<Promise<T>> pass) {
+    return deltas.size() < MIN_YIELDING_DELTA_COUNT
+        ? Promise.start(pass)
+        : scope.buffer().yieldLoop().then(_ -> pass.get());
+  }
+
+  private Promise<Unit> checkInParallel() {
+    return Promise.all(
+            List.of(
+                runPass(this::checkUniqueKeys),
+                runPass(this::checkRemovals),
+                SnapshotParentCheck.checkDeltas(scope, request, deltas)
+                    .then(_ -> runPass(this::checkReferences))))
+        .map(_ -> Unit.VALUE);
+  }
+
+  /**
+   * A violation that an earlier part finds is reported without waiting for the locks of a later
+   * one.
+   */
+  private Promise<Unit> checkInTurn(WriteLocks locks) {
+    return locks
+        .lockRowsAndKeys()
+        .then(_ -> checkUniqueKeys())
+        .then(_ -> checkRemovals())
+        .then(_ -> SnapshotParentCheck.checkDeltas(scope, request, deltas))
+        .then(_ -> locks.lockParents())
+        .then(_ -> checkReferences());
+  }
+
+  private Promise<Unit> checkUniqueKeys() {
+    return new UniqueCheck(scope, request, plan).checkDeltas(deltas);
+  }
+
+  private Promise<Unit> checkReferences() {
+    return new ReferenceCheck(scope, request, plan).checkDeltas(deltas, history);
+  }
+
+  /** Returns the transaction's commit, after {@link #checkConstraints} has succeeded. */
+  public CommitRequest createCommitRequest() {
+    return plan.createRequest(scope.schema(), deltas);
+  }
+
+  /** A delete never crosses an edge while two actions are in force on it (I16). */
+  private static void checkTableState(RowDelta delta) {
+    boolean readOnly = delta.table().getTable().state() != ElementState.PUBLIC;
+    boolean deletes = delta.getNewRow() == null && !delta.change().rekeyed();
+    if (readOnly
+        || (deletes && delta.table().reachesChangingEdge())
+        || (delta.change().rekeyed() && hasUnpublishedColumn(delta.table()))) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
+  }
+
+  /**
+   * A block may be filling such a column, and would take a row with a new key for a deleted one.
+   */
+  private static boolean hasUnpublishedColumn(TableSchema table) {
+    return table.getTable().columns().stream()
+        .anyMatch(column -> column.state() == ElementState.WRITE_ONLY);
+  }
+
+  private boolean hasProbeRoot() {
+    for (RowDelta delta : deltas) {
+      if (isProbeRoot(delta, true)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a delete needs a lock and a probe. It does not if conditions on its own
+   * reverse-index ranges decide it: all blocking edges are directly below the row, and no cascade
+   * of this transaction can excuse a reference on them.
+   */
+  private boolean isProbeRoot(RowDelta delta, boolean optimistic) {
+    Kind kind = delta.change().kind();
+    if (!kind.createsTombstone() || !delta.table().reachesBlockingEdge()) {
+      return false;
+    }
+    for (Edge edge : delta.table().getChildEdges()) {
+      boolean needsRow =
+          kind == Kind.BLIND_DELETE && !(optimistic && edge.getForeignKey().referencesPrimaryKey());
+      if (DeleteProbe.leadsToBlockingEdge(edge)
+          || (edge.getDeleteBehavior().isBlocking() && (needsRow || mayBeExcused(edge)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayBeExcused(Edge edge) {
+    if (ownCascades == null) {
+      ownCascades = new PendingCascades(scope.schema(), scope.buffer());
+    }
+    return ownCascades.affectsRead(edge.getChild());
+  }
+
+  private Promise<Unit> checkRemovals() {
+    var probeRoots = new ArrayList<RowDelta>(0);
+    var removedKeys = new RemovedKeyCheck(scope, request, plan, deltas, history);
+    for (RowDelta delta : deltas) {
+      if (isProbeRoot(delta, request.isOptimistic())) {
+        probeRoots.add(delta);
+      } else {
+        removedKeys.addDelta(delta);
+      }
+    }
+    if (probeRoots.isEmpty() && !removedKeys.hasEdge(this::mayBeExcused)) {
+      return removedKeys.checkKeys();
+    }
+    var subtreeLocks = new SubtreeLocks(scope, plan);
+    Promise<Unit> locked = request.isCommit() ? lockSubtrees(subtreeLocks) : Promise.done();
+    return locked.then(_ -> runProbe(probeRoots, subtreeLocks)).then(_ -> removedKeys.checkKeys());
+  }
+
+  /** A root with no blocking edge needs a lock too, since its cascade may excuse a blocker. */
+  private Promise<Unit> lockSubtrees(SubtreeLocks subtreeLocks) {
+    for (RowDelta delta : deltas) {
+      if (isProbeRoot(delta, request.isOptimistic())
+          || (delta.change().kind().createsTombstone() && delta.table().hasCascadeSteps())) {
+        subtreeLocks.addRoot(delta);
+      } else {
+        subtreeLocks.addWrite(delta);
+      }
+    }
+    return subtreeLocks.acquireAll();
+  }
+
+  private Promise<Unit> runProbe(List<RowDelta> roots, SubtreeLocks subtreeLocks) {
+    var probe = new DeleteProbe(scope, request, history);
+    for (RowDelta root : roots.reversed()) {
+      RowChange change = root.change();
+      Row row = change.base() != null ? change.base() : subtreeLocks.decodeRoot(root);
+      probe.addRow(root.table(), row, change.statementNumber());
+    }
+    return probe.run();
+  }
+}

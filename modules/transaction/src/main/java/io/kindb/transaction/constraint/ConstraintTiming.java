@@ -1,0 +1,71 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The SET CONSTRAINTS state of a transaction. Immutable. */
+public final class ConstraintTiming {
+  /** Every constraint is checked when its declaration says. */
+  public static final ConstraintTiming DECLARED = new ConstraintTiming(null, Map.of());
+
+  private final @Nullable Boolean allDeferred;
+  private final Map<Integer, Boolean> deferredByForeignKeyId;
+
+  private ConstraintTiming(
+      @Nullable Boolean allDeferred, Map<Integer, Boolean> deferredByForeignKeyId) {
+    this.allDeferred = allDeferred;
+    this.deferredByForeignKeyId = deferredByForeignKeyId;
+  }
+
+  /** Returns the state after SET CONSTRAINTS. An empty {@code constraintNames} means ALL. */
+  public ConstraintTiming withDeferred(
+      Schema schema, List<String> constraintNames, boolean deferred) {
+    if (constraintNames.isEmpty()) {
+      return new ConstraintTiming(deferred, Map.of());
+    }
+    var settings = new HashMap<>(deferredByForeignKeyId);
+    for (String name : constraintNames) {
+      List<ForeignKey> foreignKeys =
+          schema.getCatalog().foreignKeys().stream()
+              .filter(key -> key.name().equals(name))
+              .toList();
+      boolean namesOtherConstraint =
+          schema.getCatalog().tables().stream().anyMatch(table -> hasConstraint(table, name));
+      if (foreignKeys.isEmpty() && !namesOtherConstraint) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT, "constraint \"%s\" does not exist".formatted(name));
+      }
+      if (deferred
+          && (namesOtherConstraint || !foreignKeys.stream().allMatch(ForeignKey::isDeferrable))) {
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE, "constraint \"%s\" is not deferrable".formatted(name));
+      }
+      foreignKeys.forEach(key -> settings.put(key.id(), deferred));
+    }
+    return new ConstraintTiming(allDeferred, settings);
+  }
+
+  boolean isDeferred(ForeignKey foreignKey) {
+    if (!foreignKey.isDeferrable()) {
+      return false;
+    }
+    Boolean deferred = deferredByForeignKeyId.getOrDefault(foreignKey.id(), allDeferred);
+    return deferred != null
+        ? deferred
+        : foreignKey.timing() == ForeignKey.Timing.INITIALLY_DEFERRED;
+  }
+
+  private static boolean hasConstraint(Table table, String name) {
+    return table.primaryKeyName().equals(name)
+        || table.indexes().stream()
+            .anyMatch(index -> index.constraint() && index.name().equals(name))
+        || table.checks().stream().anyMatch(check -> check.name().equals(name));
+  }
+}

@@ -1,0 +1,146 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.read.KeyCursor;
+import io.kindb.kvclient.read.KeyRange;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.KeyMatches;
+import io.kindb.transaction.buffer.RowReader;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches the subtrees of deleted rows for blocking references. It reads only the edges that are
+ * blocking or lead to one. Before a commit, the caller holds the {@link SubtreeLocks}: no blocker
+ * can then appear below a root (I10), so the walk takes no locks. A row can still leave the
+ * subtree, and its key can be reused outside it, so a blocker counts only if the path to it is
+ * unchanged afterwards.
+ *
+ * <p>Pages are read in parallel from a stack, so memory grows with the depth of the subtree and not
+ * with its size. The exception is a cycle of tables, whose visited keys must be remembered.
+ */
+final class DeleteProbe {
+  private static final int MAX_ENTRIES_PER_ROUND = 16_384;
+  private static final int MAX_VISITED_KEY_COUNT = 2_000_000;
+
+  /** The references to {@code parent} on one edge: those in {@code remainder}, or else all. */
+  private record Task(
+      Edge edge, RowPath parent, @Nullable KeyRange remainder, int statementNumber) {}
+
+  private final WriteScope scope;
+  private final CheckRequest request;
+  private final BlockHistory history;
+  private final RowReader reader;
+  private final Deque<Task> tasks = new ArrayDeque<>();
+  private final Map<Integer, Boolean> cyclicByTableId = new HashMap<>();
+  private final Map<ByteBuffer, Integer> statementNumbersByVisitedKey = new HashMap<>();
+
+  DeleteProbe(WriteScope scope, CheckRequest request, BlockHistory history) {
+    this.history = history;
+    this.scope = scope;
+    this.request = request;
+    reader = scope.createRowReader();
+  }
+
+  /** Returns whether the probe needs to descend through {@code edge}. */
+  static boolean leadsToBlockingEdge(Edge edge) {
+    return edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+        && edge.getChild().reachesBlockingEdge();
+  }
+
+  /**
+   * Adds a row that statement {@code statementNumber} deletes. Its first edge is searched first.
+   */
+  void addRow(TableSchema table, Row row, int statementNumber) {
+    addPath(table, new RowPath(row, null), statementNumber);
+  }
+
+  private void addPath(TableSchema table, RowPath path, int statementNumber) {
+    for (Edge edge : table.getChildEdges().reversed()) {
+      if (request.isBlocking(edge, edge.getDeleteBehavior()) || leadsToBlockingEdge(edge)) {
+        tasks.push(new Task(edge, path, null, statementNumber));
+      }
+    }
+  }
+
+  /** Fails with the violation or the {@link RetryException} of the first blocker. */
+  Promise<Unit> run() {
+    return Promise.repeatWhile(
+        () -> {
+          var pages = new ArrayList<Promise<Unit>>();
+          for (int entryCount = 0; entryCount < MAX_ENTRIES_PER_ROUND && !tasks.isEmpty(); ) {
+            Task task = tasks.pop();
+            entryCount +=
+                task.remainder == null ? RowReader.FIRST_PAGE_SIZE : KeyCursor.MAX_PAGE_SIZE;
+            pages.add(Promise.start(() -> runTask(task)));
+          }
+          return Promise.all(pages).map(_ -> !tasks.isEmpty());
+        });
+  }
+
+  private Promise<Unit> runTask(Task task) {
+    TableSchema childTable = task.edge.getChild();
+    IndexSchema index = task.edge.getReverseIndex();
+    if (task.remainder != null) {
+      return reader
+          .matchNextPage(childTable, index, task.remainder)
+          .then(page -> handlePage(task, page));
+    }
+    byte[] prefix = task.edge.computeChildrenPrefix(task.parent.getRow().values());
+    return prefix == null
+        ? Promise.done()
+        : reader.matchFirstPage(childTable, index, prefix).then(page -> handlePage(task, page));
+  }
+
+  private Promise<Unit> handlePage(Task task, KeyMatches page) {
+    if (page.getRemainder() != null) {
+      tasks.push(new Task(task.edge, task.parent, page.getRemainder(), task.statementNumber));
+    }
+    DeleteBehavior behavior = task.edge.getDeleteBehavior();
+    if (behavior.isBlocking()) {
+      history.checkCascadedParent(task.edge, task.parent.getRow(), task.statementNumber);
+      return new DoomCheck(scope)
+          .checkBlockers(task.edge, behavior, task.parent, page.getRows(), task.statementNumber);
+    }
+    for (Row child : page.getRows()) {
+      if (markVisited(task.edge.getChild(), child, task.statementNumber)) {
+        addPath(task.edge.getChild(), new RowPath(child, task.parent), task.statementNumber);
+      }
+    }
+    return Promise.done();
+  }
+
+  /**
+   * Returns whether {@code row} still has to be searched. It is searched again for an earlier
+   * statement, for which fewer references are excused.
+   */
+  private boolean markVisited(TableSchema table, Row row, int statementNumber) {
+    if (!cyclicByTableId.computeIfAbsent(table.getId(), _ -> Edges.isCyclic(table))) {
+      return true;
+    }
+    if (statementNumbersByVisitedKey.size() >= MAX_VISITED_KEY_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "delete must search more than %d rows of self-referencing tables for blocking references"
+              .formatted(MAX_VISITED_KEY_COUNT));
+    }
+    ByteBuffer key = ByteBuffer.wrap(row.key());
+    if (statementNumbersByVisitedKey.getOrDefault(key, Integer.MAX_VALUE) <= statementNumber) {
+      return false;
+    }
+    statementNumbersByVisitedKey.put(key, statementNumber);
+    return true;
+  }
+}

@@ -1,0 +1,173 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.catalog.ValueCodec;
+import io.kindb.runtime.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Keys and rules that are derived from foreign-key edges. */
+public final class Edges {
+  private Edges() {}
+
+  /** Returns the UNIQUE index that the edge references, or null for the primary key. */
+  public static @Nullable IndexSchema findParentIndex(Edge edge) {
+    ForeignKey foreignKey = edge.getForeignKey();
+    return foreignKey.referencesPrimaryKey()
+        ? null
+        : edge.getParent().getIndex(foreignKey.parentIndexId());
+  }
+
+  /**
+   * Returns the row key, or the prefix in the referenced UNIQUE index, of the parent of {@code
+   * child}. Returns null if a referencing column is NULL.
+   */
+  public static byte @Nullable [] computeParentKey(Edge edge, Row child) {
+    IndexSchema index = findParentIndex(edge);
+    KeyCodec codec = index == null ? edge.getParent().getPrimaryKeyCodec() : index.getKeyCodec();
+    return encodeWithoutNulls(
+        codec, edge.getReverseIndex().getKeyCodec().extractValues(child.values()));
+  }
+
+  /** Returns the key that the children of {@code parent} have as their parent key, or null. */
+  static byte @Nullable [] computeReferencedKey(Edge edge, Row parent) {
+    IndexSchema index = findParentIndex(edge);
+    return index == null ? parent.key() : computeUniqueKey(index.getKeyCodec(), parent.values());
+  }
+
+  /**
+   * Returns the prefix of the entries that reference {@code parent}, or null if its referenced key
+   * has a NULL or equals that of {@code otherVersion}.
+   */
+  static byte @Nullable [] computeChangedPrefix(Edge edge, Row parent, @Nullable Row otherVersion) {
+    byte[] prefix = edge.computeChildrenPrefix(parent.values());
+    return otherVersion != null
+            && Arrays.equals(prefix, edge.computeChildrenPrefix(otherVersion.values()))
+        ? null
+        : prefix;
+  }
+
+  /**
+   * Returns whether an update changes a referenced key that has no NULL. As in PostgreSQL, an equal
+   * value with another representation, such as 2.50 for 2.5, is a change.
+   */
+  static boolean changesReferencedValues(Edge edge, Row oldRow, Row newRow) {
+    boolean mayDiffer = false;
+    for (int columnId : edge.getForeignKey().parentColumnIds()) {
+      Object oldValue = oldRow.values()[columnId];
+      if (oldValue == null) {
+        return false;
+      }
+      mayDiffer |= !oldValue.equals(newRow.values()[columnId]);
+    }
+    return mayDiffer
+        && !encodeReferencedValues(edge, oldRow).equals(encodeReferencedValues(edge, newRow));
+  }
+
+  /** Returns the exact representation of the values that {@code edge} references. */
+  static ByteBuffer encodeReferencedValues(Edge edge, Row parent) {
+    var writer = new ByteWriter(32);
+    for (int columnId : edge.getForeignKey().parentColumnIds()) {
+      Object value = parent.values()[columnId];
+      writer.writeByte(value == null ? 0 : 1);
+      if (value != null) {
+        Column column = edge.getParent().getTable().columns().get(columnId);
+        ValueCodec.writeValue(writer, column.type().dataType(), value);
+      }
+    }
+    return ByteBuffer.wrap(writer.toByteArray());
+  }
+
+  /** Returns the key of a row in a unique key, or null if it has a NULL and so cannot conflict. */
+  public static byte @Nullable [] computeUniqueKey(KeyCodec codec, @Nullable Object[] rowValues) {
+    return encodeWithoutNulls(codec, codec.extractValues(rowValues));
+  }
+
+  /**
+   * Returns whether a blocker's ancestor walk can reach a deleted row of {@code table} through a
+   * UNIQUE key. It recognizes the row by that key's values, which a blind delete does not have.
+   */
+  public static boolean needsRowForProbe(TableSchema table) {
+    for (Edge edge : table.getChildEdges()) {
+      if (!edge.getForeignKey().referencesPrimaryKey()
+          && edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {
+        return table.reachesBlockingEdge();
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether references may outlast the statement that removes their parent key. */
+  static boolean mayDeferRemoval(Edge edge, DeleteBehavior behavior) {
+    return behavior == DeleteBehavior.NO_ACTION && edge.allowsTransientViolations();
+  }
+
+  /**
+   * Returns what an update of the referenced key does. No action runs before it is public (I15).
+   */
+  static DeleteBehavior getUpdateBehavior(Edge edge) {
+    DeleteBehavior deleteBehavior = edge.getDeleteBehavior();
+    if (deleteBehavior == DeleteBehavior.IGNORE
+        || deleteBehavior == DeleteBehavior.GUARD
+        || edge.getChild().checksNetEffect()) {
+      return deleteBehavior;
+    }
+    return switch (edge.getForeignKey().onUpdate()) {
+      case NO_ACTION -> DeleteBehavior.NO_ACTION;
+      case RESTRICT -> DeleteBehavior.RESTRICT;
+      case CASCADE -> DeleteBehavior.CASCADE;
+      case SET_NULL -> DeleteBehavior.SET_NULL;
+    };
+  }
+
+  /** Returns whether a delete from {@code table} can cascade back to it. */
+  static boolean isCyclic(TableSchema table) {
+    Set<Integer> affectedIds = findAffectedTableIds(table);
+    return table.getParentEdges().stream()
+        .anyMatch(
+            edge ->
+                edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+                    && affectedIds.contains(edge.getParent().getId()));
+  }
+
+  /** Returns the ids of the tables whose rows a tombstone in {@code table} can delete or null. */
+  static Set<Integer> findAffectedTableIds(TableSchema table) {
+    var affectedIds = new HashSet<Integer>();
+    var deletedIds = new HashSet<Integer>();
+    var queue = new ArrayDeque<>(List.of(table));
+    while (!queue.isEmpty()) {
+      for (Edge edge : queue.remove().getChildEdges()) {
+        if (edge.getDeleteBehavior().changesChildren()) {
+          affectedIds.add(edge.getChild().getId());
+        }
+        if (edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+            && deletedIds.add(edge.getChild().getId())) {
+          queue.add(edge.getChild());
+        }
+      }
+    }
+    return affectedIds;
+  }
+
+  private static byte @Nullable [] encodeWithoutNulls(
+      KeyCodec codec, @Nullable Object[] keyValues) {
+    for (Object value : keyValues) {
+      if (value == null) {
+        return null;
+      }
+    }
+    return codec.encodePrefix(keyValues);
+  }
+}

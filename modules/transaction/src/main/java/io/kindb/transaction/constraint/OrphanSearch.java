@@ -1,0 +1,82 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.runtime.Promise;
+import io.kindb.transaction.constraint.AncestorGraph.Node;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds references whose parent is gone and that no cascade will remove.
+ *
+ * <p>Tombstones have no history, so a candidate from a snapshot is confirmed in the newest state:
+ * first its parent and ancestors are read, and then the row itself. A tombstone outlives the rows
+ * that it dooms, so a row that still holds its reference at the end was covered by none.
+ */
+public final class OrphanSearch {
+  private final WriteScope snapshotScope;
+  private final WriteScope latestScope;
+
+  /** Both scopes have an empty buffer. */
+  public OrphanSearch(WriteScope snapshotScope, WriteScope latestScope) {
+    this.snapshotScope = snapshotScope;
+    this.latestScope = latestScope;
+  }
+
+  /** Returns the orphans among {@code children}, which were read at the snapshot. */
+  public Promise<List<Row>> findOrphans(Edge edge, List<Row> children) {
+    return selectWithoutParent(snapshotScope, edge, children)
+        .then(rows -> selectWithoutParent(latestScope, edge, rows))
+        .then(rows -> new DoomCheck(latestScope).selectNotDoomed(edge.getChild(), rows))
+        .then(rows -> selectUnchanged(edge, rows));
+  }
+
+  private static Promise<List<Row>> selectWithoutParent(
+      WriteScope scope, Edge edge, List<Row> children) {
+    var graph = new AncestorGraph(scope, _ -> false);
+    var parents = new ArrayList<@Nullable Node>(children.size());
+    for (Row child : children) {
+      byte[] parentKey = Edges.computeParentKey(edge, child);
+      parents.add(parentKey == null ? null : graph.addKey(edge, parentKey, false));
+    }
+    return graph
+        .load()
+        .map(
+            _ -> {
+              var selected = new ArrayList<Row>();
+              for (int index = 0; index < children.size(); index++) {
+                Node parent = parents.get(index);
+                if (parent != null
+                    && parent.getRow() == null
+                    && parent.matches.getTombstoneKey() == null) {
+                  selected.add(children.get(index));
+                }
+              }
+              return selected;
+            });
+  }
+
+  private Promise<List<Row>> selectUnchanged(Edge edge, List<Row> children) {
+    IndexSchema index = edge.getReverseIndex();
+    return latestScope
+        .createRowReader()
+        .getRows(edge.getChild(), children.stream().map(Row::key).toList())
+        .map(
+            latestRows -> {
+              var selected = new ArrayList<Row>();
+              for (int position = 0; position < children.size(); position++) {
+                Row child = children.get(position);
+                Row latest = latestRows.get(position);
+                if (latest != null
+                    && Arrays.equals(index.computeEntryKey(child), index.computeEntryKey(latest))) {
+                  selected.add(child);
+                }
+              }
+              return selected;
+            });
+  }
+}

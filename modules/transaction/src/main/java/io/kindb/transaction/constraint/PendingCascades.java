@@ -1,0 +1,103 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.TableSchema;
+import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.buffer.WriteBuffer;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides whether a statement could observe a cascade that an earlier statement of its transaction
+ * has left to a tombstone. If so, the cascades are expanded first.
+ */
+public final class PendingCascades {
+  private final WriteBuffer buffer;
+  private final Set<Integer> affectedTableIds = new HashSet<>();
+  private final Map<Integer, Boolean> overlapsByTableId = new HashMap<>();
+
+  public PendingCascades(Schema schema, WriteBuffer buffer) {
+    this.buffer = buffer;
+    for (int tableId : buffer.getTombstoneTableIds()) {
+      affectedTableIds.addAll(Edges.findAffectedTableIds(schema.getTable(tableId)));
+    }
+  }
+
+  public boolean affectsRead(TableSchema table) {
+    return affectedTableIds.contains(table.getId());
+  }
+
+  /** Returns whether a buffered delete, or its cascade, is in one of {@code tableIds}. */
+  public boolean reachesAny(Set<Integer> tableIds) {
+    return !Collections.disjoint(tableIds, affectedTableIds)
+        || !Collections.disjoint(tableIds, buffer.getTombstoneTableIds());
+  }
+
+  public boolean affectsWrites(List<RowWrite> writes) {
+    if (affectedTableIds.isEmpty()) {
+      return false;
+    }
+    boolean expandsDeletes = WriteApplier.expandsAllDeletes(writes);
+    return writes.stream().anyMatch(write -> affectsWrite(write, expandsDeletes));
+  }
+
+  private boolean affectsWrite(RowWrite write, boolean expandsDeletes) {
+    TableSchema table = write.table();
+    return affectsRead(table)
+        || (write instanceof RowWrite.Delete delete
+            && overlapsCascade(table)
+            && (expandsDeletes || cascadesInBuffer(delete)))
+        || (write instanceof RowWrite.Put put
+            && (table.getParentEdges().stream().anyMatch(edge -> affectsRead(edge.getParent()))
+                || changesReferencedKey(put)
+                || mayTakeDeletedKey(put)));
+  }
+
+  private boolean overlapsCascade(TableSchema table) {
+    return overlapsByTableId.computeIfAbsent(
+        table.getId(),
+        _ -> !Collections.disjoint(affectedTableIds, Edges.findAffectedTableIds(table)));
+  }
+
+  /** Such a cascade could change rows that an earlier statement has already deleted. */
+  private boolean cascadesInBuffer(RowWrite.Delete delete) {
+    for (Edge edge : delete.table().getChildEdges()) {
+      byte[] prefix =
+          edge.getDeleteBehavior().changesChildren()
+              ? edge.computeChildrenPrefix(delete.row().values())
+              : null;
+      if (prefix != null && !buffer.findChildren(edge, prefix).isEmpty()) {
+        return true;
+      }
+    }
+    return !WriteApplier.hasCommittedKeys(buffer, delete.row());
+  }
+
+  private static boolean changesReferencedKey(RowWrite.Put put) {
+    Row oldRow = put.oldRow();
+    return oldRow != null
+        && put.table().getChildEdges().stream()
+            .anyMatch(
+                edge ->
+                    Edges.changesReferencedValues(edge, oldRow, put.row())
+                        || Edges.computeChangedPrefix(edge, put.row(), oldRow) != null);
+  }
+
+  /** A tombstone would cascade to the children of a row that takes one of its keys. */
+  private boolean mayTakeDeletedKey(RowWrite.Put put) {
+    TableSchema table = put.table();
+    RowChange change = buffer.findChange(put.row().key());
+    return buffer.getTombstoneTableIds().contains(table.getId())
+        && table.hasCascadeSteps()
+        && ((change != null && change.kind().createsTombstone())
+            || table.getChildEdges().stream()
+                .anyMatch(edge -> !edge.getForeignKey().referencesPrimaryKey()));
+  }
+}

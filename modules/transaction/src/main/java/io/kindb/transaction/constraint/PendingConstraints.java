@@ -1,0 +1,48 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.TableSchema;
+
+/**
+ * Recognizes the violation of a constraint that writers enforce although it is not public. Such a
+ * constraint may never commit, so the writer waits for the outcome instead of reporting it.
+ */
+public final class PendingConstraints {
+  private PendingConstraints() {}
+
+  /** Returns whether {@code error}, which arose under {@code schema}, names such a constraint. */
+  public static boolean isViolation(Schema schema, SqlException error) {
+    String tableName = error.getFields().get(SqlException.Field.TABLE);
+    TableSchema table = tableName == null ? null : schema.findTable(tableName);
+    if (table == null) {
+      return false;
+    }
+    String columnName = error.getFields().get(SqlException.Field.COLUMN);
+    String name = error.getFields().get(SqlException.Field.CONSTRAINT);
+    return switch (error.getSqlState()) {
+      case NOT_NULL_VIOLATION ->
+          table.getTable().columns().stream()
+              .anyMatch(
+                  column ->
+                      column.name().equals(columnName) && column.notNull() && column.mayHoldNull());
+      case CHECK_VIOLATION ->
+          table.getTable().checks().stream()
+              .anyMatch(check -> check.name().equals(name) && check.state() != ElementState.PUBLIC);
+      case UNIQUE_VIOLATION ->
+          table.getTable().indexes().stream()
+              .anyMatch(index -> index.name().equals(name) && index.state() != ElementState.PUBLIC);
+      case FOREIGN_KEY_VIOLATION ->
+          table.getParentEdges().stream()
+              .map(Edge::getForeignKey)
+              .anyMatch(
+                  key ->
+                      key.name().equals(name)
+                          && key.state().compareTo(ForeignKey.State.PUBLIC_STRICT) < 0);
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,114 @@
+package io.kindb.transaction.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.CommitRequest;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.Write;
+import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowChange.Kind;
+import io.kindb.transaction.buffer.RowDelta;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a commit requires and writes for one row, whether it comes from the buffer or an {@link
+ * InsertPlan}.
+ */
+final class RowConditions {
+  private RowConditions() {}
+
+  /** Returns the prefix in {@code index} that no row but {@code row} may have, or null. */
+  static byte @Nullable [] computeUniqueKey(IndexSchema index, Row row) {
+    return index.isUnique() && index.getIndex().state().isWritable()
+        ? Edges.computeUniqueKey(index.getKeyCodec(), row.values())
+        : null;
+  }
+
+  /** Returns the UNIQUE value that {@code delta} newly takes in {@code index}, or null. */
+  static byte @Nullable [] computeNewUniqueKey(IndexSchema index, RowDelta delta) {
+    Row row = delta.getNewRow();
+    return row != null && index.isUnique() && delta.changesEntry(index)
+        ? computeUniqueKey(index, row)
+        : null;
+  }
+
+  /**
+   * Requires a live parent or ancestor, with {@code keyStamp} unless that is {@link Condition#ANY}.
+   */
+  static Condition.RowLive createParentCondition(byte[] key, long keyStamp, RowLockMode mode) {
+    return new Condition.RowLive(key, mode.getCommitMode(), Condition.ANY, keyStamp, mode);
+  }
+
+  static void addInsert(CommitRequest request, TableSchema table, Row row, byte[] payload) {
+    request.addCondition(new Condition.RowAbsent(row.key(), LockMode.EXCLUSIVE));
+    request.addWrite(new Write.PutRow(row.key(), payload));
+    addEntryWrites(request, table, row.key(), null, row);
+  }
+
+  /** {@code delta} must span all changes of its key. */
+  static void addDelta(CommitRequest request, RowDelta delta) {
+    RowChange change = delta.change();
+    byte[] key = change.key();
+    Row base = change.base();
+    if (base == null && change.kind() == Kind.PUT) {
+      addInsert(
+          request, delta.table(), requireNonNull(change.row()), requireNonNull(change.payload()));
+      return;
+    }
+    if (base == null && change.kind() != Kind.BLIND_DELETE) {
+      request.addCondition(new Condition.RowAbsent(key, LockMode.EXCLUSIVE));
+      return;
+    }
+    long version = base == null ? Condition.ANY : base.version();
+    request.addCondition(
+        new Condition.RowLive(
+            key, delta.getLockMode(), version, Condition.ANY, delta.getRowLockMode()));
+    request.addWrite(
+        switch (change.kind()) {
+          case DELETE, BLIND_DELETE -> new Write.DeleteRow(key);
+          case PUT -> new Write.PutRow(key, requireNonNull(change.payload()));
+          case REMOVE -> new Write.RemoveRow(key);
+        });
+    if (!change.kind().createsTombstone()) {
+      addEntryWrites(request, delta.table(), key, base, change.row());
+    }
+  }
+
+  /**
+   * An index that is delete-only loses the old entry and gets no new one. A UNIQUE entry is removed
+   * by the commit itself, since it would refuse the next writer of its key.
+   */
+  private static void addEntryWrites(
+      CommitRequest request,
+      TableSchema table,
+      byte[] rowKey,
+      @Nullable Row oldRow,
+      @Nullable Row newRow) {
+    if (oldRow != null
+        && newRow != null
+        && oldRow.creationStamp() == newRow.creationStamp()
+        && Arrays.equals(oldRow.columnStamps(), newRow.columnStamps())) {
+      return;
+    }
+    for (IndexSchema index : table.getIndexes()) {
+      byte[] oldEntry = oldRow == null ? null : index.computeEntryKey(oldRow);
+      byte[] newEntry = newRow == null ? null : index.computeEntryKey(newRow);
+      if (!Arrays.equals(oldEntry, newEntry)) {
+        if (oldEntry != null && index.isUnique()) {
+          request.addWrite(new Write.RemoveEntry(oldEntry));
+        } else if (oldEntry != null) {
+          request.addLateEntryRemoval(oldEntry, rowKey);
+        }
+        if (newEntry != null && index.getIndex().state().isWritable()) {
+          request.addWrite(new Write.PutEntry(newEntry));
+        }
+      }
+    }
+  }
+}

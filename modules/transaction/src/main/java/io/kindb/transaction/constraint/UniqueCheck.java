@@ -1,0 +1,145 @@
+package io.kindb.transaction.constraint;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.Parallel;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.kvclient.read.KeyRange;
+import io.kindb.partition.protocol.StoredRow;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.WriteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the primary keys and UNIQUE keys that a transaction newly takes. */
+final class UniqueCheck {
+  /** A key that the row of {@code delta} takes. {@code index} is null for the primary key. */
+  private record Claim(RowDelta delta, Row row, @Nullable IndexSchema index, byte[] key) {}
+
+  private final WriteScope scope;
+  private final CheckRequest request;
+  private final CommitPlan plan;
+
+  UniqueCheck(WriteScope scope, CheckRequest request, CommitPlan plan) {
+    this.scope = scope;
+    this.request = request;
+    this.plan = plan;
+  }
+
+  Promise<Unit> checkDeltas(List<RowDelta> deltas) {
+    var claims = new ArrayList<Claim>();
+    for (RowDelta delta : deltas) {
+      Row row = delta.getNewRow();
+      if (row != null && delta.changesKeyColumns()) {
+        addClaims(delta, row, claims);
+      }
+    }
+    if (claims.isEmpty()) {
+      return Promise.done();
+    }
+    // The first failure counts, and a conflict that ON CONFLICT handles precedes any violation.
+    claims.sort(Comparator.comparing(claim -> !request.assumedAbsent().test(claim.key)));
+    List<byte[]> rowKeys =
+        claims.stream().filter(claim -> claim.index == null).map(Claim::key).toList();
+    return scope
+        .keys()
+        .getRows(rowKeys)
+        .then(
+            storedRows -> {
+              Iterator<StoredRow> stored = storedRows.iterator();
+              return Parallel.forEach(
+                  claims,
+                  claim ->
+                      claim.index == null
+                          ? checkPrimaryKey(claim, stored.next())
+                          : checkIndex(claim, claim.index));
+            });
+  }
+
+  /** Adds the claims that need a read. The condition on a new row covers its primary key. */
+  private void addClaims(RowDelta delta, Row row, List<Claim> claims) {
+    if (delta.oldRow() == null && delta.change().base() == null && !assumesFree(row.key())) {
+      claims.add(new Claim(delta, row, null, row.key()));
+    }
+    for (IndexSchema index : delta.table().getIndexes()) {
+      byte[] prefix = RowConditions.computeNewUniqueKey(index, delta);
+      if (prefix != null
+          && assumesFree(prefix)
+          && countOwnRows(delta.table(), index, prefix) == 1) {
+        plan.requireNoEntries(prefix, List.of());
+      } else if (prefix != null) {
+        claims.add(new Claim(delta, row, index, prefix));
+      }
+    }
+  }
+
+  /** A verified commit reads in any case, since a backfill adds entries without a lock. */
+  private boolean assumesFree(byte[] key) {
+    return request.isCommit() ? request.isOptimistic() : scope.locks().isKnownFree(key);
+  }
+
+  private int countOwnRows(TableSchema table, IndexSchema index, byte[] prefix) {
+    WriteBuffer buffer = scope.buffer();
+    return buffer.getSize() == 1
+        ? 1
+        : buffer.findRows(table, index, KeyRange.forPrefix(prefix, table.getId())).size();
+  }
+
+  private Promise<Unit> checkPrimaryKey(Claim claim, StoredRow stored) {
+    byte[] value = stored.value();
+    if (value != null) {
+      return refuse(claim, claim.delta.table().getRowCodec().decodeRow(claim.key, value));
+    }
+    return stored.tombstone()
+        ? Promise.failed(new RetryException(Reason.CASCADE_RUNNING, claim.key))
+        : Promise.done();
+  }
+
+  private Promise<Unit> checkIndex(Claim claim, IndexSchema index) {
+    return scope
+        .createRowReader()
+        .matchPrefix(claim.delta.table(), index, claim.key)
+        .then(
+            matches -> {
+              for (Row other : matches.getRows()) {
+                if (!Arrays.equals(other.key(), claim.row.key())) {
+                  return refuse(claim, other);
+                }
+              }
+              if (matches.getTombstoneKey() != null) {
+                throw new RetryException(Reason.CASCADE_RUNNING, matches.getTombstoneKey());
+              }
+              plan.requireNoOtherEntries(claim.key, matches);
+              return Promise.done();
+            });
+  }
+
+  private Promise<Unit> refuse(Claim claim, Row holder) {
+    TableSchema table = claim.delta.table();
+    SqlException violation = scope.errors().createDuplicateKey(table, claim.index, claim.row);
+    if (holder.version() == 0) {
+      return Promise.failed(violation);
+    }
+    return hasKeyAssumedAbsent(table, holder)
+        ? Promise.failed(new RetryException(Reason.KEY_CONFLICT))
+        : new DoomCheck(scope).failUnlessDoomed(table, holder, violation);
+  }
+
+  /** The new row hides a holder with its own primary key from the checks of its UNIQUE keys. */
+  private boolean hasKeyAssumedAbsent(TableSchema table, Row holder) {
+    return Stream.concat(
+            Stream.of(holder.key()),
+            table.getIndexes().stream().map(index -> RowConditions.computeUniqueKey(index, holder)))
+        .anyMatch(key -> key != null && request.assumedAbsent().test(key));
+  }
+}

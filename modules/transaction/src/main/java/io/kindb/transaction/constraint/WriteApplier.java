@@ -1,0 +1,296 @@
+package io.kindb.transaction.constraint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.Parallel;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowChange.Kind;
+import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.buffer.WriteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends writes to the buffer, in waves: each wave holds the referential actions that the previous
+ * one causes. A wave frees its old keys before it takes new ones, so rows may exchange keys.
+ *
+ * <p>A delete normally becomes a tombstone, and only the transaction's own children are changed
+ * here. It is <i>expanded</i> into changes of all children if the row's keys are not the committed
+ * ones, if the transaction needs to see the result, or under REPEATABLE READ, where it must find
+ * the children that are newer than its snapshot. ON UPDATE actions are always expanded.
+ */
+public final class WriteApplier {
+  /**
+   * The action of one edge on the children under {@code prefix}.
+   *
+   * @param newParent the parent after an update, or null after a delete
+   */
+  private record Action(
+      Edge edge, byte[] prefix, Row oldParent, @Nullable Row newParent, boolean expanded) {}
+
+  /** A child's values after all actions of a wave, or null if it is deleted. */
+  private record Outcome(TableSchema table, Row row, @Nullable Object @Nullable [] values) {}
+
+  private final WriteScope scope;
+  private final WriteBuffer buffer;
+  private final boolean expandsDeletes;
+  private final CascadedBlockerCheck blockerCheck;
+  private @Nullable UpdateActions updateActions;
+  private List<RowWrite> wave;
+  private boolean cascading;
+
+  private WriteApplier(WriteScope scope, List<RowWrite> writes, boolean expandsDeletes) {
+    this.scope = scope;
+    this.buffer = scope.buffer();
+    this.blockerCheck = new CascadedBlockerCheck(scope);
+    this.wave = writes;
+    this.expandsDeletes = expandsDeletes;
+  }
+
+  /** Applies a statement's writes. After a failure, the caller must truncate the buffer. */
+  public static Promise<Unit> applyWrites(WriteScope scope, List<RowWrite> writes) {
+    return new WriteApplier(
+            scope, writes, scope.repeatableView() != null || expandsAllDeletes(writes))
+        .applyWaves();
+  }
+
+  /** A statement that deletes and puts might take a key that its own tombstone would hold. */
+  static boolean expandsAllDeletes(List<RowWrite> writes) {
+    return containsWrite(writes, RowWrite.Delete.class)
+        && containsWrite(writes, RowWrite.Put.class);
+  }
+
+  /** Returns whether a tombstone could stand for the delete of {@code row}. */
+  static boolean hasCommittedKeys(WriteBuffer buffer, Row row) {
+    RowChange change = buffer.findChange(row.key());
+    Row base = change == null ? row : change.base();
+    return base != null && base.keyStamp() == row.keyStamp();
+  }
+
+  /**
+   * Replaces all the transaction's cascading deletes with the changes that they would make. Other
+   * transactions may have added RESTRICT references since the probes, so each statement's deletes
+   * are checked again, in order: the cascade of an earlier statement excuses a reference.
+   */
+  public static Promise<Unit> expandCascades(WriteScope scope) {
+    var deletesByStatement = new TreeMap<Integer, List<RowWrite>>();
+    var cascadedByStatement = new TreeMap<Integer, List<RowWrite.Delete>>();
+    for (RowDelta delta : scope.buffer().collectDeltas(scope.schema(), 0)) {
+      RowChange previous = delta.change().previous();
+      if (delta.change().cascaded() && previous != null && previous.row() != null) {
+        cascadedByStatement
+            .computeIfAbsent(delta.change().statementNumber(), _ -> new ArrayList<>())
+            .add(new RowWrite.Delete(delta.table(), previous.row()));
+      }
+      if (delta.change().kind() == Kind.DELETE && delta.table().hasCascadeSteps()) {
+        deletesByStatement
+            .computeIfAbsent(delta.change().statementNumber(), _ -> new ArrayList<>())
+            .add(new RowWrite.Delete(delta.table(), requireNonNull(delta.oldRow())));
+      }
+    }
+    return Promise.repeatWhile(
+        () -> {
+          scope.keys().throwIfCancelled();
+          Map.Entry<Integer, List<RowWrite>> deletes = deletesByStatement.pollFirstEntry();
+          if (deletes == null) {
+            return Promise.of(false);
+          }
+          scope.buffer().resumeStatement(deletes.getKey());
+          var applier = new WriteApplier(scope, deletes.getValue(), true);
+          for (RowWrite.Delete delete :
+              cascadedByStatement.getOrDefault(deletes.getKey(), List.of())) {
+            applier.blockerCheck.addRow(delete.table(), delete.row());
+          }
+          return applier.applyWaves().map(_ -> true);
+        });
+  }
+
+  private static boolean containsWrite(List<RowWrite> writes, Class<? extends RowWrite> type) {
+    for (RowWrite write : writes) {
+      if (type.isInstance(write)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Promise<Unit> applyWaves() {
+    return Promise.repeatWhile(
+            () -> {
+              var actions = new ArrayList<Action>(0);
+              wave.forEach(write -> freeOldKey(write, actions));
+              // Rows that keep their keys go first, so that a row that takes one meets the
+              // duplicate.
+              putRows(false, actions);
+              putRows(true, actions);
+              return actions.isEmpty() ? Promise.of(false) : planNextWave(actions);
+            })
+        .then(_ -> blockerCheck.checkReferences());
+  }
+
+  private void freeOldKey(RowWrite write, List<Action> actions) {
+    int tableId = write.table().getId();
+    switch (write) {
+      case RowWrite.Put put -> {
+        if (put.changesPrimaryKey()) {
+          buffer.append(Kind.REMOVE, tableId, put.getKey(), put.oldRow(), null, true);
+        }
+      }
+      case RowWrite.Delete delete ->
+          deleteRow(scope.schema().getTable(tableId), delete.row(), actions);
+      case RowWrite.BlindDelete delete ->
+          buffer.append(Kind.BLIND_DELETE, tableId, delete.key(), null, null, false);
+    }
+  }
+
+  private void deleteRow(TableSchema table, Row row, List<Action> actions) {
+    boolean hasCommittedKeys = hasCommittedKeys(buffer, row);
+    if (!hasCommittedKeys) {
+      blockerCheck.addUncommittedRow(table, row);
+    }
+    boolean expanded = expandsDeletes || !hasCommittedKeys;
+    buffer.appendDelete(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row, cascading);
+    if (expanded || buffer.hasLiveRows()) {
+      for (Edge edge : table.getChildEdges()) {
+        byte[] prefix = edge.computeChildrenPrefix(row.values());
+        if (prefix != null && edge.getDeleteBehavior().changesChildren()) {
+          actions.add(new Action(edge, prefix, row, null, expanded));
+        }
+      }
+    }
+  }
+
+  private void putRows(boolean takesKey, List<Action> actions) {
+    for (RowWrite write : wave) {
+      if (write instanceof RowWrite.Put put
+          && takesKey == (put.oldRow() == null || put.changesPrimaryKey())) {
+        putRow(put, takesKey, actions);
+      }
+    }
+  }
+
+  private void putRow(RowWrite.Put put, boolean takesKey, List<Action> actions) {
+    Row oldRow = put.oldRow();
+    Row row = put.row();
+    RowChange existing = takesKey ? buffer.findChange(row.key()) : null;
+    if (existing != null && existing.row() != null) {
+      throw scope.errors().createDuplicateKey(put.table(), null, row);
+    }
+    if (put.changesPrimaryKey()) {
+      buffer.appendMove(put, listKeptForeignKeyIds(put.table(), requireNonNull(oldRow), row));
+    } else {
+      buffer.append(Kind.PUT, put.table().getId(), row.key(), oldRow, put, false);
+    }
+    if (oldRow != null) {
+      for (Edge edge : scope.schema().getTable(put.table().getId()).getChildEdges()) {
+        if (Edges.changesReferencedValues(edge, oldRow, row)) {
+          addKeyUpdate(edge, oldRow, row, actions);
+        }
+      }
+    }
+  }
+
+  private List<Integer> listKeptForeignKeyIds(TableSchema table, Row oldRow, Row newRow) {
+    RowChange oldChange = buffer.findChange(oldRow);
+    return table.getParentEdges().stream()
+        .filter(Edge::allowsDanglingReferences)
+        .filter(
+            edge -> {
+              byte[] parentKey = Edges.computeParentKey(edge, oldRow);
+              return parentKey != null
+                  && Arrays.equals(parentKey, Edges.computeParentKey(edge, newRow))
+                  && BlockHistory.findReferenceStart(edge, oldChange) == KeySpan.STORED;
+            })
+        .map(edge -> edge.getForeignKey().id())
+        .toList();
+  }
+
+  private void addKeyUpdate(Edge edge, Row oldRow, Row row, List<Action> actions) {
+    DeleteBehavior behavior = Edges.getUpdateBehavior(edge);
+    if (behavior.changesChildren()) {
+      byte[] prefix = requireNonNull(edge.computeChildrenPrefix(oldRow.values()));
+      actions.add(new Action(edge, prefix, oldRow, row, true));
+    } else if (behavior == DeleteBehavior.RESTRICT) {
+      blockerCheck.addKeyUpdate(edge, oldRow, row);
+    }
+  }
+
+  /** Finds all children before changing any, so that no child is moved twice by one wave. */
+  private Promise<Boolean> planNextWave(List<Action> actions) {
+    var outcomes = new TreeMap<byte[], Outcome>(Bytes.ORDER);
+    return Parallel.forEach(
+            actions,
+            action -> findChildren(action).map(children -> addOutcomes(action, children, outcomes)))
+        .map(
+            _ -> {
+              scope.keys().throwIfCancelled();
+              cascading = true;
+              wave = outcomes.values().stream().map(this::createWrite).toList();
+              return !wave.isEmpty();
+            });
+  }
+
+  private Promise<Collection<Row>> findChildren(Action action) {
+    return action.expanded
+        ? ExpandedChildren.findAndLock(scope, action.edge, action.prefix, action.newParent == null)
+        : Promise.of(buffer.findChildren(action.edge, action.prefix));
+  }
+
+  private Unit addOutcomes(Action action, Collection<Row> children, Map<byte[], Outcome> outcomes) {
+    scope.keys().throwIfCancelled();
+    if (cascading && action.newParent != null && !children.isEmpty()) {
+      getUpdateActions().recordCascadedChange(action.edge, action.oldParent, action.newParent);
+    }
+    for (Row child : children) {
+      Outcome earlier =
+          outcomes.getOrDefault(
+              child.key(), new Outcome(action.edge.getChild(), child, child.values()));
+      @Nullable Object[] values =
+          earlier.values == null ? null : computeValues(action, earlier.values);
+      outcomes.put(child.key(), new Outcome(earlier.table, earlier.row, values));
+    }
+    buffer.checkCapacity(outcomes.size(), 0);
+    return Unit.VALUE;
+  }
+
+  private @Nullable Object @Nullable [] computeValues(
+      Action action, @Nullable Object[] childValues) {
+    Edge edge = action.edge;
+    if (action.newParent == null) {
+      return edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+          ? null
+          : edge.clearReference(childValues);
+    }
+    return getUpdateActions().computeValues(edge, action.oldParent, action.newParent, childValues);
+  }
+
+  private UpdateActions getUpdateActions() {
+    if (updateActions == null) {
+      updateActions = new UpdateActions(scope.errors());
+    }
+    return updateActions;
+  }
+
+  private RowWrite createWrite(Outcome outcome) {
+    if (outcome.values == null) {
+      blockerCheck.addRow(outcome.table, outcome.row);
+      return new RowWrite.Delete(outcome.table, outcome.row);
+    }
+    blockerCheck.checkUpdatedRow(outcome.table, outcome.row);
+    scope.errors().checkActionResult(outcome.table.getTable(), outcome.values);
+    return RowWrite.createPut(outcome.table, outcome.row, outcome.values, scope.random());
+  }
+}

@@ -1,0 +1,381 @@
+package io.kindb.transaction.execution;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.RowPatch;
+import io.kindb.catalog.RowProjection;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.lock.LockTarget;
+import io.kindb.kvclient.read.KeyReader;
+import io.kindb.kvclient.read.Snapshot;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.Cancellation;
+import io.kindb.transaction.ColumnFill;
+import io.kindb.transaction.RowAccess;
+import io.kindb.transaction.RowCursor;
+import io.kindb.transaction.RowToLock;
+import io.kindb.transaction.ScanRange;
+import io.kindb.transaction.ValueCursor;
+import io.kindb.transaction.WaitPolicy;
+import io.kindb.transaction.buffer.RowReader;
+import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.constraint.DoomCheck;
+import io.kindb.transaction.constraint.Edges;
+import io.kindb.transaction.constraint.InsertPlan;
+import io.kindb.transaction.constraint.WriteScope;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a statement's body: its reads at one snapshot, and the writes that it asks for. */
+final class BodyAttempt implements RowAccess {
+
+  private final TransactionState state;
+  private final Schema schema;
+  private final Cancellation cancellation;
+  private final AttemptMode.Access access;
+  private final Snapshot snapshot;
+  private final KeyReader keys;
+  private final RowReader reader;
+  private final StatementWrites writes;
+  private @Nullable ConflictFinder conflictFinder;
+  private Write.@Nullable PatchRow patch;
+  private @Nullable BodyLocks locks;
+  private boolean lockWaitsEnded;
+  private boolean patchAccepted;
+  private boolean schemaUsed;
+  private boolean retryDisabled;
+
+  BodyAttempt(
+      TransactionState state,
+      Schema schema,
+      Snapshot snapshot,
+      Cancellation cancellation,
+      AttemptMode.Access access) {
+    this.state = state;
+    this.schema = schema;
+    this.snapshot = snapshot;
+    this.cancellation = cancellation;
+    this.access = access;
+    keys =
+        new KeyReader(
+            state.getGateway(), schema, snapshot, state.createCancellationCheck(cancellation));
+    reader = new RowReader(keys, state.getBuffer());
+    writes = new StatementWrites(state.getBuffer(), this::createInsertPlan);
+  }
+
+  @Override
+  public Schema getSchema() {
+    schemaUsed = true;
+    return schema;
+  }
+
+  @Override
+  public Promise<List<@Nullable Row>> getRows(
+      TableSchema table, List<@Nullable Object[]> keyValues) {
+    var rowKeys = new ArrayList<byte @Nullable []>(keyValues.size());
+    for (@Nullable Object[] values : keyValues) {
+      rowKeys.add(table.getPrimaryKeyCodec().encodePrefix(values));
+    }
+    Promise<List<@Nullable Row>> read =
+        prepareRead(table).then(_ -> reader.getRows(table, rowKeys));
+    return !isCopySource(table)
+        ? read
+        : read.map(
+            rows -> {
+              rows.stream().filter(Objects::nonNull).forEach(row -> recordCopiedRow(table, row));
+              return rows;
+            });
+  }
+
+  @Override
+  public RowCursor scanRows(ScanRange range) {
+    TableSchema table = range.table();
+    RowCursor cursor = RowCursor.defer(prepareRead(table).map(_ -> reader.openCursor(range)));
+    return isCopySource(table) ? cursor.observeRows(row -> recordCopiedRow(table, row)) : cursor;
+  }
+
+  @Override
+  public ValueCursor scanValues(ScanRange range, RowProjection projection) {
+    if (isCopySource(range.table())) {
+      return scanRows(range).toValueCursor();
+    }
+    Promise<ValueCursor> cursor =
+        prepareRead(range.table()).map(_ -> reader.openValueCursor(range, projection));
+    return ValueCursor.of(
+        () -> cursor.then(ValueCursor::fetchValues), () -> cursor.getValue().getHeldBytes());
+  }
+
+  @Override
+  public Promise<List<@Nullable Row>> findConflicts(
+      TableSchema table, @Nullable IndexSchema uniqueIndex, List<@Nullable Object[]> rowValues) {
+    if (conflictFinder == null) {
+      WriteScope scope = state.createWriteScope(schema, cancellation);
+      conflictFinder =
+          new ConflictFinder(
+              state.getRepeatableSnapshot() == null ? reader : scope.createRowReader(),
+              writes,
+              new DoomCheck(scope));
+      state.recordConflictLookup();
+    }
+    ConflictFinder finder = conflictFinder;
+    return prepareRead(table).then(_ -> finder.findConflicts(table, uniqueIndex, rowValues));
+  }
+
+  @Override
+  public boolean isWrittenByStatement(Row row) {
+    return writes.isWritten(row.key());
+  }
+
+  @Override
+  public void insertRow(TableSchema table, @Nullable Object[] values) {
+    writes.addWrite(RowWrite.createPut(table, null, values, state.getGateway().loop().getRandom()));
+  }
+
+  @Override
+  public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
+    writes.addWrite(RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom()));
+  }
+
+  @Override
+  public @Nullable ColumnFill beginFill(TableSchema table, IntPredicate isAssigned) {
+    return state.getTransactionSchema().canFill(table, isAssigned)
+        ? new StoredColumnFill(state, this, table, isAssigned, cancellation)
+        : null;
+  }
+
+  @Override
+  public void deleteRow(TableSchema table, Row row) {
+    writes.addWrite(new RowWrite.Delete(table, row));
+  }
+
+  @Override
+  public Promise<Boolean> deleteByKey(TableSchema table, @Nullable Object[] keyValues) {
+    byte[] key = table.getPrimaryKeyCodec().encodePrefix(keyValues);
+    if (key == null || writes.isWritten(key)) {
+      return Promise.of(false);
+    }
+    if (!locksWrites() && !retryDisabled && !Edges.needsRowForProbe(table)) {
+      writes.addWrite(new RowWrite.BlindDelete(table, key));
+      return Promise.of(true);
+    }
+    Promise<List<@Nullable Row>> read =
+        !locksWrites()
+            ? getRows(table, List.<Object[]>of(keyValues))
+            : getRowToLock(table, keyValues, RowLockMode.DELETE)
+                .then(
+                    rows -> {
+                      Row row = rows.getFirst();
+                      return row == null
+                          ? Promise.of(rows)
+                          : lockRows(
+                              List.of(new RowToLock(table, row, RowLockMode.DELETE)),
+                              WaitPolicy.WAIT);
+                    });
+    return read.map(
+        rows -> {
+          Row row = rows.getFirst();
+          if (row == null || writes.isWritten(key)) {
+            return false;
+          }
+          deleteRow(table, row);
+          return true;
+        });
+  }
+
+  @Override
+  public boolean offerPatch(TableSchema table, @Nullable Object[] keyValues, RowPatch rowPatch) {
+    checkInvariant(patch == null, "tableId=%d gets the second patch of one attempt", table.getId());
+    patch =
+        new Write.PatchRow(
+            requireNonNull(table.getPrimaryKeyCodec().encodePrefix(keyValues)), rowPatch);
+    patchAccepted = !locksWrites() && !retryDisabled;
+    return patchAccepted;
+  }
+
+  @Override
+  public boolean locksWrites() {
+    return access != AttemptMode.Access.OPTIMISTIC;
+  }
+
+  @Override
+  public Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy) {
+    return getLocks()
+        .lockRows(
+            sharesPatchLock()
+                ? rows.stream()
+                    .map(row -> new RowToLock(row.table(), row.row(), RowLockMode.PATCH))
+                    .toList()
+                : rows,
+            policy,
+            state.getRepeatableSnapshot() != null);
+  }
+
+  @Override
+  public Promise<List<@Nullable Row>> getRowToLock(
+      TableSchema table, @Nullable Object[] keyValues, RowLockMode mode) {
+    byte[] key = table.getPrimaryKeyCodec().encodePrefix(keyValues);
+    if (key == null) {
+      return getRows(table, List.<Object[]>of(keyValues));
+    }
+    var target =
+        new LockTarget(
+            key, sharesPatchLock() ? RowLockMode.PATCH : mode, LockTarget.ANY_VERSION, 0);
+    return prepareRead(table)
+        .then(
+            _ ->
+                !getLocks().canLockOnRead(target)
+                    ? reader.getRows(table, List.of(key))
+                    : getLocks()
+                        .readAndTryLock(target)
+                        .map(
+                            result -> {
+                              keys.recordConfirmation();
+                              byte[] value = result.value();
+                              return Collections.singletonList(
+                                  value == null ? null : table.getRowCodec().decodeRow(key, value));
+                            }));
+  }
+
+  @Override
+  public Promise<Unit> lockConflicts(List<RowToLock> rows) {
+    Snapshot repeatable = state.getRepeatableSnapshot();
+    long maxVersion = repeatable == null ? Long.MAX_VALUE : repeatable.getTimestamp();
+    return getLocks()
+        .lockRows(rows, WaitPolicy.WAIT, false)
+        .map(versions -> requireNonNull(conflictFinder).replaceHolders(rows, versions, maxVersion));
+  }
+
+  @Override
+  public void restartIfPossible() {
+    if (!retryDisabled) {
+      throw new RetryException(RetryException.Reason.KEY_CONFLICT);
+    }
+  }
+
+  @Override
+  public Promise<Unit> beginStreaming() {
+    return keys.pinSnapshot()
+        .then(unit -> needsConfirmation() ? keys.confirmVersion() : Promise.of(unit))
+        .map(
+            unit -> {
+              disableRetry();
+              return unit;
+            });
+  }
+
+  @Override
+  public Promise<Unit> awaitWriteMemory() {
+    return state.getBuffer().awaitBatchMemory(cancellation::throwIfCancelled);
+  }
+
+  @Override
+  public void allowUncertainScans() {
+    if (state.getRepeatableSnapshot() == null) {
+      keys.allowUncertainScans();
+    }
+  }
+
+  @Override
+  public void disableRetry() {
+    retryDisabled = true;
+  }
+
+  KeyReader getKeyReader() {
+    return keys;
+  }
+
+  StatementWrites getWrites() {
+    return writes;
+  }
+
+  /** Returns the patch that the partition is to evaluate in place of the body's write, or null. */
+  Write.@Nullable PatchRow findPatchToCommit() {
+    return patchAccepted || (sharesPatchLock() && !writes.isEmpty()) ? patch : null;
+  }
+
+  Promise<BodyAttempt> finishBody() {
+    endLockWaits();
+    return locks == null ? Promise.of(this) : locks.releaseTentativeLock().map(_ -> this);
+  }
+
+  /** Stops the lock requests of reads that the body has abandoned. */
+  void endLockWaits() {
+    lockWaitsEnded = true;
+  }
+
+  long getCatalogVersion() {
+    return schema.getVersion();
+  }
+
+  boolean isRetryDisabled() {
+    return retryDisabled;
+  }
+
+  /** Returns whether the body's result depends on a catalog version that no read has confirmed. */
+  boolean needsConfirmation() {
+    return schemaUsed && !keys.isVersionConfirmed();
+  }
+
+  /** Returns whether ON CONFLICT found {@code key} free. */
+  boolean assumedAbsent(byte[] key) {
+    return conflictFinder != null && conflictFinder.wasAbsent(key);
+  }
+
+  /** Returns whether the writes would be the same whatever rows a cascade has removed since. */
+  boolean hasOnlyPlainInserts() {
+    return patch == null && writes.hasOnlyInserts() && !keys.isVersionConfirmed();
+  }
+
+  private @Nullable InsertPlan createInsertPlan(TableSchema table) {
+    return !locksWrites() && InsertPlan.supportsTable(schema, table, state.getResources().chains())
+        ? new InsertPlan(schema, table)
+        : null;
+  }
+
+  private Promise<Unit> prepareRead(TableSchema table) {
+    if (isCopySource(table)) {
+      state.getTransactionSchema().getCopySources().recordRead(table.getId(), snapshot);
+    }
+    return state.prepareRead(schema, table, cancellation);
+  }
+
+  private boolean isCopySource(TableSchema table) {
+    return state.getTransactionSchema().isCopySource(table.getId());
+  }
+
+  private void recordCopiedRow(TableSchema table, Row row) {
+    state.getTransactionSchema().getCopySources().recordRow(table.getId(), row);
+  }
+
+  private boolean sharesPatchLock() {
+    return patch != null && access == AttemptMode.Access.SHARED_PATCH;
+  }
+
+  private BodyLocks getLocks() {
+    if (locks == null) {
+      Runnable cancellationCheck =
+          () -> {
+            keys.throwIfCancelled();
+            if (lockWaitsEnded) {
+              throw new SqlException(SqlState.QUERY_CANCELED, "the statement has ended");
+            }
+          };
+      locks = new BodyLocks(state, state.createAttemptLocks(schema, cancellationCheck), snapshot);
+    }
+    return locks;
+  }
+}

@@ -1,0 +1,168 @@
+package io.kindb.transaction.execution;
+
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.RowCodec;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.lock.LockTarget;
+import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
+import io.kindb.kvclient.read.Snapshot;
+import io.kindb.partition.protocol.LockResult;
+import io.kindb.partition.protocol.RowLockMode;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.RowToLock;
+import io.kindb.transaction.WaitPolicy;
+import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.constraint.AttemptLocks;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locks the rows that one run of a statement's body has read, and finds their newest versions.
+ *
+ * <p>A statement that reads one row by key tries its lock on that same request. The lock is
+ * <i>tentative</i> until the statement asks for it, since the row may fail the statement's
+ * condition.
+ */
+final class BodyLocks {
+  private record TentativeLock(LockTarget target, long mark) {}
+
+  private final TransactionState state;
+  private final AttemptLocks locks;
+  private final Snapshot snapshot;
+  private @Nullable TentativeLock tentativeLock;
+  private boolean hasLockedRows;
+
+  BodyLocks(TransactionState state, AttemptLocks locks, Snapshot snapshot) {
+    this.snapshot = snapshot;
+    this.state = state;
+    this.locks = locks;
+  }
+
+  /** Returns whether {@link #readAndTryLock} may replace the read of {@code target}. */
+  boolean canLockOnRead(LockTarget target) {
+    return state.getRepeatableSnapshot() == null
+        && !hasLockedRows
+        && tentativeLock == null
+        && state.getBuffer().findChange(target.key()) == null
+        && !state.getLocks().isHeld(target);
+  }
+
+  /** Yields the newest stored value of the row, whether or not its lock was free. */
+  Promise<LockResult> readAndTryLock(LockTarget target) {
+    tentativeLock = new TentativeLock(target, state.getLockMark());
+    return locks.acquireLocks(List.of(target), OnConflict.SKIP).map(List::getFirst);
+  }
+
+  /** Releases a tentative lock that the statement has not asked for. */
+  Promise<Unit> releaseTentativeLock() {
+    TentativeLock released = tentativeLock;
+    tentativeLock = null;
+    return released == null ? Promise.done() : state.releaseStatementLocks(released.mark);
+  }
+
+  /** See {@link RowAccess#lockRows}. With {@code repeatable}, a changed row fails the attempt. */
+  Promise<List<@Nullable Row>> lockRows(
+      List<RowToLock> rows, WaitPolicy policy, boolean repeatable) {
+    var targets = new ArrayList<LockTarget>(rows.size());
+    for (RowToLock row : rows) {
+      // New storage gets no lock while a version with the old storage is live.
+      if (row.table().getTable().state() != ElementState.PUBLIC) {
+        throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+      }
+      if (isStored(row.row())) {
+        boolean needsVersion =
+            repeatable && row.mode() != RowLockMode.KEY_SHARE && row.row().version() != 0;
+        targets.add(
+            new LockTarget(
+                row.row().key(),
+                row.mode(),
+                needsVersion ? row.row().version() : LockTarget.ANY_VERSION,
+                row.row().version()));
+      }
+    }
+    hasLockedRows = true;
+    if (!rows.isEmpty() && rows.getFirst().mode().isReadLock()) {
+      state
+          .getBuffer()
+          .checkCapacity((long) state.getLocks().getReadLockCount() + targets.size(), 0);
+    }
+    if (tentativeLock != null
+        && !targets.isEmpty()
+        && isSameLock(tentativeLock.target, targets.getFirst())) {
+      tentativeLock = null;
+    }
+    OnConflict onConflict =
+        switch (policy) {
+          case WAIT -> OnConflict.WAIT;
+          case NOWAIT -> OnConflict.STOP;
+          case SKIP_LOCKED -> OnConflict.SKIP;
+        };
+    return releaseTentativeLock()
+        .then(_ -> locks.acquireLocks(targets, onConflict))
+        .map(results -> selectVersions(rows, results.iterator(), policy, repeatable));
+  }
+
+  private List<@Nullable Row> selectVersions(
+      List<RowToLock> rows, Iterator<LockResult> results, WaitPolicy policy, boolean repeatable) {
+    var versions = new ArrayList<@Nullable Row>(rows.size());
+    for (RowToLock row : rows) {
+      LockResult result = isStored(row.row()) ? results.next() : null;
+      if (result != null
+          && result.status() == LockResult.Status.BUSY
+          && policy == WaitPolicy.NOWAIT) {
+        throw new SqlException(
+            SqlState.LOCK_NOT_AVAILABLE,
+            "could not obtain lock on row in relation \"%s\""
+                .formatted(row.table().getTable().name()));
+      }
+      versions.add(result == null ? row.row() : selectVersion(row, result, repeatable));
+    }
+    return versions;
+  }
+
+  private @Nullable Row selectVersion(RowToLock target, LockResult result, boolean repeatable) {
+    Row row = target.row();
+    byte[] value = result.value();
+    if (result.status() == LockResult.Status.BUSY) {
+      return null;
+    }
+    boolean unchanged =
+        value == null ? result.isLocked() : RowCodec.getVersion(value) <= row.version();
+    if (unchanged || state.getBuffer().findChange(row.key()) != null) {
+      return row;
+    }
+    Row newest = value == null ? null : target.table().getRowCodec().decodeRow(row.key(), value);
+
+    // Without a timestamp, the statement has only looked up this primary key.
+    if (!repeatable
+        && snapshot.getTimestamp() != 0
+        && snapshot.getTimestamp() < result.lastPossibleMove()) {
+      throw new RetryException(RetryException.Reason.KEY_CONFLICT);
+    }
+    if (!repeatable) {
+      return newest;
+    }
+    if (target.mode() == RowLockMode.KEY_SHARE
+        && RowToLock.hasSameIdentity(target.table(), row, newest)) {
+      return row;
+    }
+    throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+  }
+
+  /** No other transaction sees a row that this one has inserted. */
+  private boolean isStored(Row row) {
+    RowChange change = state.getBuffer().findChange(row.key());
+    return change == null ? row.version() != 0 : change.base() != null;
+  }
+
+  private static boolean isSameLock(LockTarget first, LockTarget second) {
+    return first.mode() == second.mode() && Arrays.equals(first.key(), second.key());
+  }
+}

@@ -1,0 +1,71 @@
+package io.kindb.transaction.execution;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.KeyBatch;
+import io.kindb.kvclient.Parallel;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.StatementSettings;
+import java.util.List;
+
+/** Delays the acknowledgement of a committed delete until its cascades end or the wait expires. */
+final class CascadeWait {
+  private static final int MAX_KEYS_PER_REQUEST = 4_096;
+  private static final long MAX_REQUEST_WAIT_MILLIS = 500;
+
+  private final Gateway gateway;
+  private final StatementSettings settings;
+  private final long deadlineMillis;
+  private boolean finished = true;
+
+  CascadeWait(Gateway gateway, StatementSettings settings) {
+    this.gateway = gateway;
+    this.settings = settings;
+    deadlineMillis = gateway.loop().getMonotonicMillis() + settings.cascadeWaitMillis();
+  }
+
+  /** Never fails, since the delete has committed. Sends a notice if a cascade may be running. */
+  Promise<Unit> awaitCascades(List<byte[]> rootKeys) {
+    return Parallel.forEach(
+            KeyBatch.groupByPartition(rootKeys, MAX_KEYS_PER_REQUEST),
+            batch -> Promise.repeatWhile(() -> awaitBatch(batch)))
+        .map(
+            unit -> {
+              if (!finished) {
+                settings.noticeListener().accept(createNotice());
+              }
+              return unit;
+            });
+  }
+
+  /** Yields whether to ask again. */
+  private Promise<Boolean> awaitBatch(KeyBatch batch) {
+    long remainingMillis = deadlineMillis - gateway.loop().getMonotonicMillis();
+    if (remainingMillis <= 0 || settings.cancellation().isCancelled()) {
+      finished = false;
+      return Promise.of(false);
+    }
+    var request =
+        new PartitionRequest.AwaitRows(
+            batch.keys(), true, Math.min(remainingMillis, MAX_REQUEST_WAIT_MILLIS));
+    return gateway
+        .router()
+        .send(batch.partitionId(), request, deadlineMillis)
+        .handle(
+            response -> Promise.of(!(response instanceof PartitionResponse.Done)),
+            _ -> Promise.of(true));
+  }
+
+  private static SqlException createNotice() {
+    return new SqlException(
+            SqlState.SUCCESSFUL_COMPLETION,
+            "the delete has committed, and its cascade continues in the background")
+        .withField(
+            SqlException.Field.HINT,
+            "Its descendants stay readable until it is gone from kindb.cascades. cascade_wait limits the wait.");
+  }
+}

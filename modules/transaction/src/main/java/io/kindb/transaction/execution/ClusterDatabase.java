@@ -1,0 +1,68 @@
+package io.kindb.transaction.execution;
+
+import io.kindb.catalog.Sequence;
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.advisory.AdvisoryKey;
+import io.kindb.kvclient.advisory.AdvisoryLocks;
+import io.kindb.kvclient.sequence.SequenceGenerator;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.Database;
+import io.kindb.transaction.IsolationLevel;
+import io.kindb.transaction.StatementBody;
+import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.Transaction;
+import java.util.List;
+import java.util.Optional;
+
+/** Runs transactions on the cluster's partitions. One event loop owns each instance. */
+public final class ClusterDatabase implements Database {
+  private final LoopResources resources;
+  private final SequenceGenerator sequences;
+  private final AdvisoryLocks advisoryLocks;
+
+  public ClusterDatabase(Gateway gateway, NodeResources resources) {
+    this.resources = new LoopResources(gateway, resources);
+    sequences = new SequenceGenerator(gateway, resources.getSequenceCache());
+    advisoryLocks = new AdvisoryLocks(gateway);
+  }
+
+  @Override
+  public <T> Promise<T> executeAutocommit(StatementSettings settings, StatementBody<T> body) {
+    return resources.statementQueue().executeStatement(() -> runAutocommit(settings, body));
+  }
+
+  private <T> Promise<T> runAutocommit(StatementSettings settings, StatementBody<T> body) {
+    var state = new TransactionState(resources, IsolationLevel.READ_COMMITTED);
+    return new StatementRun<>(state, StatementKind.AUTOCOMMIT, settings, body)
+        .execute()
+        .andFinally(state::close);
+  }
+
+  @Override
+  public Transaction beginTransaction(IsolationLevel isolationLevel) {
+    return new TransactionBlock(
+        new TransactionState(resources, isolationLevel), resources.statementQueue());
+  }
+
+  @Override
+  public Promise<Long> getNextValue(Sequence sequence, long catalogVersion) {
+    return sequences.getNextValue(sequence, catalogVersion);
+  }
+
+  @Override
+  public Promise<Unit> setValue(
+      Sequence sequence, long catalogVersion, long value, boolean isCalled) {
+    return sequences.setValue(sequence, catalogVersion, value, isCalled);
+  }
+
+  @Override
+  public Promise<Optional<AdvisoryLocks.Lock>> tryAdvisoryLock(AdvisoryKey key) {
+    return advisoryLocks.tryAcquire(key);
+  }
+
+  @Override
+  public Promise<List<Integer>> listBlockers(int processId) {
+    return resources.gateway().lockRegistry().listBlockers(processId);
+  }
+}

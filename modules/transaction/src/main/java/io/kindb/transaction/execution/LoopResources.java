@@ -1,0 +1,18 @@
+package io.kindb.transaction.execution;
+
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.StatementQueue;
+import io.kindb.transaction.constraint.ChainMonitor;
+
+/** What the transactions of one event loop share. */
+record LoopResources(
+    Gateway gateway, NodeResources node, ChainMonitor chains, StatementQueue statementQueue) {
+
+  LoopResources(Gateway gateway, NodeResources node) {
+    this(
+        gateway,
+        node,
+        new ChainMonitor(gateway, node.getErrors()),
+        new StatementQueue(gateway.loop()));
+  }
+}

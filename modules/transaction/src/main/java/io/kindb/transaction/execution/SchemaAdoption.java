@@ -1,0 +1,193 @@
+package io.kindb.transaction.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
+import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.runtime.Codec;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.transaction.buffer.BufferConverter;
+import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.WriteScope;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a transaction's buffered writes to a catalog version that another session has published.
+ *
+ * <p>The commit checks unique keys and references under the new version anyway. So the transaction
+ * fails, with SQLSTATE 40001, only if a table or column that it wrote is gone or has lost its name
+ * to another, if one of its rows violates a new NOT NULL or CHECK constraint, or if a referential
+ * action that it relied on has changed.
+ */
+final class SchemaAdoption {
+  private static final Codec<Table> TABLE_CODEC = RecordCodec.create(Table.class);
+
+  /** What a foreign key does to the referencing rows. */
+  private record Action(int foreignKeyId, DeleteBehavior onDelete, ReferentialAction onUpdate) {}
+
+  private SchemaAdoption() {}
+
+  /** Moves the scope's buffer from {@code previous} to its schema. */
+  static void moveWrites(Schema previous, WriteScope scope) {
+    WriteBuffer buffer = scope.buffer();
+    var alteredTables = new ArrayList<TableSchema>();
+    for (TableSchema table :
+        buffer.collectDeltas(previous, 0).stream().map(RowDelta::table).distinct().toList()) {
+      TableSchema current = scope.schema().findTable(table.getId());
+      if (current == null
+          || hasLostName(table, scope.schema())
+          || !listActions(current.getParentEdges())
+              .containsAll(listActions(table.getParentEdges()))) {
+        throw createAlteredError(table);
+      }
+      if (!isSameDefinition(table, current)) {
+        alteredTables.add(table);
+      }
+    }
+    if (!listActionsBelowDeletes(previous, buffer)
+        .equals(listActionsBelowDeletes(scope.schema(), buffer))) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a foreign key was changed during a transaction that deletes rows");
+    }
+    alteredTables.forEach(table -> checkWrittenColumns(scope, table));
+    alteredTables.forEach(table -> convertRows(scope, table));
+  }
+
+  /**
+   * Throws if a table with locked rows has been dropped, or its name now has other storage, which
+   * has no locks (I17).
+   */
+  static void checkLockedTables(Schema previous, Schema schema, IntSet relationIds) {
+    for (int relationId : relationIds) {
+      TableSchema table = previous.findTable(relationId);
+      if (table != null && (schema.findTable(relationId) == null || hasLostName(table, schema))) {
+        throw createAlteredError(table);
+      }
+    }
+  }
+
+  /**
+   * Throws SQLSTATE 40001 unless {@code schema} has the same definition of {@code table}, with the
+   * same foreign keys.
+   */
+  static void checkUnchanged(TableSchema table, Schema schema) {
+    TableSchema current = schema.findTable(table.getId());
+    if (current == null
+        || !isSameDefinition(table, current)
+        || !listForeignKeys(table).equals(listForeignKeys(current))) {
+      throw createAlteredError(table);
+    }
+  }
+
+  /** The change may have copied a column before it discarded it, without the buffered values. */
+  private static void checkWrittenColumns(WriteScope scope, TableSchema table) {
+    Table current = scope.schema().getTable(table.getId()).getTable();
+    List<Column> discardedColumns =
+        table.getTable().columns().stream().filter(current::discardsColumn).toList();
+    if (discardedColumns.isEmpty()) {
+      return;
+    }
+    scope
+        .buffer()
+        .forEachPut(
+            table.getId(),
+            change -> {
+              if (discardedColumns.stream().anyMatch(column -> writesColumn(change, column))) {
+                throw createAlteredError(table);
+              }
+            });
+  }
+
+  private static boolean hasLostName(TableSchema table, Schema schema) {
+    TableSchema namesake = schema.findTable(table.getTable().name());
+    return namesake != null && namesake.getId() != table.getId();
+  }
+
+  private static boolean writesColumn(RowChange change, Column column) {
+    return !Objects.deepEquals(
+        requireNonNull(change.row()).values()[column.id()],
+        change.base() == null ? null : change.base().values()[column.id()]);
+  }
+
+  /** A rollback to a savepoint can bring any buffered row back, so all of them must be valid. */
+  private static void convertRows(WriteScope scope, TableSchema previous) {
+    TableSchema table = scope.schema().getTable(previous.getId());
+    try {
+      new BufferConverter(scope.buffer(), table).convertRows(previous, scope.random());
+      Consumer<@Nullable Object[]> validator = scope.errors().createRowValidator(table.getTable());
+      scope
+          .buffer()
+          .forEachPut(
+              table.getId(), change -> validator.accept(requireNonNull(change.row()).values()));
+    } catch (SqlException violation) {
+      throw createAlteredError(table)
+          .withField(SqlException.Field.DETAIL, requireNonNull(violation.getMessage()));
+    }
+  }
+
+  private static boolean isSameDefinition(TableSchema first, TableSchema second) {
+    return Arrays.equals(
+        TABLE_CODEC.encode(first.getTable()), TABLE_CODEC.encode(second.getTable()));
+  }
+
+  private static List<ForeignKey> listForeignKeys(TableSchema table) {
+    return table.getParentEdges().stream().map(Edge::getForeignKey).toList();
+  }
+
+  /** A key that is not public yet does nothing to rows, and the commit waits if it guards one. */
+  private static List<Action> listActions(List<Edge> edges) {
+    return edges.stream()
+        .filter(
+            edge ->
+                edge.getDeleteBehavior() != DeleteBehavior.IGNORE
+                    && edge.getDeleteBehavior() != DeleteBehavior.GUARD)
+        .map(
+            edge ->
+                new Action(
+                    edge.getForeignKey().id(),
+                    edge.getDeleteBehavior(),
+                    edge.getForeignKey().onUpdate()))
+        .toList();
+  }
+
+  /** Lists the actions of the foreign keys that lead to a buffered delete, at any distance. */
+  private static List<Action> listActionsBelowDeletes(Schema schema, WriteBuffer buffer) {
+    var tableIds = new HashSet<>(buffer.getTombstoneTableIds());
+    var queue = new ArrayDeque<>(buffer.getTombstoneTableIds());
+    var edges = new ArrayList<Edge>();
+    while (!queue.isEmpty()) {
+      for (Edge edge : schema.getTable(queue.remove()).getChildEdges()) {
+        edges.add(edge);
+        if (edge.getDeleteBehavior().changesChildren() && tableIds.add(edge.getChild().getId())) {
+          queue.add(edge.getChild().getId());
+        }
+      }
+    }
+    return listActions(edges);
+  }
+
+  private static SqlException createAlteredError(TableSchema table) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "table \"%s\" was altered during the transaction".formatted(table.getTable().name()));
+  }
+}

@@ -1,0 +1,321 @@
+package io.kindb.transaction.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.kvclient.RetrySchedule;
+import io.kindb.kvclient.lock.LockTarget;
+import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
+import io.kindb.kvclient.read.Snapshot;
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.StatementBody;
+import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.constraint.InsertPlan;
+import io.kindb.transaction.execution.AttemptMode.Progress;
+import io.kindb.transaction.execution.AttemptMode.Repetition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats attempts at one statement until one succeeds or fails for good. {@link AttemptMode}
+ * decides what each attempt repeats.
+ *
+ * <p>Invariant: under READ COMMITTED, a snapshot is read under one catalog version only.
+ */
+final class StatementRun<T> {
+  private final TransactionState state;
+  private final StatementKind kind;
+  private final StatementSettings settings;
+  private final StatementBody<T> body;
+  private Snapshot snapshot;
+  private AttemptMode mode;
+  private @Nullable RetrySchedule retries;
+  private int conflictCount;
+  private @Nullable BodyAttempt bodyAttempt;
+  private @Nullable WriteAttempt writeAttempt;
+
+  /** The result of {@code bodyAttempt}, or null if the body has to run. */
+  private @Nullable T result;
+
+  /** The position between the locks of the body and those of the checks. */
+  private long checkLockMark;
+
+  StatementRun(
+      TransactionState state,
+      StatementKind kind,
+      StatementSettings settings,
+      StatementBody<T> body) {
+    this.state = state;
+    this.kind = kind;
+    this.settings = settings;
+    this.body = body;
+    snapshot =
+        isRepeatableRead()
+            ? requireNonNull(state.getRepeatableSnapshot())
+            : new Snapshot(state.getGateway());
+    mode = AttemptMode.selectFirstMode(kind);
+  }
+
+  Promise<T> execute() {
+    state.retainLocks();
+    return Promise.repeatWhile(this::runAttempt)
+        .andFinally(this::closeSnapshot)
+        .map(_ -> requireNonNull(result));
+  }
+
+  /** Yields whether another attempt follows. */
+  private Promise<Boolean> runAttempt() {
+    settings.cancellation().throwIfCancelled();
+    Schema schema = state.getTransactionSchema().selectSchema(kind);
+    writeAttempt = null;
+    state.beginAttempt(settings.lockSettings(), mode.isLocking(), kind == StatementKind.AUTOCOMMIT);
+    return Promise.start(() -> runBody(schema))
+        .then(attempt -> runWrites(schema, attempt))
+        .handle(_ -> confirmVersion(), failure -> confirmError(schema, failure))
+        .handle(_ -> finish(), failure -> handleFailure(schema, failure));
+  }
+
+  private Promise<BodyAttempt> runBody(Schema schema) {
+    if (schema.getVersion() < settings.minCatalogVersion()) {
+      throw new RetryException(Reason.STALE_CATALOG);
+    }
+    state.getTransactionSchema().adoptSchema(schema);
+    if (result != null && canReuseWrites(requireNonNull(bodyAttempt), schema)) {
+      return Promise.of(bodyAttempt);
+    }
+    // An older snapshot may precede the backfill of an index or table that this version reads.
+    if (bodyAttempt != null && bodyAttempt.getCatalogVersion() != schema.getVersion()) {
+      discardResult();
+    }
+    var attempt = new BodyAttempt(state, schema, snapshot, settings.cancellation(), mode.access());
+    bodyAttempt = attempt;
+    Promise<Unit> ready =
+        kind == StatementKind.IN_BLOCK
+                && (isRepeatableRead() || state.getTransactionSchema().hasUnreadCopySource())
+            ? attempt.getKeyReader().requireCertainty()
+            : Promise.done();
+    return ready
+        .then(_ -> body.run(attempt))
+        .then(
+            value -> {
+              result = value;
+              return attempt.finishBody();
+            });
+  }
+
+  /**
+   * Writes that cannot be recomputed move to a new catalog version if their tables are the same.
+   */
+  private static boolean canReuseWrites(BodyAttempt attempt, Schema schema) {
+    if (attempt.getCatalogVersion() != schema.getVersion() && attempt.isRetryDisabled()) {
+      attempt.getWrites().getWrites().stream()
+          .map(RowWrite::table)
+          .distinct()
+          .forEach(table -> SchemaAdoption.checkUnchanged(table, schema));
+      return true;
+    }
+    return attempt.getCatalogVersion() == schema.getVersion();
+  }
+
+  private Promise<Unit> runWrites(Schema schema, BodyAttempt attempt) {
+    checkLockMark = state.getLockMark();
+    Write.PatchRow patch = attempt.findPatchToCommit();
+    if (patch != null) {
+      return createWriteAttempt(schema).commitPatch(patch);
+    }
+    StatementWrites writes = attempt.getWrites();
+    InsertPlan insertPlan = writes.findInsertPlan();
+    if (insertPlan != null && !mode.verifies() && !mode.isLocking()) {
+      return createWriteAttempt(schema).commitInserts(insertPlan);
+    }
+    if (writes.mixesBlindDeletes()) {
+      throw new RetryException(Reason.WRITE_CONFLICT);
+    }
+    boolean checksBuffer = kind == StatementKind.RECHECK || kind == StatementKind.COMMIT;
+    return checksBuffer || !writes.isEmpty()
+        ? createWriteAttempt(schema).execute(attempt, !mode.verifies())
+        : Promise.done();
+  }
+
+  /** What was derived from the catalog alone needs a partition's confirmation (I13). */
+  private Promise<Unit> confirmVersion() {
+    return bodyAttempt != null
+            && bodyAttempt.needsConfirmation()
+            && (writeAttempt == null || !writeAttempt.isVersionConfirmed())
+        ? bodyAttempt.getKeyReader().confirmVersion()
+        : Promise.done();
+  }
+
+  private Promise<Unit> confirmError(Schema schema, RuntimeException failure) {
+    if (!(failure instanceof SqlException error) || isIndependentOfCatalog(error.getSqlState())) {
+      return Promise.failed(failure);
+    }
+    if (writeAttempt != null && writeAttempt.wasOptimistic()) {
+      return Promise.failed(new RetryException(Reason.CHECK_CONFLICT));
+    }
+    if (state.getTransactionSchema().awaitsConstraint(schema, error)) {
+      return Promise.failed(new RetryException(Reason.SCHEMA_CHANGING));
+    }
+    return confirmVersion().then(_ -> Promise.failed(failure));
+  }
+
+  private static boolean isIndependentOfCatalog(SqlState sqlState) {
+    return sqlState == SqlState.SERIALIZATION_FAILURE
+        || sqlState == SqlState.STATEMENT_COMPLETION_UNKNOWN
+        || sqlState == SqlState.LOCK_NOT_AVAILABLE
+        || sqlState == SqlState.QUERY_CANCELED;
+  }
+
+  private Promise<Boolean> finish() {
+    if (writeAttempt != null) {
+      writeAttempt.finish();
+    }
+    if (kind == StatementKind.AUTOCOMMIT) {
+      return state.releaseStatementLocks(0).map(_ -> false);
+    }
+    state.retainLocks();
+    return Promise.of(false);
+  }
+
+  private Promise<Boolean> handleFailure(Schema schema, RuntimeException failure) {
+    if (bodyAttempt != null) {
+      bodyAttempt.endLockWaits();
+    }
+    if (writeAttempt != null) {
+      writeAttempt.undoWrites();
+      writeAttempt.finish();
+    }
+    Promise<Unit> retried =
+        failure instanceof RetryException retry
+            ? Promise.start(() -> prepareRetry(schema, retry))
+            : Promise.failed(failure);
+    return retried.handle(
+        _ -> Promise.of(true),
+        error -> state.releaseStatementLocks(0).then(_ -> Promise.failed(error)));
+  }
+
+  /** Completes when the next attempt may begin, or fails with the client's error. */
+  private Promise<Unit> prepareRetry(Schema schema, RetryException retry) {
+    settings.cancellation().throwIfCancelled();
+    AttemptMode.Transition transition = mode.selectTransition(describeFailure(retry.getReason()));
+    // An attempt that was not locking finds the lock again, and waits for it, in its new mode.
+    LockTarget blockedLock = mode.isLocking() ? retry.findLockTarget() : null;
+    mode = transition.nextMode();
+    if (retries == null) {
+      retries = new RetrySchedule(state.getGateway(), state::getLockWaitMillis);
+    }
+    RetrySchedule schedule = retries;
+    return undoAttempt(transition.repetition(), retry)
+        .then(_ -> checkBlockCanCommit(retry.getReason()))
+        .then(
+            _ ->
+                blockedLock == null
+                    ? awaitRetry(schedule, retry, schema)
+                    : awaitLock(schema, blockedLock));
+  }
+
+  private Promise<Unit> awaitRetry(RetrySchedule schedule, RetryException retry, Schema schema) {
+    Promise<Unit> wait = schedule.awaitRetry(retry, schema.getVersion());
+    return retry.getReason() == Reason.SCHEMA_CHANGING && state.holdsLocks()
+        ? state.getLocks().awaitSchemaChange(wait)
+        : wait;
+  }
+
+  private AttemptMode.Failure describeFailure(Reason reason) {
+    Progress progress = Progress.UNFINISHED;
+    if (result != null) {
+      progress =
+          requireNonNull(bodyAttempt).hasOnlyPlainInserts()
+              ? Progress.PLAIN_INSERTS
+              : Progress.FINISHED;
+    }
+    boolean canRunBody = bodyAttempt == null || !bodyAttempt.isRetryDisabled();
+    return new AttemptMode.Failure(reason, kind, isRepeatableRead(), progress, canRunBody);
+  }
+
+  private Promise<Unit> undoAttempt(Repetition repetition, RetryException retry) {
+    return switch (repetition) {
+      case NONE -> Promise.failed(retry.toSqlException());
+      // The checks lock the written rows again, and the commit compares their versions.
+      case CHECKS ->
+          state.releaseStatementLocks(
+              retry.getReason() == Reason.LOCKS_LOST || retry.getReason() == Reason.DEADLOCK
+                  ? 0
+                  : checkLockMark);
+      case READS -> {
+        result = null;
+        yield Promise.done();
+      }
+      case BODY -> {
+        discardResult();
+        yield state.releaseStatementLocks(0);
+      }
+    };
+  }
+
+  /**
+   * A conflict that repeats may come from an earlier statement's lock, which is lost or holds up
+   * the awaited cascade. No retry changes that. The check asks every partition with a lock, so it
+   * runs when the count of conflicts has doubled.
+   */
+  private Promise<Unit> checkBlockCanCommit(Reason reason) {
+    boolean awaitsCascade = reason == Reason.CASCADE_RUNNING;
+    boolean isBlockConflict =
+        kind != StatementKind.AUTOCOMMIT
+            && (awaitsCascade
+                || reason == Reason.WRITE_CONFLICT
+                || reason == Reason.KEY_CONFLICT
+                || reason == Reason.CHECK_CONFLICT);
+    return isBlockConflict && ++conflictCount > 1 && Integer.bitCount(conflictCount) == 1
+        ? state.verifyLocks(awaitsCascade)
+        : Promise.done();
+  }
+
+  /** Waits until {@code target} is free, and does not keep it. */
+  private Promise<Unit> awaitLock(Schema schema, LockTarget target) {
+    long mark = state.getLockMark();
+    return state
+        .createAttemptLocks(schema, state.createCancellationCheck(settings.cancellation()))
+        .acquireLocks(List.of(target), OnConflict.WAIT)
+        .handle(
+            _ -> {
+              state.recordAwaitedRow(target.key());
+              return state.releaseStatementLocks(mark);
+            },
+            failure ->
+                failure instanceof RetryException retry
+                    ? prepareRetry(schema, retry)
+                    : Promise.failed(failure));
+  }
+
+  /** The body runs again, under READ COMMITTED at a new snapshot. */
+  private void discardResult() {
+    result = null;
+    if (!isRepeatableRead()) {
+      snapshot.close();
+      snapshot = new Snapshot(state.getGateway());
+    }
+  }
+
+  private WriteAttempt createWriteAttempt(Schema schema) {
+    writeAttempt = new WriteAttempt(state, kind, settings, schema);
+    return writeAttempt;
+  }
+
+  private void closeSnapshot() {
+    if (!isRepeatableRead()) {
+      snapshot.close();
+    }
+  }
+
+  private boolean isRepeatableRead() {
+    return state.getRepeatableSnapshot() != null;
+  }
+}

@@ -1,0 +1,120 @@
+package io.kindb.transaction.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.kvclient.StatementQueue;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.SchemaStaging;
+import io.kindb.transaction.StatementBody;
+import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.Transaction;
+import io.kindb.transaction.constraint.ConstraintTiming;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A transaction of several statements. */
+final class TransactionBlock implements Transaction {
+  private record Savepoint(int bufferSize, long lockMark, ConstraintTiming timing) {}
+
+  private final TransactionState state;
+  private final StatementQueue statementQueue;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+
+  TransactionBlock(TransactionState state, StatementQueue statementQueue) {
+    this.statementQueue = statementQueue;
+    this.state = state;
+  }
+
+  @Override
+  public <T> Promise<T> executeStatement(StatementSettings settings, StatementBody<T> body) {
+    return statementQueue.executeStatement(
+        () -> new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute());
+  }
+
+  @Override
+  public int createSavepoint() {
+    state.getTransactionSchema().recordSavepoint();
+    var savepoint =
+        new Savepoint(state.getExpander().getStableSize(), state.getLockMark(), state.getTiming());
+    if (savepoints.isEmpty() || !savepoints.getLast().equals(savepoint)) {
+      savepoints.add(savepoint);
+    }
+    return savepoints.size() - 1;
+  }
+
+  @Override
+  public Promise<Unit> rollbackToSavepoint(int savepoint) {
+    savepoints.subList(savepoint + 1, savepoints.size()).clear();
+    state.getExpander().truncateBuffer(savepoints.getLast().bufferSize);
+    state.setTiming(savepoints.getLast().timing);
+    return state.releaseLocks(savepoints.getLast().lockMark);
+  }
+
+  @Override
+  public Promise<Unit> setConstraints(
+      StatementSettings settings, List<String> constraintNames, boolean deferred) {
+    StatementBody<Unit> body =
+        rows -> {
+          state.setTiming(
+              state.getTiming().withDeferred(rows.getSchema(), constraintNames, deferred));
+          return Promise.done();
+        };
+    StatementKind kind = deferred ? StatementKind.IN_BLOCK : StatementKind.RECHECK;
+    return state
+        .getTransactionSchema()
+        .expandDeletes(settings.cancellation())
+        .then(_ -> new StatementRun<>(state, kind, settings, body).execute());
+  }
+
+  @Override
+  public void retainCatalog() {
+    requireNonNull(state.getRepeatableSnapshot()).retainCatalog();
+  }
+
+  @Override
+  public SchemaStaging getSchemaStaging() {
+    return state.getTransactionSchema();
+  }
+
+  @Override
+  public boolean hasWrites() {
+    return state.getBuffer().getSize() > 0;
+  }
+
+  @Override
+  public long getReservedBytes() {
+    return state.getBuffer().getReservedBytes();
+  }
+
+  @Override
+  public Promise<Unit> commit(StatementSettings settings) {
+    Promise<Unit> committed =
+        hasWrites() || state.getTransactionSchema().isStaging()
+            ? new StatementRun<>(state, StatementKind.COMMIT, settings, _ -> Promise.done())
+                .execute()
+            : verifyLocks(settings);
+    return committed.handle(
+        _ -> state.close(), failure -> state.close().then(_ -> Promise.failed(failure)));
+  }
+
+  @Override
+  public Promise<Unit> rollback() {
+    return state.close();
+  }
+
+  /**
+   * The locks count only if their tables exist in a catalog version that a partition confirms
+   * afterwards.
+   */
+  private Promise<Unit> verifyLocks(StatementSettings settings) {
+    StatementBody<Unit> body =
+        rows -> {
+          rows.getSchema();
+          return state.verifyLocks(false);
+        };
+    return state.holdsLocks()
+        ? new StatementRun<>(state, StatementKind.IN_BLOCK, settings, body).execute()
+        : Promise.done();
+  }
+}

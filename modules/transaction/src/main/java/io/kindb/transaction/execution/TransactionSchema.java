@@ -1,0 +1,381 @@
+package io.kindb.transaction.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.RetrySchedule;
+import io.kindb.kvclient.read.KeyReader;
+import io.kindb.kvclient.read.Snapshot;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.Cancellation;
+import io.kindb.transaction.RowToLock;
+import io.kindb.transaction.SchemaStaging;
+import io.kindb.transaction.buffer.BufferConverter;
+import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.PendingConstraints;
+import io.kindb.transaction.constraint.WriteScope;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog under which a transaction's statements run.
+ *
+ * <p>Each attempt uses the node's newest version, so an idle transaction never delays a schema
+ * change, and {@link SchemaAdoption} moves the buffered writes along. From its first own schema
+ * change on, the transaction has a private catalog instead.
+ */
+final class TransactionSchema implements SchemaStaging {
+  private final TransactionState state;
+
+  /** The schema to which the buffered rows conform, or null if {@link #stagedCatalog} is newer. */
+  private @Nullable Schema current;
+
+  /** Compiled on demand, since a migration may create hundreds of tables without reading one. */
+  private @Nullable Catalog stagedCatalog;
+
+  /** The published schema under which the REPEATABLE READ snapshot was taken. */
+  private @Nullable Schema snapshotSchema;
+
+  /** The published schema on which the private catalog builds, if there is one. */
+  private @Nullable Schema base;
+
+  private Set<Integer> changedTableIds = Set.of();
+  private @Nullable Schema commitSchema;
+  private @Nullable Consumer<CommitRequest> decision;
+
+  /** How many columns each changed table had at a savepoint. A rollback may keep those. */
+  private final Map<Integer, Integer> savedColumnCountsByTableId = new HashMap<>(0);
+
+  private @Nullable CopySources copySources;
+  private boolean validating;
+
+  /** For a batch of a block's {@link ColumnFill}, that block's version; otherwise 0. */
+  private long blockVersion;
+
+  TransactionSchema(TransactionState state) {
+    this.state = state;
+  }
+
+  boolean isStaging() {
+    return base != null;
+  }
+
+  /** Returns the schema of the REPEATABLE READ snapshot, or null before the first statement. */
+  @Nullable Schema findSnapshotSchema() {
+    return snapshotSchema;
+  }
+
+  /** Returns the schema of the next attempt at a statement of {@code kind}. */
+  Schema selectSchema(StatementKind kind) {
+    if (retainsCatalog() && hasRepeatableSnapshot()) {
+      return requireNonNull(snapshotSchema);
+    }
+    Schema latest = state.getGateway().getLatestSchema();
+    if (blockVersion != 0 && latest.getVersion() > blockVersion) {
+      throw SchemaStaging.createReversedError();
+    }
+    if (!isStaging()) {
+      return latest;
+    }
+    Schema schema = commitSchema != null ? commitSchema : getCurrent();
+    if (latest.getVersion() > schema.getVersion()) {
+      throw SchemaStaging.createReversedError();
+    }
+    return kind == StatementKind.RECHECK
+        ? compileCatalog(schema.getCatalog(), changedTableIds)
+        : schema;
+  }
+
+  /** Moves the buffered writes to a result of {@link #selectSchema}, or throws SQLSTATE 40001. */
+  void adoptSchema(Schema schema) {
+    if (isStaging()) {
+      return;
+    }
+    if (retainsCatalog() && schema.getCatalog().transitional()) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
+    if (current != null && current.getVersion() != schema.getVersion()) {
+      if (state.holdsLocks()) {
+        SchemaAdoption.checkLockedTables(current, schema, state.getLocks().listRelationIds());
+      }
+      SchemaAdoption.moveWrites(current, state.createWriteScope(schema, new Cancellation()));
+    }
+    current = schema;
+    if (!hasRepeatableSnapshot()) {
+      snapshotSchema = schema;
+    }
+  }
+
+  /** Throws if {@code table} must wait for a later version, or does not fit the snapshot. */
+  void checkReadable(Schema schema, TableSchema table) {
+    if (table.getTable().state() == ElementState.LOCKED) {
+      throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
+    }
+    Schema published = base != null ? base : schema;
+    if (state.getRepeatableSnapshot() != null
+        && requireNonNull(snapshotSchema).getVersion() != published.getVersion()) {
+      TableSchema publishedTable = published.findTable(table.getId());
+      if (publishedTable != null) {
+        SchemaAdoption.checkUnchanged(publishedTable, snapshotSchema);
+      }
+    }
+  }
+
+  /** Returns whether a statement that failed with {@code error} should wait for a later version. */
+  boolean awaitsConstraint(Schema schema, SqlException error) {
+    return blockVersion == 0 && PendingConstraints.isViolation(schema, error);
+  }
+
+  /** Makes this transaction a part of the block whose staged elements {@code version} holds. */
+  void joinBlock(long version) {
+    blockVersion = version;
+  }
+
+  /** Returns whether a read of the table belongs in {@link CopySources}. */
+  boolean isCopySource(int tableId) {
+    return base != null
+        && !validating
+        && changedTableIds.contains(tableId)
+        && isWritableByOthers(tableId);
+  }
+
+  /** Returns whether the next statement needs a certain snapshot, for {@link CopySources}. */
+  boolean hasUnreadCopySource() {
+    return isStaging()
+        && changedTableIds.stream()
+            .anyMatch(id -> isCopySource(id) && !getCopySources().getTableIds().contains(id));
+  }
+
+  void close() {
+    if (copySources != null) {
+      copySources.close();
+    }
+  }
+
+  void recordSavepoint() {
+    for (int tableId : changedTableIds) {
+      TableSchema table = getCurrent().findTable(tableId);
+      if (table != null) {
+        savedColumnCountsByTableId.merge(tableId, table.getTable().columns().size(), Math::max);
+      }
+    }
+  }
+
+  /**
+   * Returns whether an UPDATE of these columns can be a {@link ColumnFill}. Its constraints must
+   * not depend on buffered rows, and the transaction's later reads must see it.
+   */
+  boolean canFill(TableSchema table, IntPredicate isAssigned) {
+    if (base == null
+        || state.getRepeatableSnapshot() != null
+        || !isWritableByOthers(table.getId())) {
+      return false;
+    }
+    int keptCount =
+        savedColumnCountsByTableId.getOrDefault(
+            table.getId(), base.getTable(table.getId()).getTable().columns().size());
+    return IntStream.range(0, keptCount).noneMatch(isAssigned)
+        && IntStream.range(keptCount, table.getTable().columns().size()).anyMatch(isAssigned)
+        && !RowToLock.hasUniqueColumn(table, isAssigned::test)
+        && table.getParentEdges().stream()
+            .noneMatch(
+                edge ->
+                    state.getBuffer().mayHaveChanges(edge.getParent().getId())
+                        && edge.getForeignKey().childColumnIds().stream()
+                            .anyMatch(isAssigned::test));
+  }
+
+  CopySources getCopySources() {
+    if (copySources == null) {
+      copySources = new CopySources();
+    }
+    return copySources;
+  }
+
+  /** Adds the record of the decision to the commit of a transaction that has changed the schema. */
+  CommitRequest completeRequest(CommitRequest request) {
+    if (decision != null) {
+      decision.accept(request);
+    }
+    return request;
+  }
+
+  /** Completes when the deletes that reach a changed table need no tombstone. */
+  Promise<Unit> expandDeletes(Cancellation cancellation) {
+    return isStaging() ? expandDeletes(changedTableIds, cancellation) : Promise.done();
+  }
+
+  @Override
+  public @Nullable Schema findStagedSchema() {
+    return isStaging() ? getCurrent() : null;
+  }
+
+  @Override
+  public void beginStaging(Catalog catalog) {
+    Schema schema = compileCatalog(catalog, Set.of());
+    adoptSchema(schema);
+    base = schema;
+  }
+
+  @Override
+  public Promise<Unit> expandDeletes(Set<Integer> tableIds, Cancellation cancellation) {
+    WriteBuffer buffer = state.getBuffer();
+    if (buffer.getSize() == 0) {
+      return Promise.done();
+    }
+    Schema schema = getCurrent();
+    return retryReads(
+            () ->
+                state
+                    .getExpander()
+                    .expandIf(schema, cancellation, cascades -> cascades.reachesAny(tableIds)),
+            cancellation)
+        .map(
+            unit -> {
+              for (int tableId : List.copyOf(buffer.getTombstoneTableIds())) {
+                if (tableIds.contains(tableId)) {
+                  new BufferConverter(buffer, schema.getTable(tableId)).replaceTombstones();
+                }
+              }
+              return unit;
+            });
+  }
+
+  @Override
+  public void setCatalog(Catalog catalog, Set<Integer> tableIds) {
+    Schema previous = state.getBuffer().getSize() == 0 ? null : getCurrent();
+    current = null;
+    stagedCatalog = catalog;
+    changedTableIds = tableIds;
+    if (previous == null) {
+      return;
+    }
+    for (TableSchema table : getCurrent().getTables()) {
+      if (state.getBuffer().mayHaveChanges(table.getId())) {
+        new BufferConverter(state.getBuffer(), table)
+            .convertRows(previous.findTable(table.getId()), state.getGateway().loop().getRandom());
+      }
+    }
+  }
+
+  @Override
+  public void setCommitCatalog(Catalog catalog, Consumer<CommitRequest> commitDecision) {
+    commitSchema = compileCatalog(catalog, changedTableIds);
+    decision = commitDecision;
+  }
+
+  @Override
+  public void exemptEarlierWrites(int foreignKeyId) {
+    state.getBuffer().exemptStatements(foreignKeyId);
+  }
+
+  @Override
+  public Promise<Unit> checkWrittenRows(Cancellation cancellation) {
+    WriteScope scope = state.createWriteScope(getCurrent(), cancellation);
+    return retryReads(() -> new OutdatedChangeCheck(scope).checkAllKeys(), cancellation);
+  }
+
+  @Override
+  public Promise<Unit> runValidation(Supplier<Promise<Unit>> validation) {
+    validating = true;
+    return Promise.start(validation).andFinally(() -> validating = false);
+  }
+
+  @Override
+  public Set<Integer> listCopySourceIds() {
+    return state.getBuffer().getSize() > 0 || getCopySources().hasOwnCommits()
+        ? getCopySources().getTableIds()
+        : Set.of();
+  }
+
+  @Override
+  public Promise<Unit> checkCopySource(
+      int tableId, boolean checksDeletes, Cancellation cancellation) {
+    Table table = requireNonNull(base).getTable(tableId).getTable();
+    Function<@Nullable Snapshot, KeyReader> readerFactory =
+        snapshot ->
+            new KeyReader(
+                state.getGateway(),
+                requireNonNull(commitSchema),
+                snapshot,
+                state.createCancellationCheck(cancellation));
+    return retryReads(
+        () -> getCopySources().checkTable(table, checksDeletes, readerFactory), cancellation);
+  }
+
+  @Override
+  public SortedSet<Integer> listWrittenTableIds() {
+    return state.getBuffer().listChangedTableIds();
+  }
+
+  @Override
+  public boolean holdsRowLocks() {
+    return state.getLockMark() > 0;
+  }
+
+  @Override
+  public boolean hasRepeatableSnapshot() {
+    Snapshot snapshot = state.getRepeatableSnapshot();
+    return snapshot != null && snapshot.isCertain();
+  }
+
+  private boolean retainsCatalog() {
+    Snapshot snapshot = state.getRepeatableSnapshot();
+    return snapshot != null && snapshot.retainsCatalog();
+  }
+
+  private Schema getCurrent() {
+    if (current == null) {
+      current = compileCatalog(requireNonNull(stagedCatalog), Set.of());
+    }
+    return current;
+  }
+
+  private boolean isWritableByOthers(int tableId) {
+    TableSchema published = state.getGateway().getLatestSchema().findTable(tableId);
+    return published != null && published.getTable().state() == ElementState.PUBLIC;
+  }
+
+  /** Repeats {@code operation}, which is not a statement, while a partition asks for that. */
+  private Promise<Unit> retryReads(Supplier<Promise<Unit>> operation, Cancellation cancellation) {
+    var retries = new RetrySchedule(state.getGateway());
+    return Promise.repeatWhile(
+        () -> {
+          cancellation.throwIfCancelled();
+          long version = selectSchema(StatementKind.IN_BLOCK).getVersion();
+          return Promise.start(operation)
+              .handle(
+                  _ -> Promise.of(false),
+                  failure -> {
+                    if (!(failure instanceof RetryException retry)) {
+                      return Promise.failed(failure);
+                    }
+                    return retry.getReason() == RetryException.Reason.WRITE_CONFLICT
+                        ? Promise.failed(retry.toSqlException())
+                        : retries.awaitRetry(retry, version).map(_ -> true);
+                  });
+        });
+  }
+
+  private Schema compileCatalog(Catalog catalog, Set<Integer> netEffectTableIds) {
+    return new Schema(
+        catalog, state.getGateway().getLatestSchema().getPartitionCount(), netEffectTableIds);
+  }
+}

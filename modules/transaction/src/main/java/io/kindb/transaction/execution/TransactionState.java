@@ -1,0 +1,278 @@
+package io.kindb.transaction.execution;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.lock.LockContext;
+import io.kindb.kvclient.lock.LockSettings;
+import io.kindb.kvclient.lock.TransactionLocks;
+import io.kindb.kvclient.read.KeyReader;
+import io.kindb.kvclient.read.Snapshot;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.KeyMap;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.Cancellation;
+import io.kindb.transaction.IsolationLevel;
+import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.buffer.WriteBuffer;
+import io.kindb.transaction.constraint.AttemptLocks;
+import io.kindb.transaction.constraint.ConstraintTiming;
+import io.kindb.transaction.constraint.RepeatableView;
+import io.kindb.transaction.constraint.WriteScope;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the statements of one transaction share. */
+final class TransactionState {
+
+  private final Gateway gateway;
+  private final LoopResources resources;
+  private final WriteBuffer buffer;
+  private final CascadeExpander expander;
+  private final TransactionSchema transactionSchema = new TransactionSchema(this);
+  private final @Nullable Snapshot repeatableSnapshot;
+  private ConstraintTiming timing = ConstraintTiming.DECLARED;
+
+  private @Nullable TransactionId age;
+  private @Nullable TransactionLocks locks;
+  private LockSettings lockSettings = LockSettings.DEFAULT;
+  private @Nullable Set<byte[]> awaitedRowKeys;
+  private boolean locking;
+  private boolean restartable;
+
+  /**
+   * The locks before this mark belong to work that is done, so no failure of a statement ends them.
+   */
+  private long retainedLockMark;
+
+  private long commitTimestamp;
+  private boolean usedConflictLookup;
+  private boolean closed;
+
+  TransactionState(LoopResources resources, IsolationLevel isolationLevel) {
+    this.resources = resources;
+    gateway = resources.gateway();
+    buffer = new WriteBuffer(gateway.loop());
+    expander = new CascadeExpander(this, buffer);
+    repeatableSnapshot =
+        isolationLevel == IsolationLevel.REPEATABLE_READ ? new Snapshot(gateway, true) : null;
+  }
+
+  Gateway getGateway() {
+    return gateway;
+  }
+
+  LoopResources getResources() {
+    return resources;
+  }
+
+  WriteBuffer getBuffer() {
+    return buffer;
+  }
+
+  CascadeExpander getExpander() {
+    return expander;
+  }
+
+  TransactionSchema getTransactionSchema() {
+    return transactionSchema;
+  }
+
+  ConstraintTiming getTiming() {
+    return timing;
+  }
+
+  void setTiming(ConstraintTiming timing) {
+    this.timing = timing;
+  }
+
+  /** Returns the snapshot of all statements, or null under READ COMMITTED. */
+  @Nullable Snapshot getRepeatableSnapshot() {
+    return repeatableSnapshot;
+  }
+
+  /** Returns the transaction's age in lock conflicts, which all its attempts share. */
+  TransactionId getAge() {
+    if (age == null) {
+      age = gateway.committer().createTransactionId();
+    }
+    return age;
+  }
+
+  boolean hasUsedConflictLookup() {
+    return usedConflictLookup;
+  }
+
+  void recordConflictLookup() {
+    usedConflictLookup = true;
+  }
+
+  /** Sets how the next attempt locks. See {@link AttemptLocks} and {@link LockContext}. */
+  void beginAttempt(LockSettings settings, boolean isLocking, boolean isRestartable) {
+    lockSettings = settings;
+    locking = isLocking;
+    restartable = isRestartable;
+  }
+
+  TransactionLocks getLocks() {
+    if (locks == null) {
+      locks = new TransactionLocks(gateway, getAge());
+      if (closed) {
+        locks.close();
+      }
+    }
+    return locks;
+  }
+
+  long getLockMark() {
+    return locks == null ? 0 : locks.getMark();
+  }
+
+  long getLockWaitMillis() {
+    return locks == null ? 0 : locks.getWaitMillis();
+  }
+
+  boolean holdsLocks() {
+    return locks != null && locks.getLockCount() > 0;
+  }
+
+  /**
+   * Returns whether the current statement has already waited for a writer of the row {@code key}.
+   */
+  private boolean hasAwaitedRow(byte[] key) {
+    return awaitedRowKeys != null && awaitedRowKeys.contains(key);
+  }
+
+  void recordAwaitedRow(byte[] key) {
+    if (awaitedRowKeys == null) {
+      awaitedRowKeys = KeyMap.createLookupSet();
+    }
+    awaitedRowKeys.add(key);
+  }
+
+  /** Keeps the locks so far until the transaction ends or rolls back to a savepoint. */
+  void retainLocks() {
+    if (locks != null) {
+      locks.discardValues(retainedLockMark);
+      awaitedRowKeys = null;
+      retainedLockMark = locks.getMark();
+    }
+  }
+
+  /** Releases the locks after {@code mark} that are not retained. */
+  Promise<Unit> releaseStatementLocks(long mark) {
+    return releaseLocks(Math.max(mark, retainedLockMark));
+  }
+
+  Promise<Unit> releaseLocks(long mark) {
+    return locks == null ? Promise.done() : locks.releaseLocks(mark);
+  }
+
+  /** As {@link TransactionLocks#verifyLocks}, but fails with the client's error. */
+  Promise<Unit> verifyLocks(boolean awaitsCascade) {
+    return locks == null
+        ? Promise.done()
+        : locks
+            .verifyLocks(awaitsCascade)
+            .recover(
+                failure ->
+                    Promise.failed(
+                        failure instanceof RetryException retry
+                            ? retry.toSqlException()
+                            : failure));
+  }
+
+  void addLockTokens(CommitRequest request) {
+    if (locks != null) {
+      locks.addTokens(request);
+    }
+  }
+
+  AttemptLocks createAttemptLocks(Schema schema, Runnable cancellationCheck) {
+    var context =
+        new LockContext(
+            FenceTag.forTransaction(schema.getVersion()),
+            lockSettings,
+            restartable,
+            transactionSchema.isStaging(),
+            cancellationCheck);
+    return new AttemptLocks(this::getLocks, context, locking, this::hasAwaitedRow);
+  }
+
+  /** Returns a check that stops the requests of a statement that was cancelled or abandoned. */
+  Runnable createCancellationCheck(Cancellation cancellation) {
+    return () -> {
+      cancellation.throwIfCancelled();
+      if (closed) {
+        throw new SqlException(SqlState.QUERY_CANCELED, "the statement's transaction has ended");
+      }
+    };
+  }
+
+  WriteScope createWriteScope(Schema schema, Cancellation cancellation) {
+    return createWriteScope(schema, createCancellationCheck(cancellation));
+  }
+
+  WriteScope createWriteScope(Schema schema, Runnable cancellationCheck) {
+    var keys = new KeyReader(gateway, schema, null, cancellationCheck);
+    Schema snapshotSchema = getTransactionSchema().findSnapshotSchema();
+    RepeatableView view =
+        repeatableSnapshot == null || snapshotSchema == null
+            ? null
+            : new RepeatableView(
+                repeatableSnapshot.getTimestamp(),
+                snapshotSchema,
+                new KeyReader(gateway, schema, repeatableSnapshot, cancellationCheck));
+    return new WriteScope(
+        schema,
+        buffer,
+        keys,
+        createAttemptLocks(schema, cancellationCheck),
+        view,
+        resources.node().getErrors(),
+        gateway.loop().getRandom());
+  }
+
+  /** Completes when {@code table} can be read: the transaction's own cascades are visible in it. */
+  Promise<Unit> prepareRead(Schema schema, TableSchema table, Cancellation cancellation) {
+    transactionSchema.checkReadable(schema, table);
+    return expander.expandIf(schema, cancellation, cascades -> cascades.affectsRead(table));
+  }
+
+  Promise<Unit> prepareWrites(Schema schema, List<RowWrite> writes, Cancellation cancellation) {
+    return expander.expandIf(schema, cancellation, cascades -> cascades.affectsWrites(writes));
+  }
+
+  /** Records the committed transaction, whose commit has released its locks. */
+  void recordCommit(Schema schema, List<RowDelta> deltas, long timestamp) {
+    commitTimestamp = timestamp;
+    deltas.forEach(delta -> resources.chains().recordCommit(schema, delta));
+    if (locks != null) {
+      locks.recordCommit();
+    }
+  }
+
+  /** Returns 0 unless the transaction has committed writes. */
+  long getCommitTimestamp() {
+    return commitTimestamp;
+  }
+
+  /** Ends the transaction. The result completes when its locks are released. */
+  Promise<Unit> close() {
+    closed = true;
+    buffer.close();
+    transactionSchema.close();
+    if (repeatableSnapshot != null) {
+      repeatableSnapshot.close();
+    }
+    return locks == null ? Promise.done() : locks.close();
+  }
+}

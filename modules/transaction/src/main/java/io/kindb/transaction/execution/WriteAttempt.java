@@ -1,0 +1,226 @@
+package io.kindb.transaction.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.kvclient.CommitOutcome;
+import io.kindb.kvclient.CommitRequest;
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.kvclient.lock.LockTarget;
+import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Condition;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.LockMode;
+import io.kindb.partition.protocol.Write;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.buffer.RowChange;
+import io.kindb.transaction.buffer.RowChange.Kind;
+import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.RowWrite;
+import io.kindb.transaction.constraint.CheckMode;
+import io.kindb.transaction.constraint.CheckRequest;
+import io.kindb.transaction.constraint.ConstraintChecker;
+import io.kindb.transaction.constraint.InsertPlan;
+import io.kindb.transaction.constraint.WriteApplier;
+import io.kindb.transaction.constraint.WriteScope;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt to buffer a statement's writes, check them and, if the transaction ends, commit. */
+final class WriteAttempt {
+  private static final int NOT_APPLIED = -1;
+  private static final String INTEGRITY_VIOLATION_CLASS = "23";
+
+  private final TransactionState state;
+  private final StatementKind kind;
+  private final StatementSettings settings;
+  private final WriteScope scope;
+
+  private int startPosition = NOT_APPLIED;
+  private @Nullable ConstraintChecker checker;
+  private boolean committed;
+
+  WriteAttempt(
+      TransactionState state, StatementKind kind, StatementSettings settings, Schema schema) {
+    this.state = state;
+    this.kind = kind;
+    this.settings = settings;
+    scope = state.createWriteScope(schema, settings.cancellation());
+  }
+
+  Promise<Unit> execute(BodyAttempt body, boolean optimistic) {
+    List<RowWrite> writes = body.getWrites().getWrites();
+    return state
+        .prepareWrites(scope.schema(), writes, settings.cancellation())
+        .then(
+            _ -> {
+              state.getExpander().beginWrites();
+              startPosition = scope.buffer().getSize();
+              scope.buffer().beginStatement();
+              return WriteApplier.applyWrites(scope, writes);
+            })
+        .then(
+            _ -> {
+              var check = new ConstraintChecker(scope, createCheckRequest(body, optimistic));
+              checker = check;
+              return check
+                  .checkConstraints()
+                  .then(unit -> kind.commits() ? commitChecked(check) : Promise.of(unit));
+            })
+        .recover(this::confirmViolation);
+  }
+
+  private Promise<Unit> commitChecked(ConstraintChecker check) {
+    return check.runPass(
+        () -> {
+          CommitRequest request =
+              state.getTransactionSchema().completeRequest(check.createCommitRequest());
+          return check.runPass(() -> commit(request, check.getDeltas()));
+        });
+  }
+
+  /** Commits a statement that consists of {@code patch}, which needs no buffer and no checks. */
+  Promise<Unit> commitPatch(Write.PatchRow patch) {
+    var request = new CommitRequest(FenceTag.forTransaction(scope.schema().getVersion()));
+    request.addCondition(patch.createCondition());
+    request.addWrite(patch);
+    return commit(request, List.of());
+  }
+
+  Promise<Unit> commitInserts(InsertPlan plan) {
+    return commit(plan.getRequest(), List.of());
+  }
+
+  boolean isVersionConfirmed() {
+    return committed || scope.keys().isVersionConfirmed();
+  }
+
+  /** Returns whether the check skipped reads that could have found an earlier violation. */
+  boolean wasOptimistic() {
+    return !committed && checker != null && checker.isOptimistic();
+  }
+
+  /** Lets expansions change the buffer again. */
+  void finish() {
+
+    state.getExpander().endWrites();
+  }
+
+  /** Removes the attempt's changes from the buffer. */
+  void undoWrites() {
+    if (startPosition != NOT_APPLIED) {
+      scope.buffer().truncate(startPosition);
+    }
+  }
+
+  /**
+   * A violation is found later than the rows were read. It counts only if those rows are still
+   * unchanged, since otherwise it may never have held for them.
+   */
+  private Promise<Unit> confirmViolation(RuntimeException failure) {
+    if (!(failure instanceof SqlException error
+            && error.getSqlState().getCode().startsWith(INTEGRITY_VIOLATION_CLASS))
+        || startPosition == NOT_APPLIED
+        || wasOptimistic()) {
+      return Promise.failed(failure);
+    }
+    int firstPosition = kind == StatementKind.COMMIT ? 0 : startPosition;
+    return new OutdatedChangeCheck(scope)
+        .checkReplacedRows(firstPosition)
+        .then(_ -> Promise.failed(failure));
+  }
+
+  private CheckRequest createCheckRequest(BodyAttempt body, boolean optimistic) {
+    CheckMode commitMode = optimistic ? CheckMode.OPTIMISTIC_COMMIT : CheckMode.VERIFIED_COMMIT;
+    return new CheckRequest(
+        kind.commits() ? commitMode : CheckMode.STATEMENT,
+        kind == StatementKind.IN_BLOCK ? startPosition : 0,
+        state.getTiming(),
+        kind == StatementKind.COMMIT ? _ -> state.hasUsedConflictLookup() : body::assumedAbsent,
+        state.getResources().chains());
+  }
+
+  private Promise<Unit> commit(CommitRequest request, List<RowDelta> deltas) {
+    Gateway gateway = state.getGateway();
+    state.addLockTokens(request);
+    return gateway
+        .committer()
+        .runInTurn(
+            request,
+            state.getAge(),
+            () ->
+                gateway
+                    .router()
+                    .awaitAdmission(request)
+                    .then(
+                        _ -> {
+                          settings.cancellation().throwIfCancelled();
+                          return gateway.committer().commit(request, state.getAge());
+                        }))
+        .then(
+            outcome ->
+                switch (outcome) {
+                  case CommitOutcome.Committed result -> finishCommit(deltas, result);
+                  case CommitOutcome.Aborted aborted -> Promise.failed(createRetry(aborted));
+                  case CommitOutcome.Unknown _ ->
+                      Promise.failed(
+                          new SqlException(
+                                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                  "the outcome of the transaction is unknown because a partition did not answer")
+                              .withField(
+                                  SqlException.Field.HINT,
+                                  "It either commits entirely or not at all."));
+                });
+  }
+
+  private Promise<Unit> finishCommit(List<RowDelta> deltas, CommitOutcome.Committed result) {
+    committed = true;
+    state.recordCommit(scope.schema(), deltas, result.timestamp());
+    var cascadeRoots = new ArrayList<byte[]>(0);
+    for (RowDelta delta : deltas) {
+
+      if (result.mayCascade()
+          && delta.change().kind().createsTombstone()
+          && delta.table().hasCascadeSteps()) {
+        cascadeRoots.add(delta.change().key());
+      }
+    }
+
+    return cascadeRoots.isEmpty()
+        ? Promise.done()
+        : new CascadeWait(state.getGateway(), settings).awaitCascades(cascadeRoots);
+  }
+
+  /** A refusal at a row that the transaction read, or assumed to exist, invalidates its writes. */
+  private RetryException createRetry(CommitOutcome.Aborted aborted) {
+    Condition condition = aborted.condition();
+    if (condition == null) {
+      return RetryException.forAbort(aborted.reason(), null);
+    }
+    if (aborted.reason() == AbortReason.ROW_LOCKED) {
+      return RetryException.forLock(
+          new LockTarget(condition.key(), requireNonNull(condition.rowLockMode())));
+    }
+    byte[] key = condition instanceof Condition.NoEntries ? null : condition.key();
+    RowChange change = key == null ? null : scope.buffer().findChange(key);
+    boolean replacesRow = change != null && (change.base() != null || change.kind() != Kind.PUT);
+    boolean invalidated =
+        switch (aborted.reason()) {
+          case ROW_EXISTS, ROW_ABSENT, ROW_CHANGED, TOMBSTONE -> replacesRow;
+          // The statement queues for the row instead of being refused again.
+          case LOCK_CONFLICT ->
+              change != null && change.base() != null && !scope.locks().isLocking();
+          default -> false;
+        };
+    return invalidated || condition.mode() == LockMode.PATCH
+        ? new RetryException(Reason.WRITE_CONFLICT)
+        : RetryException.forAbort(aborted.reason(), key);
+  }
+}

@@ -1,0 +1,196 @@
+package io.kindb.transaction;
+
+import io.kindb.catalog.Schema;
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.kvclient.ClusterView;
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.Parallel;
+import io.kindb.kvclient.PartitionRouter;
+import io.kindb.kvclient.recovery.ParticipantRecovery;
+import io.kindb.partition.FollowedTerms;
+import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.protocol.Fence;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.replication.ReplicationNode;
+import io.kindb.replication.ReplicationOptions;
+import io.kindb.runtime.EventLoop;
+import io.kindb.simulator.runtime.SimulatedNode;
+import io.kindb.simulator.runtime.SimulatedProcess;
+import io.kindb.simulator.runtime.Simulation;
+import io.kindb.transaction.audit.AuditWorker;
+import io.kindb.transaction.audit.Auditor;
+import io.kindb.transaction.cascade.CascadeDriver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Three simulated nodes with replicated partitions and the cascade driver. There is no metadata
+ * group: placement is fixed, and the test installs catalog versions.
+ */
+final class TestCluster {
+  static final int PARTITION_COUNT = 16;
+  private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
+
+  final Simulation simulation;
+
+  /** The partitions' catalog, which clients fetch when they are told that they are behind. */
+  private final SchemaRegistry schemas = new SchemaRegistry();
+
+  /** Carries the requests of the cascade drivers. */
+  final RequestGate cascadeGate = new RequestGate();
+
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final Map<Integer, PartitionHost> hostsByNodeId = new TreeMap<>();
+  private final Map<Integer, SimulatedNode> clientNodesById = new TreeMap<>();
+  private int lastNodeId = NODE_IDS.getLast();
+
+  TestCluster(CatalogBuilder catalog) {
+    this(catalog, 1);
+  }
+
+  TestCluster(CatalogBuilder catalog, long seed) {
+    simulation = new Simulation(seed);
+    schemas.install(catalog.build(1), null, PARTITION_COUNT);
+    NODE_IDS.forEach(_ -> nodes.add(simulation.addNode(1)));
+    nodes.forEach(node -> node.setMemoryBudgetBytes(1L << 30));
+    NODE_IDS.forEach(this::startNode);
+    simulation.runFor(1_000);
+  }
+
+  SimulatedNode getNode(int nodeId) {
+    return nodes.get(nodeId - 1);
+  }
+
+  Schema getSchema() {
+    return schemas.findLatestSchema();
+  }
+
+  void startNode(int nodeId) {
+    SimulatedProcess process = startProcess(getNode(nodeId), nodeId);
+    EventLoop loop = process.getEventLoop(0);
+    var followedTerms = new FollowedTerms();
+    Gateway gateway =
+        Gateway.create(cascadeGate.wrapLoop(loop), process, new FixedView(schemas), followedTerms);
+    AuditWorker.serveSlices(loop, new Auditor(gateway, TestClient.EVALUATOR));
+    var services =
+        new PartitionHost.Services(
+            _ -> {}, new ParticipantRecovery(gateway), new CascadeDriver(gateway), followedTerms);
+    var host = new PartitionHost(process, loop, schemas, services, CascadeThresholds.DEFAULT);
+
+    hostsByNodeId.put(nodeId, host);
+    ReplicationNode replication =
+        ReplicationNode.open(
+            process,
+            process.getStorage(),
+            ReplicationOptions.DEFAULT,
+            host,
+            failure -> {
+              throw failure;
+            });
+    loop.execute(
+        () -> {
+          for (int partitionId = 1; partitionId <= PARTITION_COUNT; partitionId++) {
+            replication
+                .getHost(loop)
+                .bootstrapGroup(partitionId, NODE_IDS, listReplicas(partitionId)[0]);
+          }
+        });
+  }
+
+  /** Returns a gateway on a node of its own, which holds no replicas. */
+  TestClient addClient() {
+    return addClient(3L << 30);
+  }
+
+  TestClient addClient(long memoryBudgetBytes) {
+    SimulatedNode node = simulation.addNode(1);
+    node.setMemoryBudgetBytes(memoryBudgetBytes);
+    SimulatedProcess process = startProcess(node, ++lastNodeId);
+    // Gateways ask each other about lock waits.
+    clientNodesById.put(lastNodeId, node);
+    for (SimulatedNode client : clientNodesById.values()) {
+      clientNodesById.forEach(
+          (id, peer) -> client.getProcess().getNetwork().setPeerAddress(id, peer.getAddress()));
+    }
+    var view = new FixedView(new SchemaRegistry());
+    view.requestRefresh();
+    var gate = new RequestGate();
+    return new TestClient(
+        simulation,
+        Gateway.create(gate.wrapLoop(process.getEventLoop(0)), process, view, new FollowedTerms()),
+        gate);
+  }
+
+  /** Installs the next catalog version on the partitions and retires its predecessor. */
+  void installCatalog(CatalogBuilder catalog) {
+    long version = publishCatalog(catalog);
+    PartitionRouter router = addClient().gateway.router();
+    var request = new PartitionRequest.AdvanceFence(new Fence(version, version, version), 0);
+    simulation.await(
+        Parallel.forEachPartition(
+            PARTITION_COUNT, partitionId -> router.send(partitionId, request)));
+  }
+
+  /** Adds a version without retiring its predecessor, and returns its number. */
+  long publishCatalog(CatalogBuilder catalog) {
+    long version = schemas.getLatestVersion() + 1;
+    schemas.install(catalog.build(version), null, PARTITION_COUNT);
+    return version;
+  }
+
+  /** Runs until no transaction is prepared and no cascade is running. */
+  void waitUntilIdle() {
+    simulation.runFor(100);
+    simulation.runUntil(
+        () ->
+            hostsByNodeId.values().stream()
+                .map(PartitionHost::computeBacklog)
+                .allMatch(
+                    backlog ->
+                        backlog.preparedCount()
+                                + backlog.tombstoneCount()
+                                + backlog.staleEntryCount()
+                            == 0));
+  }
+
+  private SimulatedProcess startProcess(SimulatedNode node, int nodeId) {
+    SimulatedProcess process = node.start();
+    process.getNetwork().setIdentity(1, nodeId);
+    NODE_IDS.forEach(
+        peerId -> process.getNetwork().setPeerAddress(peerId, getNode(peerId).getAddress()));
+    return process;
+  }
+
+  private static int[] listReplicas(int partitionId) {
+    return IntStream.range(0, NODE_IDS.size())
+        .map(offset -> NODE_IDS.get((partitionId + offset) % NODE_IDS.size()))
+        .toArray();
+  }
+
+  private final class FixedView implements ClusterView {
+    private final SchemaRegistry localSchemas;
+
+    FixedView(SchemaRegistry localSchemas) {
+      this.localSchemas = localSchemas;
+    }
+
+    @Override
+    public int[] getReplicaNodeIds(int partitionId) {
+      return listReplicas(partitionId);
+    }
+
+    @Override
+    public SchemaRegistry getSchemas() {
+      return localSchemas;
+    }
+
+    @Override
+    public void requestRefresh() {
+      localSchemas.install(getSchema().getCatalog(), null, PARTITION_COUNT);
+    }
+  }
+}

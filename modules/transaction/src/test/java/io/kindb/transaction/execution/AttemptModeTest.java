@@ -1,0 +1,98 @@
+package io.kindb.transaction.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.transaction.execution.AttemptMode.Access;
+import io.kindb.transaction.execution.AttemptMode.Failure;
+import io.kindb.transaction.execution.AttemptMode.Progress;
+import io.kindb.transaction.execution.AttemptMode.Repetition;
+import io.kindb.transaction.execution.AttemptMode.Transition;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class AttemptModeTest {
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      delimiter = '|',
+      textBlock =
+          """
+          access       | reason          | progress      | canRunBody | repetition | nextAccess   | verifies
+          OPTIMISTIC   | READ_RESTART    | UNFINISHED    | true       | READS      | OPTIMISTIC   | false
+          OPTIMISTIC   | READ_RESTART    | UNFINISHED    | false      | NONE       | OPTIMISTIC   | false
+          OPTIMISTIC   | WRITE_CONFLICT  | FINISHED      | true       | BODY       | LOCKING      | false
+          OPTIMISTIC   | WRITE_CONFLICT  | FINISHED      | false      | NONE       | LOCKING      | false
+          OPTIMISTIC   | KEY_CONFLICT    | FINISHED      | true       | BODY       | LOCKING      | false
+          OPTIMISTIC   | CHECK_CONFLICT  | FINISHED      | true       | CHECKS     | OPTIMISTIC   | true
+          OPTIMISTIC   | CHECK_CONFLICT  | UNFINISHED    | true       | BODY       | OPTIMISTIC   | true
+          OPTIMISTIC   | VOTE_OVERDUE    | PLAIN_INSERTS | true       | CHECKS     | OPTIMISTIC   | false
+          OPTIMISTIC   | ROW_LOCKED      | FINISHED      | true       | BODY       | SHARED_PATCH | true
+          OPTIMISTIC   | ROW_LOCKED      | PLAIN_INSERTS | true       | CHECKS     | SHARED_PATCH | true
+          OPTIMISTIC   | ROW_LOCKED      | FINISHED      | false      | CHECKS     | SHARED_PATCH | true
+          OPTIMISTIC   | CASCADE_RUNNING | FINISHED      | true       | BODY       | OPTIMISTIC   | false
+          OPTIMISTIC   | CASCADE_RUNNING | PLAIN_INSERTS | true       | CHECKS     | OPTIMISTIC   | false
+          OPTIMISTIC   | STALE_CATALOG   | FINISHED      | true       | CHECKS     | OPTIMISTIC   | false
+          OPTIMISTIC   | STALE_CATALOG   | UNFINISHED    | false      | NONE       | OPTIMISTIC   | false
+          SHARED_PATCH | WRITE_CONFLICT  | FINISHED      | true       | BODY       | LOCKING      | false
+          LOCKING      | ROW_LOCKED      | FINISHED      | true       | CHECKS     | LOCKING      | true
+          LOCKING      | DEADLOCK        | UNFINISHED    | true       | BODY       | LOCKING      | false
+          LOCKING      | DEADLOCK        | PLAIN_INSERTS | false      | CHECKS     | LOCKING      | false
+          LOCKING      | LOCKS_LOST      | FINISHED      | true       | BODY       | LOCKING      | false
+          """)
+  void autocommitStatementRepeatsWhatItMust(
+      Access access,
+      Reason reason,
+      Progress progress,
+      boolean canRunBody,
+      Repetition repetition,
+      Access nextAccess,
+      boolean verifies) {
+    var failure = new Failure(reason, StatementKind.AUTOCOMMIT, false, progress, canRunBody);
+
+    assertThat(new AttemptMode(access, false).selectTransition(failure))
+        .isEqualTo(new Transition(repetition, new AttemptMode(nextAccess, verifies)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      delimiter = '|',
+      textBlock =
+          """
+          reason          | readCommitted | repeatableRead | commit
+          READ_RESTART    | READS         | NONE           | READS
+          WRITE_CONFLICT  | BODY          | NONE           | NONE
+          KEY_CONFLICT    | BODY          | BODY           | NONE
+          CHECK_CONFLICT  | CHECKS        | CHECKS         | CHECKS
+          ROW_LOCKED      | CHECKS        | CHECKS         | CHECKS
+          CASCADE_RUNNING | BODY          | BODY           | CHECKS
+          LOCKS_LOST      | NONE          | NONE           | NONE
+          DEADLOCK        | NONE          | NONE           | NONE
+          OVERLOADED      | CHECKS        | CHECKS         | CHECKS
+          CASCADE_BACKLOG | CHECKS        | CHECKS         | CHECKS
+          """)
+  void blockNeverRepeatsWhatItsClientHasSeen(
+      Reason reason, Repetition readCommitted, Repetition repeatableRead, Repetition commit) {
+    AttemptMode mode = AttemptMode.selectFirstMode(StatementKind.IN_BLOCK);
+
+    assertThat(
+            Stream.of(
+                    new Failure(reason, StatementKind.IN_BLOCK, false, Progress.FINISHED, true),
+                    new Failure(reason, StatementKind.IN_BLOCK, true, Progress.FINISHED, true),
+                    new Failure(reason, StatementKind.COMMIT, false, Progress.PLAIN_INSERTS, true))
+                .map(failure -> mode.selectTransition(failure).repetition()))
+        .containsExactly(readCommitted, repeatableRead, commit);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noFailureMakesTheNextAttemptLessCareful(Reason reason) {
+    var careful = new AttemptMode(Access.LOCKING, true);
+    var failure = new Failure(reason, StatementKind.AUTOCOMMIT, false, Progress.FINISHED, true);
+
+    assertThat(careful.selectTransition(failure).nextMode()).isEqualTo(careful);
+  }
+}

@@ -1,2 +1,0 @@
-/** Cluster-wide exclusive locks on keys that applications choose, such as a migration tool's. */
-package io.kindb.txn.advisory;

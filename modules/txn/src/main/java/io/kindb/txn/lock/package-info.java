@@ -1,2 +1,0 @@
-/** The gateway side of row locks: their order, waits, release and deadlock detection. */
-package io.kindb.txn.lock;

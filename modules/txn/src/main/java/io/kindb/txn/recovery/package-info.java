@@ -1,2 +1,0 @@
-/** Finishes multi-partition transactions without their gateway. There is no coordinator log. */
-package io.kindb.txn.recovery;
