@@ -25,6 +25,7 @@
     <module>modules/bench</module>
     <module>modules/simulator</module>
     <module>modules/cli</module>
+    <module>modules/tools</module>
   </modules>
 
   <properties>

@@ -9,16 +9,7 @@
   </parent>
   <artifactId>kindb-cli</artifactId>
 
-  <properties>
-    <kindb.distributionDirectory>${project.build.directory}/lib</kindb.distributionDirectory>
-  </properties>
-
   <dependencies>
-    <dependency>
-      <groupId>io.kindb</groupId>
-      <artifactId>kindb-simulator</artifactId>
-      <version>${project.version}</version>
-    </dependency>
     <dependency>
       <groupId>io.kindb</groupId>
       <artifactId>kindb-server</artifactId>
@@ -28,6 +19,11 @@
       <groupId>io.kindb</groupId>
       <artifactId>kindb-bench</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -85,22 +81,6 @@
           <!-- A test class starts several node processes, so one runs for every eight cores. -->
           <forkCount>0.125C</forkCount>
         </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>copy-dependencies</goal>
-            </goals>
-            <configuration>
-              <includeScope>runtime</includeScope>
-              <outputDirectory>${kindb.distributionDirectory}</outputDirectory>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

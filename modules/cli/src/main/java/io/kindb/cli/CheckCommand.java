@@ -21,7 +21,7 @@ final class CheckCommand extends SqlClientCommand {
   private static final long PROGRESS_INTERVAL_SECONDS = 10;
 
   @Override
-  void execute() {
+  protected void execute() {
     int violationCount = 0;
     String incompleteReason = null;
     long startNanos = System.nanoTime();

@@ -87,7 +87,7 @@ final class ClusterCommand {
     @Nullable Integer loopCount;
 
     @Override
-    void execute() throws InterruptedException {
+    protected void execute() throws InterruptedException {
       checkRange("--nodes", nodeCount, 1, ClusterDefinition.MAX_NODE_COUNT);
       checkRange("--partitions", partitionCount, 1, AdminRequest.MAX_PARTITION_COUNT);
       checkRange("--port", basePort, 1, Arguments.MAX_PORT - ClusterDefinition.MAX_NODE_COUNT);
@@ -149,7 +149,7 @@ final class ClusterCommand {
     int count = 1;
 
     @Override
-    void execute() throws InterruptedException {
+    protected void execute() throws InterruptedException {
       LocalCluster cluster = LocalCluster.open(directory);
       checkRange("--count", count, 1, ClusterDefinition.MAX_NODE_COUNT - cluster.getNodes().size());
       cluster.addNodes(count).forEach(this::printStarted);
@@ -166,7 +166,7 @@ final class ClusterCommand {
     int index;
 
     @Override
-    void execute() throws InterruptedException {
+    protected void execute() throws InterruptedException {
       LocalCluster cluster = LocalCluster.open(directory);
       checkRange("--node", index, 0, cluster.getNodes().size() - 1);
       cluster.startNode(index);
@@ -182,7 +182,7 @@ final class ClusterCommand {
     boolean json;
 
     @Override
-    void execute() {
+    protected void execute() {
       List<LocalNode> nodes = LocalCluster.open(directory).getNodes();
       if (json) {
         printLine("%s", formatJson(nodes));
@@ -221,7 +221,7 @@ final class ClusterCommand {
   @Command(name = "stop", description = "Stop all nodes. Their data stays.")
   static final class Stop extends DirectoryCommand {
     @Override
-    void execute() throws InterruptedException {
+    protected void execute() throws InterruptedException {
       LocalCluster.open(directory).stop();
       printLine("Stopped the cluster.");
     }

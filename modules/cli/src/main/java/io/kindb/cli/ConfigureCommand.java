@@ -35,7 +35,7 @@ final class ConfigureCommand extends HostCommand {
   @Nullable Integer cascadeWaitMillis;
 
   @Override
-  void execute() throws InterruptedException {
+  protected void execute() throws InterruptedException {
     checkRange("--replicas", replicaCount, 1, ClusterSettings.MAX_REPLICA_COUNT);
     checkRange("--moves-per-minute", movesPerMinute, 0, Integer.MAX_VALUE);
     checkRange("--dead-node-timeout", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);

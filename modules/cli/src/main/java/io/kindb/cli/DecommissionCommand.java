@@ -28,7 +28,7 @@ final class DecommissionCommand extends HostCommand {
   List<Integer> nodeIds = List.of();
 
   @Override
-  void execute() throws InterruptedException {
+  protected void execute() throws InterruptedException {
     nodeIds.forEach(nodeId -> checkRange("--node", nodeId, 1, Integer.MAX_VALUE));
     try (var client =
         new AdminClient(

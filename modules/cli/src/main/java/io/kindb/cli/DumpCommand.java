@@ -31,7 +31,7 @@ final class DumpCommand extends SqlClientCommand {
   @Nullable Path file;
 
   @Override
-  void execute() throws InterruptedException {
+  protected void execute() throws InterruptedException {
     try {
       if (file == null) {
         // System.out would hide a failed write.

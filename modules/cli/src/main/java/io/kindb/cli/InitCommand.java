@@ -32,7 +32,7 @@ final class InitCommand extends HostCommand {
   @Nullable Integer minimumNodeCount;
 
   @Override
-  void execute() throws InterruptedException {
+  protected void execute() throws InterruptedException {
     checkRange("--partitions", partitionCount, 1, AdminRequest.MAX_PARTITION_COUNT);
     checkRange("--replicas", replicaCount, 1, ClusterSettings.MAX_REPLICA_COUNT);
     checkRange("--min-nodes", minimumNodeCount, 1, Short.MAX_VALUE);

@@ -1,9 +1,7 @@
 package io.kindb.cli;
 
-import io.kindb.bench.BenchCommand;
 import io.kindb.cli.client.CommandException;
 import io.kindb.runtime.UnknownFormatException;
-import io.kindb.simulator.SimulatorCommand;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,7 +14,6 @@ import picocli.CommandLine.Option;
     version = "KinDB 0.2.0",
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
-      DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       InitCommand.class,
@@ -25,9 +22,7 @@ import picocli.CommandLine.Option;
       DecommissionCommand.class,
       CheckCommand.class,
       DumpCommand.class,
-      RestoreCommand.class,
-      SimulatorCommand.class,
-      BenchCommand.class
+      RestoreCommand.class
     })
 public final class Main {
   @Option(
@@ -47,9 +42,12 @@ public final class Main {
     System.exit(createCommandLine().execute(arguments));
   }
 
-  public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
-        .setExpandAtFiles(false)
+  public static CommandLine createCommandLine(Class<?>... additionalCommands) {
+    var root = new CommandLine(new Main());
+    for (Class<?> command : additionalCommands) {
+      root.addSubcommand(command);
+    }
+    return root.setExpandAtFiles(false)
         .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
         .setExecutionExceptionHandler((exception, command, _) -> reportFailure(exception, command));
   }

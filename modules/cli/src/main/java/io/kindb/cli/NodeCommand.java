@@ -104,7 +104,7 @@ final class NodeCommand extends Subcommand {
   @Mixin CredentialOptions credentialOptions = new CredentialOptions();
 
   @Override
-  void execute() {
+  protected void execute() {
     checkRange("--port", port, 1, Arguments.MAX_PORT);
     checkRange("--loops", loopCount, 1, ResourceBudget.MAX_LOOP_COUNT);
     InetAddress advertisedAddress = resolveHost("--advertise", advertisedHost);

@@ -30,7 +30,7 @@ final class RestoreCommand extends SqlClientCommand {
   int jobCount = 4;
 
   @Override
-  void execute() throws InterruptedException {
+  protected void execute() throws InterruptedException {
     checkRange("--jobs", jobCount, 1, MAX_JOB_COUNT);
     try (InputStream input = file == null ? System.in : Files.newInputStream(file)) {
       // Unlike the charset, its decoder reports malformed input.

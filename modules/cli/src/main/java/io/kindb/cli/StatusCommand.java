@@ -13,7 +13,7 @@ final class StatusCommand extends HostCommand {
   private static final String ROW_FORMAT = "%-6s %-24s %-10s %-16s %8s %8s %8s %12s";
 
   @Override
-  void execute() throws InterruptedException {
+  protected void execute() throws InterruptedException {
     try (AdminClient client = openAdminClient()) {
       var status = (AdminResponse.Status) client.send(new AdminRequest.GetStatus());
       ClusterSettings settings = status.settings();

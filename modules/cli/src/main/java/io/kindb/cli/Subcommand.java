@@ -11,10 +11,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** The output and argument checks that the commands share. */
-abstract class Subcommand implements Callable<Integer> {
+public abstract class Subcommand implements Callable<Integer> {
   @Spec @Nullable CommandSpec spec;
 
-  abstract void execute() throws InterruptedException;
+  protected abstract void execute() throws InterruptedException;
 
   @Override
   public final Integer call() throws InterruptedException {
@@ -36,7 +36,8 @@ abstract class Subcommand implements Callable<Integer> {
   }
 
   /** Reports a usage error unless {@code value} is absent or within the inclusive range. */
-  final void checkRange(String optionName, @Nullable Integer value, int minimum, int maximum) {
+  protected final void checkRange(
+      String optionName, @Nullable Integer value, int minimum, int maximum) {
     if (value != null && (value < minimum || value > maximum)) {
       throw new CommandLine.ParameterException(
           getCommandLine(),
@@ -44,7 +45,7 @@ abstract class Subcommand implements Callable<Integer> {
     }
   }
 
-  final CommandLine getCommandLine() {
+  protected final CommandLine getCommandLine() {
     return requireNonNull(spec).commandLine();
   }
 }

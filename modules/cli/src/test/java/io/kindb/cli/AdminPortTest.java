@@ -4,6 +4,7 @@ import static io.kindb.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.NodeAddress;
+import io.kindb.testing.TestPorts;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -59,8 +60,7 @@ class AdminPortTest {
   @Test
   void needsPasswordExceptForProbes() throws Exception {
     Map<String, String> environment = Map.of("KINDB_PASSWORD", "s3cret:word");
-    try (var node =
-        TestNode.start(directory, TestCluster.findFreePorts(), environment, List.of())) {
+    try (var node = TestNode.start(directory, TestPorts.findFreePorts(), environment, List.of())) {
       node.waitForLog("listening on");
       NodeAddress address = node.address();
 

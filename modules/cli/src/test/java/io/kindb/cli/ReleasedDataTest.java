@@ -18,7 +18,7 @@ class ReleasedDataTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0"})
+  @ValueSource(strings = {"0.1.0", "format-2"})
   void opensDataOfRelease(String version) throws Exception {
     var cluster = new TestCluster(directory);
     extractFixture(version, cluster.getAddress(0).port());

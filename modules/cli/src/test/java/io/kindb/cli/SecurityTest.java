@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.runtime.NodeAddress;
 import io.kindb.server.process.TlsFiles;
+import io.kindb.testing.TestPorts;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.DataInputStream;
@@ -37,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class SecurityTest {
   @TempDir private Path directory;
-  private final int basePort = TestCluster.findFreePorts();
+  private final int basePort = TestPorts.findFreePorts();
   private final List<TestNode> nodes = new ArrayList<>();
 
   @BeforeEach

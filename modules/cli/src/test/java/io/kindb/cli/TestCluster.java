@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.kindb.bench.BenchCommand;
 import io.kindb.cli.client.SqlConnections;
 import io.kindb.cli.cluster.LocalCluster;
 import io.kindb.cli.cluster.LocalNode;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.testing.TestPorts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -21,7 +21,6 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A local cluster of real processes, which a test drives through the command line and JDBC. */
@@ -29,13 +28,8 @@ final class TestCluster {
   /** The exit status of a command, and what it wrote to both output streams. */
   record Result(int exitStatus, String output) {}
 
-  private static final int RESERVED_NODE_COUNT = 8;
-
-  /** Each socket reserves a block of ports against parallel test JVMs, until this one exits. */
-  private static final List<ServerSocket> PORT_RESERVATIONS = new ArrayList<>();
-
   private final Path directory;
-  private final int basePort = findFreePorts();
+  private final int basePort = TestPorts.findFreePorts();
 
   TestCluster(Path directory) {
     this.directory = directory;
@@ -45,7 +39,7 @@ final class TestCluster {
     var output = new StringWriter();
     var writer = new PrintWriter(output, true);
     int exitStatus =
-        Main.createCommandLine()
+        Main.createCommandLine(BenchCommand.class)
             .setOut(writer)
             .setErr(writer)
             .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
@@ -142,36 +136,5 @@ final class TestCluster {
   void assertClean() {
     Result result = runCommand("check", "--host", getAddress(0));
     assertThat(result.exitStatus()).as(result.output()).isZero();
-  }
-
-  /** Stays below the ephemeral range, whose ports an outgoing connection may take at any time. */
-  static synchronized int findFreePorts() {
-    for (int port = 20_000; port < 21_000 - RESERVED_NODE_COUNT; port += RESERVED_NODE_COUNT + 1) {
-      if (tryReservePort(port + RESERVED_NODE_COUNT)
-          && IntStream.range(port, port + RESERVED_NODE_COUNT)
-              .allMatch(TestCluster::areNodePortsFree)) {
-        return port;
-      }
-    }
-    throw new IllegalStateException("no block of ports from 20000 to 20999 is free");
-  }
-
-  private static boolean tryReservePort(int port) {
-    try {
-      return PORT_RESERVATIONS.add(new ServerSocket(port, 1, InetAddress.getLoopbackAddress()));
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  private static boolean areNodePortsFree(int port) {
-    InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (var _ = new ServerSocket(port, 1, loopback);
-        var _ = new ServerSocket(new NodeAddress("", port).getPeerPort(), 1, loopback);
-        var _ = new ServerSocket(new NodeAddress("", port).getAdminPort(), 1, loopback)) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 }

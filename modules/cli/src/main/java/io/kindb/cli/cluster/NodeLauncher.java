@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.cli.Main;
 import io.kindb.server.process.ResourceBudget;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -12,10 +13,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Starts a node in a new JVM, with this JVM's class path and the options that bin/kindb uses. */
+/** Starts a node in a new JVM, with the class path and the options that bin/kindb uses. */
 final class NodeLauncher {
+  private static final Pattern TOOLS_JAR = Pattern.compile(".*/tools/[^/]*\\.jar");
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   /** Huge pages speed up RocksDB's memory, but round up its size. */
@@ -45,10 +49,17 @@ final class NodeLauncher {
       environment.putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     }
     // As an argument, the class path could exceed what ProcessHandle.Info reports.
-    environment.put("CLASSPATH", System.getProperty("java.class.path"));
+    environment.put("CLASSPATH", getNodeClassPath());
     Process process = builder.start();
     process.getOutputStream().close();
     return process;
+  }
+
+  /** Returns this JVM's class path without the jars of the {@code tools} directory. */
+  private static String getNodeClassPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .filter(entry -> !TOOLS_JAR.matcher(entry).matches())
+        .collect(Collectors.joining(File.pathSeparator));
   }
 
   private static List<String> createJvmOptions(ResourceBudget budget) throws IOException {

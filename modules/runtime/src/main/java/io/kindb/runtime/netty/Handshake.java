@@ -50,7 +50,7 @@ final class Handshake {
   }
 
   /** The version of the handshake and of frames. Messages follow the cluster version instead. */
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
 
   private static final String ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();

@@ -1,8 +1,10 @@
-package io.kindb.cli;
+package io.kindb.tools;
 
+import io.kindb.cli.Main;
+import io.kindb.cli.Subcommand;
 import io.kindb.cli.client.CommandException;
-import io.kindb.cli.demo.Demo;
 import io.kindb.runtime.NodeAddress;
+import io.kindb.tools.demo.Demo;
 import java.io.IOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,7 +37,7 @@ final class DemoCommand extends Subcommand {
       Math.min(RATE_PER_PROCESSOR * Runtime.getRuntime().availableProcessors(), MAX_DEFAULT_RATE);
 
   @Override
-  void execute() throws InterruptedException {
+  protected void execute() throws InterruptedException {
     checkRange("--port", basePort, 1, 62_000);
     checkRange("--rows", rowCount, 1000, 100_000_000);
     checkRange("--descendants", descendantCount, 10, 10_000_000);

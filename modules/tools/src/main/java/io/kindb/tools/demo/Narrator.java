@@ -1,4 +1,4 @@
-package io.kindb.cli.demo;
+package io.kindb.tools.demo;
 
 import java.io.PrintWriter;
 import java.util.Locale;

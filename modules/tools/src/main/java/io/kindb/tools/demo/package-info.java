@@ -1,4 +1,4 @@
 /**
  * The demonstration: the benchmark's traffic on a temporary cluster that grows, changes and fails.
  */
-package io.kindb.cli.demo;
+package io.kindb.tools.demo;

@@ -1,4 +1,4 @@
-package io.kindb.cli.demo;
+package io.kindb.tools.demo;
 
 import io.kindb.cli.cluster.ClusterDefinition;
 import io.kindb.cli.cluster.LocalCluster;

@@ -1,4 +1,4 @@
-package io.kindb.cli.demo;
+package io.kindb.tools.demo;
 
 import io.kindb.bench.giant.GiantWorkspace;
 import io.kindb.bench.mix.LatencySummary;
