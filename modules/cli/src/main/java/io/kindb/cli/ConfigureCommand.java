@@ -34,20 +34,27 @@ final class ConfigureCommand extends HostCommand {
       description = "How long a DELETE waits for its cascade, on new connections; at most 60000.")
   @Nullable Integer cascadeWaitMillis;
 
+  @Option(
+      names = "--slow-statement",
+      paramLabel = "MILLISECONDS",
+      description = "Duration from which a statement is logged, on new connections; -1 logs none.")
+  @Nullable Integer slowStatementMillis;
+
   @Override
   protected void execute() throws InterruptedException {
     checkRange("--replicas", replicaCount, 1, ClusterSettings.MAX_REPLICA_COUNT);
     checkRange("--moves-per-minute", movesPerMinute, 0, Integer.MAX_VALUE);
     checkRange("--dead-node-timeout", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);
     checkRange("--cascade-wait", cascadeWaitMillis, 0, ClusterSettings.MAX_CASCADE_WAIT_MILLIS);
-    if (Stream.of(replicaCount, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis)
+    checkRange("--slow-statement", slowStatementMillis, -1, Integer.MAX_VALUE);
+    if (Stream.of(replicaCount, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis, slowStatementMillis)
         .allMatch(Objects::isNull)) {
       throw new CommandException("no setting was given; see 'kindb configure --help'");
     }
     try (AdminClient client = openAdminClient()) {
       client.send(
           new AdminRequest.Configure(
-              replicaCount, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis));
+              replicaCount, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis, slowStatementMillis));
     }
     printLine("Changed the settings.");
   }

@@ -43,14 +43,16 @@ public sealed interface AdminRequest {
       @Nullable Integer replicaCount,
       @Nullable Integer movesPerMinute,
       @Nullable Integer deadNodeTimeoutSeconds,
-      @Nullable Integer cascadeWaitMillis)
+      @Nullable Integer cascadeWaitMillis,
+ @Nullable Integer slowStatementMillis)
       implements AdminRequest {
     public ClusterSettings applyTo(ClusterSettings settings) {
       return new ClusterSettings(
           Objects.requireNonNullElse(replicaCount, settings.replicaCount()),
           Objects.requireNonNullElse(movesPerMinute, settings.movesPerMinute()),
           Objects.requireNonNullElse(deadNodeTimeoutSeconds, settings.deadNodeTimeoutSeconds()),
-          cascadeWaitMillis != null ? cascadeWaitMillis : settings.cascadeWaitMillis());
+          cascadeWaitMillis != null ? cascadeWaitMillis : settings.cascadeWaitMillis(),
+slowStatementMillis != null ? slowStatementMillis : settings.slowStatementMillis());
     }
   }
 }

@@ -12,16 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param movesPerMinute the limit on replica moves that are started; 0 suspends them
  * @param deadNodeTimeoutSeconds the silence after which a node's replicas are re-created elsewhere
  * @param cascadeWaitMillis the {@code cascade_wait} of new sessions, or null for the longest
+ * @param slowStatementMillis the {@code log_min_duration_statement} of new sessions, or null for 1 s
  */
 public record ClusterSettings(
     int replicaCount,
     int movesPerMinute,
     int deadNodeTimeoutSeconds,
-    @Since(2) @Nullable Integer cascadeWaitMillis) {
-  public static final ClusterSettings DEFAULT = new ClusterSettings(3, 1200, 300, null);
+    @Since(2) @Nullable Integer cascadeWaitMillis,
+ @Since(3) @Nullable Integer slowStatementMillis) {
+  public static final ClusterSettings DEFAULT = new ClusterSettings(3, 1200, 300, null, null);
 
   public static final int MAX_REPLICA_COUNT = 7;
   public static final int MAX_CASCADE_WAIT_MILLIS = 60_000;
+  private static final int DEFAULT_SLOW_STATEMENT_MILLIS = 1_000;
   private static final int MIN_DEAD_NODE_TIMEOUT_SECONDS = 5;
 
   /** Returns a message if a setting is out of range. */
@@ -44,6 +47,11 @@ public record ClusterSettings(
           "the cascade wait is %d ms, but must be from 0 to %d ms"
               .formatted(getCascadeWaitMillis(), MAX_CASCADE_WAIT_MILLIS));
     }
+    if (getSlowStatementMillis() < -1) {
+      return Optional.of(
+          "the slow-statement threshold is %d ms, but must be at least -1"
+              .formatted(getSlowStatementMillis()));
+    }
     return Optional.empty();
   }
 
@@ -51,7 +59,11 @@ public record ClusterSettings(
     return Objects.requireNonNullElse(cascadeWaitMillis, MAX_CASCADE_WAIT_MILLIS);
   }
 
+  public int getSlowStatementMillis() {
+    return Objects.requireNonNullElse(slowStatementMillis, DEFAULT_SLOW_STATEMENT_MILLIS);
+  }
+
   public ClusterSettings withReplicaCount(int count) {
-    return new ClusterSettings(count, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis);
+    return new ClusterSettings(count, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis, slowStatementMillis);
   }
 }

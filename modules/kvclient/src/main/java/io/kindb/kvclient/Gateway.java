@@ -1,5 +1,7 @@
 package io.kindb.kvclient;
 
+import java.util.EnumMap;
+import java.util.Map;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.lock.LockRegistry;
 import io.kindb.partition.FollowedTerms;
@@ -16,7 +18,8 @@ public record Gateway(
     ClusterView cluster,
     PartitionRouter router,
     Committer committer,
-    LockRegistry lockRegistry) {
+    LockRegistry lockRegistry,
+    Map<RetryException.Reason, Long> retryCounts) {
   public static Gateway create(
       EventLoop loop, NodeRuntime runtime, ClusterView cluster, FollowedTerms followedTerms) {
     var router = new PartitionRouter(loop, runtime.getNetwork(), cluster, followedTerms);
@@ -27,7 +30,8 @@ public record Gateway(
         cluster,
         router,
         new Committer(loop, runtime, router),
-        new LockRegistry(loop, router));
+        new LockRegistry(loop, router),
+ new EnumMap<>(RetryException.Reason.class));
   }
 
   /** Returns the node's newest catalog version. A node that has none serves nothing (I12). */

@@ -49,6 +49,7 @@ public final class RetrySchedule {
         > deadlinesMillis.computeIfAbsent(reason, _ -> nowMillis + reason.getTimeoutMillis())) {
       return Promise.failed(new RetryException(reason).toSqlException());
     }
+    gateway.retryCounts().merge(retry.getReason(), 1L, Long::sum);
     return switch (retry.getReason()) {
       case READ_RESTART, ROW_LOCKED -> Promise.done();
       case WRITE_CONFLICT,

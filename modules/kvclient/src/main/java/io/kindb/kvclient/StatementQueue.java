@@ -54,6 +54,10 @@ public final class StatementQueue {
     return waiter.admission.then(_ -> startStatement(statement));
   }
 
+  public int getWaiterCount() {
+    return waiters.size();
+  }
+
   private boolean hasCapacity() {
     return currentPeriod.runningCount + previousPeriod.runningCount < MAX_RUNNING_COUNT;
   }

@@ -1,5 +1,7 @@
 package io.kindb.pgwire;
 
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
@@ -85,6 +87,13 @@ final class SessionEndpoint implements SessionClient {
 
   boolean isAwaitingCopyData() {
     return copyChunk != null;
+  }
+
+  @Override
+  public @Nullable String findHost() {
+    return channel.remoteAddress() instanceof InetSocketAddress address
+        ? NetUtil.toAddressString(address.getAddress())
+        : null;
   }
 
   @Override

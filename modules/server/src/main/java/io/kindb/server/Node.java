@@ -52,7 +52,7 @@ public final class Node implements AutoCloseable {
   private final SqlLayer sql;
   private final List<Gateway> gateways = new ArrayList<>();
   private final List<PartitionHost> partitionHosts = new ArrayList<>();
-  private final List<SessionFactory> sessionFactories = new ArrayList<>();
+  private final List<SqlLayer.LoopEngine> engines = new ArrayList<>();
   private final Promise<Exit> exit = new Promise<>();
   private @Nullable ReplicationNode replication;
 
@@ -77,8 +77,7 @@ public final class Node implements AutoCloseable {
               followedTerms);
       gateways.add(gateway);
       partitionHosts.add(new PartitionHost(runtime, loop, schemas, services, options.cascades()));
-
-      sessionFactories.add(sql.createSessionFactory(gateway));
+      engines.add(sql.createEngine(gateway));
     }
   }
 
@@ -108,7 +107,7 @@ public final class Node implements AutoCloseable {
   }
 
   public SessionFactory getSessionFactory(EventLoop loop) {
-    return sessionFactories.get(loop.getIndex());
+    return engines.get(loop.getIndex()).sessionFactory();
   }
 
   public ClusterView getClusterView() {
@@ -125,7 +124,7 @@ public final class Node implements AutoCloseable {
   }
 
   public StatusCollector createStatusCollector() {
-    return new StatusCollector(control, gateways, partitionHosts);
+    return new StatusCollector(control, gateways, partitionHosts, engines);
   }
 
   /** Passes every leadership to another node, so that a shutdown causes no election. On loop 0. */

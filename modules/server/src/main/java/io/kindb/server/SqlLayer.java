@@ -1,5 +1,9 @@
 package io.kindb.server;
 
+import io.kindb.sql.activity.ActivityCollector;
+import io.kindb.sql.activity.ActivityMonitor;
+import io.kindb.sql.session.SessionDefaults;
+import io.kindb.control.ClusterSettings;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
 import io.kindb.kvclient.Gateway;
@@ -29,6 +33,13 @@ import io.kindb.transaction.execution.NodeResources;
 
 /** Builds each loop's SQL engine, on the resources that all loops of a node share. */
 final class SqlLayer {
+  /** The parts of one event loop that the node and its status reports use. */
+  record LoopEngine(
+      SessionFactory sessionFactory,
+      ClusterDatabase database,
+      ActivityMonitor monitor,
+      ActivityCollector collector) {}
+
   /** Never modified after its creation, so simulated nodes can share it. */
   private static final FunctionRegistry FUNCTIONS = createFunctions();
 
@@ -50,11 +61,15 @@ final class SqlLayer {
     return rowEvaluator;
   }
 
-  SessionFactory createSessionFactory(Gateway gateway) {
+  LoopEngine createEngine(Gateway gateway) {
     EventLoop loop = gateway.loop();
-    var services =
-        new ExecutionServices(
-            loop, runtime::getWallClockMicros, new ClusterDatabase(gateway, resources));
+    int loopCount = runtime.getEventLoops().size();
+    var database = new ClusterDatabase(gateway, resources);
+    var directory = new SessionDirectory(runtime, loop);
+    var monitor = new ActivityMonitor(loop);
+    var collector =
+        new ActivityCollector(
+            loop, loopCount, control::getMemberIds, monitor, directory::describeSessions);
     AuditWorker.serveSlices(loop, new Auditor(gateway, rowEvaluator));
     var sources =
         new SystemSources(
@@ -62,16 +77,24 @@ final class SqlLayer {
             () -> CascadeLister.listCascades(gateway),
             new ClusterAuditor(gateway)::audit,
             sequence -> SequenceGenerator.readCounter(gateway, sequence),
-            SqlEngine.listSettingNames());
-    return new SqlEngine(
-        services,
-        new SessionDirectory(runtime, loop),
+collector::listSessions,
+SqlEngine.listSettingNames());
+    var engine = new SqlEngine(
+        new ExecutionServices(loop, runtime::getWallClockMicros, database),
+        directory,
         schemas,
         new Planner(FUNCTIONS, new SystemRelations(sources)),
         new DdlExecutor(control.getSchemaChanger(gateway, rowEvaluator), FUNCTIONS),
-        () -> control.getSettings().getCascadeWaitMillis(),
+        this::getSessionDefaults,
+ monitor,
         runtime.getMemoryBudget().getShareBytes(MemoryClass.SORTS)
-            / runtime.getEventLoops().size());
+            / loopCount);
+    return new LoopEngine(engine, database, monitor, collector);
+  }
+
+  private SessionDefaults getSessionDefaults() {
+    ClusterSettings settings = control.getSettings();
+    return new SessionDefaults(settings.getCascadeWaitMillis(), settings.getSlowStatementMillis());
   }
 
   private static FunctionRegistry createFunctions() {

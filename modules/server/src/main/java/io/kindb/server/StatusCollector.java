@@ -1,5 +1,10 @@
 package io.kindb.server;
 
+import io.kindb.control.SchemaChangeStatus;
+import io.kindb.sql.activity.LatencyHistory;
+import io.kindb.sql.activity.StatementStatistics;
+import io.kindb.kvclient.RetryException;
+import java.util.Map;
 import io.kindb.catalog.Catalog;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.PartitionStatus;
@@ -24,28 +29,36 @@ public final class StatusCollector {
       long requestCount,
       long fenceRefusalCount,
       PartitionHost.Backlog backlog,
-      List<Long> cascadeAgesMillis) {}
+      List<Long> cascadeAgesMillis,
+      StatementStatistics statements,
+      Map<RetryException.Reason, Long> retryCounts,
+      int queuedStatementCount) {}
 
   private final ControlNode control;
   private final List<Gateway> gateways;
   private final List<PartitionHost> partitionHosts;
+  private final List<SqlLayer.LoopEngine> engines;
 
-  StatusCollector(ControlNode control, List<Gateway> gateways, List<PartitionHost> partitionHosts) {
+  StatusCollector(ControlNode control, List<Gateway> gateways, List<PartitionHost> partitionHosts, List<SqlLayer.LoopEngine> engines) {
     this.control = control;
     this.gateways = gateways;
     this.partitionHosts = partitionHosts;
+ this.engines = engines;
   }
 
   /** Called on {@code loop}. */
   public LoopStatistics collectStatistics(EventLoop loop) {
     Gateway gateway = gateways.get(loop.getIndex());
     PartitionHost host = partitionHosts.get(loop.getIndex());
-
+    SqlLayer.LoopEngine engine = engines.get(loop.getIndex());
     return new LoopStatistics(
         gateway.router().getRequestCount(),
         host.getFenceRefusalCount(),
         host.computeBacklog(),
-        host.listCascadeAgesMillis());
+        host.listCascadeAgesMillis(),
+        engine.monitor().copyStatistics(),
+        Map.copyOf(gateway.retryCounts()),
+        engine.database().getQueuedStatementCount());
   }
 
   /** Asks every node. Called on {@code loop}, once the node serves SQL. */
@@ -60,6 +73,16 @@ public final class StatusCollector {
             nodes ->
                 partitionReport.map(
                     partitions -> new ClusterState(replicaCount, nodes, partitions, catalog)));
+  }
+
+  /** Asks every node. Called on {@code loop}, once the node serves SQL. */
+  public Promise<LatencyHistory> collectLatencyHistory(EventLoop loop) {
+    return engines.get(loop.getIndex()).collector().collectHistory();
+  }
+
+  /** Asks the metadata group. Called on {@code loop}, once the node serves SQL. */
+  public Promise<List<SchemaChangeStatus>> listSchemaChanges(EventLoop loop) {
+    return control.getInspector(loop).listSchemaChanges();
   }
 
   /** Asks every partition. Called on {@code loop}, once the node serves SQL. */

@@ -134,7 +134,7 @@ class AdvisoryLockTest {
   void lockOfDeadNodeEndsAndItsSessionIsRefusedWhenTheNodeReturns() {
     cluster
         .getSimulation()
-        .await(cluster.callAdmin(new AdminRequest.Configure(null, null, 20, null)));
+        .await(cluster.callAdmin(new AdminRequest.Configure(null, null, 20, null, null)));
     holder.query("SELECT pg_advisory_lock(7)");
     cluster.getMachine(3).pause();
     cluster.getSimulation().runFor(10_000);

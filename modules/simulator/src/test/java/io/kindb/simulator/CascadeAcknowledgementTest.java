@@ -127,7 +127,7 @@ class CascadeAcknowledgementTest extends TwoClientTestBase {
   @Test
   void clusterSettingIsTheDefaultOfNewSessions() {
     assertThat(showCascadeWait(client)).isEqualTo("1min");
-    simulation.await(cluster.callAdmin(new AdminRequest.Configure(null, null, null, 20)));
+    simulation.await(cluster.callAdmin(new AdminRequest.Configure(null, null, null, 20, null)));
     simulation.runFor(5_000);
     SimulatedConnection newClient = cluster.connect(2);
 

@@ -1,5 +1,6 @@
 package io.kindb.control.node;
 
+import java.util.Set;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.ClusterInspector;
@@ -109,6 +110,11 @@ public final class ControlNode {
   /** Returns the newest settings that this node knows. The node must have joined. */
   public ClusterSettings getSettings() {
     return store.getTopology().settings();
+  }
+
+  /** Returns the members that this node knows of. The node must have joined. */
+  public Set<Integer> getMemberIds() {
+    return store.getTopology().members().keySet();
   }
 
   public ClusterInspector getInspector(EventLoop loop) {

@@ -37,7 +37,7 @@ class ClusterFormationTest {
         .isInstanceOf(AdminResponse.Refused.class);
     assertThat(cluster.administer(new AdminRequest.Initialize(16, 0, 1)))
         .isInstanceOf(AdminResponse.Refused.class);
-    assertThat(cluster.administer(new AdminRequest.Configure(null, -1, null, null)))
+    assertThat(cluster.administer(new AdminRequest.Configure(null, -1, null, null, null)))
         .isInstanceOf(AdminResponse.Refused.class);
   }
 

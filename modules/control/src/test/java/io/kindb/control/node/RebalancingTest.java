@@ -85,7 +85,7 @@ class RebalancingTest {
   @Test
   void replicasOfADeadNodeAreRecreatedAndItMayReturn() {
     TestCluster cluster = createLoadedCluster(1, 5, 16);
-    cluster.administer(new AdminRequest.Configure(null, null, 10, null));
+    cluster.administer(new AdminRequest.Configure(null, null, 10, null, null));
     TestNode dead = cluster.findLeader(Replica.METADATA_GROUP_ID);
     dead.machine.crash();
     AdminResponse.Status status = cluster.waitUntilBalanced(4);
@@ -102,7 +102,7 @@ class RebalancingTest {
   @Test
   void moveToANodeThatDiesIsRedirected() {
     TestCluster cluster = createLoadedCluster(1, 3, 8);
-    cluster.administer(new AdminRequest.Configure(null, null, 10, null));
+    cluster.administer(new AdminRequest.Configure(null, null, 10, null, null));
     TestNode target = cluster.addNode();
     cluster.simulation.runUntil(() -> findMovingPartition(cluster, target) != 0);
     target.machine.crash();
@@ -146,14 +146,14 @@ class RebalancingTest {
   @Test
   void movesKeepToTheConfiguredRate() {
     TestCluster cluster = createLoadedCluster(1, 3, 64);
-    cluster.administer(new AdminRequest.Configure(null, 0, null, null));
+    cluster.administer(new AdminRequest.Configure(null, 0, null, null, null));
     TestNode target = cluster.addNode();
     cluster.simulation.runFor(10_000);
     assertThat(countReplicas(target, 64)).isZero();
-    cluster.administer(new AdminRequest.Configure(null, 30, null, null));
+    cluster.administer(new AdminRequest.Configure(null, 30, null, null, null));
     cluster.simulation.runFor(20_000);
     assertThat(countReplicas(target, 64)).isBetween(8L, 11L);
-    cluster.administer(new AdminRequest.Configure(null, 600, null, null));
+    cluster.administer(new AdminRequest.Configure(null, 600, null, null, null));
     cluster.simulation.runFor(5_000);
     assertThat(countReplicas(target, 64)).isEqualTo(48);
   }

@@ -88,6 +88,11 @@ final class Metrics {
   }
 
   private void addLoopMetrics(List<LoopStatistics> loops) {
+    StatementMetrics.createSnapshots(loops).forEach(snapshots::metricSnapshot);
+    addGauge(
+        "kindb_queued_statements",
+        "Statements that wait for admission.",
+        sumValues(loops, LoopStatistics::queuedStatementCount));
     addCounter(
         "kindb_partition_requests",
         "Requests that this node has sent to partitions.",

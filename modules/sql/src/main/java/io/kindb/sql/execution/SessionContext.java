@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.SqlException;
 import io.kindb.runtime.Promise;
 import java.time.ZoneId;
 import java.util.List;
@@ -37,6 +38,8 @@ public interface SessionContext {
 
   /** Throws 25006, naming {@code operation}, in a read-only transaction. */
   void checkWritable(String operation);
+
+  void sendWarning(SqlException warning);
 
   SessionSequences getSequenceValues();
 

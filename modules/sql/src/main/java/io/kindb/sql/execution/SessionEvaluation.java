@@ -82,6 +82,11 @@ public class SessionEvaluation implements EvaluationContext {
   }
 
   @Override
+  public void sendWarning(SqlException warning) {
+    session.sendWarning(warning);
+  }
+
+  @Override
   public void changeSetting(String name, String value, boolean isLocal) {
     session.changeSetting(name, value, isLocal);
   }

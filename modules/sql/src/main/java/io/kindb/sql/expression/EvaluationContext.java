@@ -1,5 +1,6 @@
 package io.kindb.sql.expression;
 
+import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Catalog;
 import java.time.ZoneId;
 import java.util.random.RandomGenerator;
@@ -46,6 +47,9 @@ public interface EvaluationContext {
 
   /** Acts as SET, or as SET LOCAL if {@code isLocal}. */
   void changeSetting(String name, String value, boolean isLocal);
+
+  /** Warns the client, if there is one. */
+  default void sendWarning(SqlException warning) {}
 
   /** Reports that a function processes about {@code characterCount} characters. */
   default void recordWork(long characterCount) {}

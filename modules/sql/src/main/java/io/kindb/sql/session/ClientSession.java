@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.activity.SessionStatus;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
@@ -43,7 +44,10 @@ final class ClientSession implements Session {
     var query = new SimpleQueryRun(engine, state, dispatcher, timer, interruption);
     objects.removeStatement("");
     objects.closePortal("");
-    return runAfterBoundQueries(null, interruption, () -> query.executeStatements(sql));
+    return runAfterBoundQueries(null, interruption, () -> {
+      state.startQuery(sql);
+      return query.executeStatements(sql);
+    });
   }
 
   @Override
@@ -66,6 +70,7 @@ final class ClientSession implements Session {
                         statements.isEmpty() ? null : statements.getFirst().getStatement());
                     return engine.prepareStatement(
                         !statementName.isEmpty(),
+ sql,
                         statements,
                         parameterTypeOids,
                         settings,
@@ -146,6 +151,7 @@ final class ClientSession implements Session {
   }
 
   private Promise<Boolean> executePortal(Portal portal, int rowLimit, boolean syncFollows) {
+    state.startQuery(portal.getReportedText());
     Statement statement = portal.findStatement();
     if (statement == null) {
       state.getClient().completeEmptyQuery();
@@ -233,9 +239,18 @@ final class ClientSession implements Session {
     return engine.getServices().database().listBlockers(state.getProcessId());
   }
 
+  Promise<SessionStatus> describeSession(int nodeId) {
+    return runningInterruption != null
+        ? listBlockers().map(blockers -> state.describeSession(nodeId, true, blockers))
+        : Promise.of(state.describeSession(nodeId, false, List.of()));
+  }
+
   private void finishOperation(Interruption interruption, @Nullable RuntimeException failure) {
     timer.cancelTimeout();
     runningInterruption = null;
+    state
+        .getActivity()
+        .finishOperation(failure, state.getSettings().getCurrent().getSlowStatementMillis());
     if (failure != null) {
       interruption.cancel("an error");
 

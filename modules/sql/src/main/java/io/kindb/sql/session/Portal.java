@@ -86,6 +86,10 @@ final class Portal implements PlanRun.PlanResolver {
     return rowsRemain;
   }
 
+  String getReportedText() {
+    return statement.getReportedText();
+  }
+
   /** Stops the statement if it is still producing rows. */
   void close() {
     if (producingRows) {

@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.activity.SessionActivity;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Schema;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PreparedStatement {
   private final boolean named;
+  private final String reportedText;
   private final boolean pureQuery;
   private final StatementDescription description;
   private final List<SqlType> parameterTypes;
@@ -28,16 +30,22 @@ final class PreparedStatement {
   /** {@code source} is null for the empty statement, and {@code columns} for one without rows. */
   PreparedStatement(
       boolean named,
+      String sql,
       @Nullable CachedStatement source,
       List<SqlType> parameterTypes,
       @Nullable List<ResultColumn> columns,
       boolean pureQuery) {
     this.named = named;
+    reportedText = SessionActivity.truncateQuery(sql);
     this.pureQuery = pureQuery;
     this.source = source;
     this.parameterTypes = parameterTypes;
     description =
         new StatementDescription(parameterTypes.stream().map(SqlType::getOid).toList(), columns);
+  }
+
+  String getReportedText() {
+    return reportedText;
   }
 
   StatementDescription getDescription() {

@@ -54,6 +54,11 @@ public interface SessionClient {
 
   void endCopyOut();
 
+  /** Returns the client's IP address, or null if it has none. */
+  default @Nullable String findHost() {
+    return null;
+  }
+
   /** Fails the pending result of {@link #awaitWritable} or {@link #readCopyData}, if any. */
   void interruptWait(SqlException reason);
 

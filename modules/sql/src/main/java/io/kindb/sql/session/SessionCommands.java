@@ -73,7 +73,7 @@ final class SessionCommands {
 
   private void beginBlock(SessionStatement.TransactionModes modes) {
     if (block.getStatus() == TransactionStatus.IN_BLOCK) {
-      sendWarning(
+      state.sendWarning(
           new SqlException(
               SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
     }
@@ -99,7 +99,7 @@ final class SessionCommands {
 
   private void prepareBlockEnd() {
     if (block.getStatus() == TransactionStatus.IDLE) {
-      sendWarning(
+      state.sendWarning(
           new SqlException(
               SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
     }
@@ -205,11 +205,7 @@ final class SessionCommands {
 
   private void warnIfAutocommit(String command) {
     if (block.isAutocommit()) {
-      sendWarning(TransactionBlock.createOutsideBlockError(command));
+      state.sendWarning(TransactionBlock.createOutsideBlockError(command));
     }
-  }
-
-  private void sendWarning(SqlException warning) {
-    state.sendNotice(SessionClient.Severity.WARNING, warning);
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.activity.SessionStatus;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.EventLoop;
@@ -7,7 +8,7 @@ import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -41,7 +42,7 @@ public final class SessionDirectory {
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
-  private final Map<Integer, ClientSession> sessionsByProcessId = new HashMap<>();
+  private final Map<Integer, ClientSession> sessionsByProcessId = new LinkedHashMap<>();
   private int lastSessionNumber;
 
   /** Registers a handler on {@code loop}. */
@@ -64,6 +65,15 @@ public final class SessionDirectory {
 
   void removeSession(int processId, ClientSession session) {
     sessionsByProcessId.remove(processId, session);
+  }
+
+  /** Yields the sessions of this loop. */
+  public Promise<List<SessionStatus>> describeSessions() {
+    int nodeId = runtime.getNetwork().getLocalNodeId();
+    return Promise.all(
+        sessionsByProcessId.values().stream()
+            .map(session -> session.describeSession(nodeId))
+            .toList());
   }
 
   /** Yields false if there is no such session. Fails if its node is unreachable. */

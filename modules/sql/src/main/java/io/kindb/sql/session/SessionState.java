@@ -1,5 +1,7 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.activity.SessionActivity;
+import io.kindb.sql.activity.SessionStatus;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -26,6 +28,8 @@ final class SessionState implements SessionContext {
   private final SessionSettings settings;
   private final TransactionBlock block;
   private final SessionLocks advisoryLocks;
+  private final long sessionStartMicros;
+  private final SessionActivity activity;
   private final SessionSequences sequenceValues = new SessionSequences();
 
   private long transactionStartMicros;
@@ -42,6 +46,8 @@ final class SessionState implements SessionContext {
     this.client = client;
     directory = engine.getDirectory();
     schemas = engine.getSchemas();
+    sessionStartMicros = engine.getServices().wallClockMicros().getAsLong();
+    activity = new SessionActivity(engine.getMonitor(), processId, sessionStartMicros);
     userName = startupParameters.getOrDefault("user", "kindb");
     Database database = engine.getServices().database();
     settings =
@@ -91,6 +97,37 @@ final class SessionState implements SessionContext {
     if (block.isAutocommit()) {
       transactionStartMicros = wallClockMicros;
     }
+  }
+
+  /** Follows {@link #startStatement} in an operation that executes {@code sql}. */
+  void startQuery(String sql) {
+    activity.startQuery(sql, statementStartMicros);
+  }
+
+  SessionActivity getActivity() {
+    return activity;
+  }
+
+  SessionStatus describeSession(int nodeId, boolean active, List<Integer> blockerProcessIds) {
+    String idleState =
+        switch (block.getStatus()) {
+          case IDLE -> "idle";
+          case IN_BLOCK -> "idle in transaction";
+          case FAILED -> "idle in transaction (aborted)";
+        };
+    return new SessionStatus(
+        processId,
+        nodeId,
+        userName,
+        SessionActivity.truncateQuery(settings.getCurrent().getValue(Setting.APPLICATION_NAME)),
+        client.findHost(),
+        sessionStartMicros,
+        active || block.getStatus() == TransactionStatus.IN_BLOCK ? transactionStartMicros : null,
+        activity.findQueryStartMicros(),
+        activity.getStateChangeMicros(),
+        active ? "active" : idleState,
+        activity.getQuery(),
+        blockerProcessIds);
   }
 
   StatementSettings createStatementSettings(Cancellation cancellation) {
@@ -201,8 +238,13 @@ final class SessionState implements SessionContext {
   }
 
   private Promise<Boolean> warnOfUndeliveredSignal(String message) {
-    sendNotice(SessionClient.Severity.WARNING, new SqlException(SqlState.WARNING, message));
+    sendWarning(new SqlException(SqlState.WARNING, message));
     return Promise.of(false);
+  }
+
+  @Override
+  public void sendWarning(SqlException warning) {
+    sendNotice(SessionClient.Severity.WARNING, warning);
   }
 
   @Override

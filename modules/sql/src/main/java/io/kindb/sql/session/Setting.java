@@ -52,6 +52,8 @@ enum Setting {
   LC_COLLATE("lc_collate", "C", false, null),
 
   LOCK_TIMEOUT("lock_timeout", "0", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
+  LOG_MIN_DURATION_STATEMENT(
+      "log_min_duration_statement", "1s", false, SettingParsers::normalizeOptionalDuration),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
   MAX_INDEX_KEYS("max_index_keys", "32", false, null),
   MIN_CATALOG_VERSION("min_catalog_version", "0", false, SettingParsers::normalizeVersion),

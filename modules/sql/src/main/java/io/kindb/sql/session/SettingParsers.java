@@ -69,6 +69,15 @@ final class SettingParsers {
     };
   }
 
+  /** Accepts -1, which turns a threshold off. */
+  static String normalizeOptionalDuration(String text) {
+    return text.strip().equals("-1") ? "-1" : acceptDuration(Integer.MAX_VALUE).apply(text);
+  }
+
+  static long parseOptionalDurationMillis(String normalizedText) {
+    return normalizedText.equals("-1") ? -1 : parseDurationMillis(normalizedText);
+  }
+
   static long parseDurationMillis(String text) {
     Matcher matcher = QUANTITY.matcher(text);
     if (matcher.matches()) {

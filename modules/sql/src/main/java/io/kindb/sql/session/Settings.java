@@ -24,6 +24,7 @@ final class Settings {
   private final long statementTimeoutMillis;
   private final long lockTimeoutMillis;
   private final long deadlockTimeoutMillis;
+  private final long slowStatementMillis;
   private final ZoneId timeZone;
   private final ConnectionSettings connectionSettings;
 
@@ -37,6 +38,8 @@ final class Settings {
         SettingParsers.parseDurationMillis(getValue(Setting.STATEMENT_TIMEOUT));
     lockTimeoutMillis = SettingParsers.parseDurationMillis(getValue(Setting.LOCK_TIMEOUT));
     deadlockTimeoutMillis = SettingParsers.parseDurationMillis(getValue(Setting.DEADLOCK_TIMEOUT));
+    slowStatementMillis =
+        SettingParsers.parseOptionalDurationMillis(getValue(Setting.LOG_MIN_DURATION_STATEMENT));
     timeZone = TimeZones.getNamedZone(getValue(Setting.TIME_ZONE));
   }
 
@@ -107,6 +110,11 @@ final class Settings {
 
   long getStatementTimeoutMillis() {
     return statementTimeoutMillis;
+  }
+
+  /** Returns -1 if no statement is logged. */
+  long getSlowStatementMillis() {
+    return slowStatementMillis;
   }
 
   ZoneId getTimeZone() {

@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.activity.ActivityMonitor;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Schema;
@@ -15,7 +16,7 @@ import io.kindb.sql.plan.Planner;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,8 @@ public final class SqlEngine implements SessionFactory {
   private final SchemaRegistry schemas;
   private final StatementCache cache;
   private final DdlExecutor ddlExecutor;
-  private final IntSupplier clusterCascadeWaitMillis;
+  private final Supplier<SessionDefaults> defaults;
+  private final ActivityMonitor monitor;
 
   public SqlEngine(
       ExecutionServices services,
@@ -37,9 +39,11 @@ public final class SqlEngine implements SessionFactory {
       SchemaRegistry schemas,
       Planner planner,
       DdlExecutor ddlExecutor,
-      IntSupplier clusterCascadeWaitMillis,
+      Supplier<SessionDefaults> defaults,
+      ActivityMonitor monitor,
       long parserMemoryBytes) {
-    this.clusterCascadeWaitMillis = clusterCascadeWaitMillis;
+    this.defaults = defaults;
+    this.monitor = monitor;
     this.services = services;
     this.directory = directory;
     this.schemas = schemas;
@@ -76,8 +80,11 @@ public final class SqlEngine implements SessionFactory {
 
   /** Returns the settings of a new session, before its startup parameters. */
   Settings getClusterDefaults() {
-    return Settings.DEFAULTS.withValue(
-        Setting.CASCADE_WAIT.getSqlName(), Integer.toString(clusterCascadeWaitMillis.getAsInt()));
+    return defaults.get().createSettings();
+  }
+
+  ActivityMonitor getMonitor() {
+    return monitor;
   }
 
   SessionDirectory getDirectory() {
@@ -109,6 +116,7 @@ public final class SqlEngine implements SessionFactory {
    */
   Promise<PreparedStatement> prepareStatement(
       boolean named,
+      String sql,
       List<CachedStatement> statements,
       int[] parameterTypeOids,
       StatementSettings settings,
@@ -124,6 +132,7 @@ public final class SqlEngine implements SessionFactory {
       return Promise.of(
           new PreparedStatement(
               named,
+              sql,
               source,
               new ParameterTypes(parameterTypeOids).getResolvedTypes(),
               columns,
@@ -144,6 +153,7 @@ public final class SqlEngine implements SessionFactory {
             cached ->
                 new PreparedStatement(
                     named,
+                    sql,
                     source,
                     cached.plan().parameterTypes(),
                     cached.plan().copyFormat() == null ? cached.columns() : null,

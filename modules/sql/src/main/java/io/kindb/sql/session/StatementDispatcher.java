@@ -35,6 +35,7 @@ final class StatementDispatcher {
 
   Promise<ResultSender> startStatement(
       Statement statement, PlanRun.PlanResolver resolver, Interruption interruption) {
+    state.getActivity().setStatement(statement);
     checkAllowed(statement);
     SessionLocks locks = state.getAdvisoryLocks();
     return locks.isEmpty() || statement instanceof SessionStatement.Rollback

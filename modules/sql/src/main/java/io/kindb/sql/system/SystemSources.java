@@ -1,5 +1,6 @@
 package io.kindb.sql.system;
 
+import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.catalog.Sequence;
 import io.kindb.control.ClusterInspector;
 import io.kindb.partition.protocol.SequenceCounter;
@@ -20,4 +21,5 @@ public record SystemSources(
     Supplier<Promise<List<RunningCascade>>> cascadeLister,
     Supplier<Promise<AuditReport>> auditor,
     Function<Sequence, Promise<SequenceCounter>> sequenceReader,
+    Supplier<Promise<ActivityCollector.SessionList>> sessionLister,
     List<String> settingNames) {}

@@ -1,5 +1,7 @@
 package io.kindb.sql.system;
 
+import java.util.TreeSet;
+import io.kindb.sql.activity.ActivityCollector;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -101,6 +103,7 @@ class CatalogFunctionsTest {
             () -> Promise.of(List.of()),
             () -> Promise.of(new AuditReport(0, 0, 1, 0, List.of(), 0)),
             _ -> Promise.of(new SequenceCounter(1, true, 0)),
+() -> Promise.of(new ActivityCollector.SessionList(List.of(), new TreeSet<>())),
             List.of());
     int valueCount = 0;
     for (RelationDefinition<?> definition : SystemRelations.getDefinitions()) {

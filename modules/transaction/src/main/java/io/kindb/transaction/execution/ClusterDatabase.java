@@ -39,6 +39,11 @@ public final class ClusterDatabase implements Database {
         .andFinally(state::close);
   }
 
+  /** Returns the number of statements that wait for admission. */
+  public int getQueuedStatementCount() {
+    return resources.statementQueue().getWaiterCount();
+  }
+
   @Override
   public Transaction beginTransaction(IsolationLevel isolationLevel) {
     return new TransactionBlock(

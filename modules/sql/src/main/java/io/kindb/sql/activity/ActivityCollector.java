@@ -1,0 +1,110 @@
+package io.kindb.sql.activity;
+
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Service;
+import io.kindb.runtime.UnreachableException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Asks every event loop of every node for its activity, and answers for one loop. */
+public final class ActivityCollector {
+  private static final long TIMEOUT_MILLIS = 1_000;
+  private static final Service<Request, Report> SERVICE =
+      new Service<>(90, RecordCodec.create(Request.class), RecordCodec.create(Report.class));
+
+  /** Asks for the sessions, or else for the latency history. */
+  record Request(boolean listsSessions) {}
+
+  record Report(
+      int loopCount, List<SessionStatus> sessions, List<LatencyHistory.Interval> intervals) {}
+
+  /** The sessions by process id, apart from those of {@code unreachableNodeIds}. */
+  public record SessionList(List<SessionStatus> sessions, SortedSet<Integer> unreachableNodeIds) {}
+
+  private final EventLoop loop;
+  private final Supplier<Collection<Integer>> nodeIdLister;
+
+  /** Registers a handler on {@code loop}, which is one of the node's {@code loopCount}. */
+  public ActivityCollector(
+      EventLoop loop,
+      int loopCount,
+      Supplier<Collection<Integer>> nodeIdLister,
+      ActivityMonitor monitor,
+      Supplier<Promise<List<SessionStatus>>> sessionLister) {
+    this.loop = loop;
+    this.nodeIdLister = nodeIdLister;
+    loop.getMessenger()
+        .serve(
+            SERVICE,
+            (_, request) ->
+                request.listsSessions
+                    ? sessionLister.get().map(found -> new Report(loopCount, found, List.of()))
+                    : Promise.of(
+                        new Report(loopCount, List.of(), monitor.getHistory().listIntervals())));
+  }
+
+  public Promise<SessionList> listSessions() {
+    var sessions = new ArrayList<SessionStatus>();
+    return collectReports(new Request(true), report -> sessions.addAll(report.sessions))
+        .map(
+            unreachableNodeIds -> {
+              sessions.sort(Comparator.comparingInt(SessionStatus::processId));
+              return new SessionList(sessions, unreachableNodeIds);
+            });
+  }
+
+  /** Yields the sum over the nodes that answer. */
+  public Promise<LatencyHistory> collectHistory() {
+    var total = new LatencyHistory();
+    return collectReports(
+            new Request(false), report -> report.intervals.forEach(total::addInterval))
+        .map(_ -> total);
+  }
+
+  /** Yields the nodes of which some loop did not answer. */
+  private Promise<SortedSet<Integer>> collectReports(Request request, Consumer<Report> consumer) {
+    SortedSet<Integer> unreachableNodeIds = new TreeSet<>();
+    var queries = new ArrayList<Promise<Boolean>>();
+    for (int nodeId : nodeIdLister.get()) {
+      queries.add(
+          queryNode(nodeId, request, consumer)
+              .recover(
+                  failure ->
+                      failure instanceof UnreachableException
+                          ? Promise.of(unreachableNodeIds.add(nodeId))
+                          : Promise.failed(failure)));
+    }
+    return Promise.all(queries).map(_ -> unreachableNodeIds);
+  }
+
+  /** The first loop's answer tells how many others there are. */
+  private Promise<Boolean> queryNode(int nodeId, Request request, Consumer<Report> consumer) {
+    return queryLoop(nodeId, 0, request)
+        .then(
+            first -> {
+              consumer.accept(first);
+              return Promise.all(
+                  IntStream.range(1, first.loopCount)
+                      .mapToObj(loopIndex -> queryLoop(nodeId, loopIndex, request))
+                      .toList());
+            })
+        .map(
+            others -> {
+              others.forEach(consumer);
+              return true;
+            });
+  }
+
+  private Promise<Report> queryLoop(int nodeId, int loopIndex, Request request) {
+    return loop.getMessenger().call(SERVICE, nodeId, loopIndex, request, TIMEOUT_MILLIS);
+  }
+}

@@ -1,0 +1,69 @@
+package io.kindb.sql.activity;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.EventLoop;
+import io.kindb.sql.parser.LiteralMasker;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Counts the statements of one event loop's sessions, and logs the slow ones. */
+public final class ActivityMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ActivityMonitor.class);
+
+  /** A stall makes every statement slow, and the log must not add to it. */
+  private static final int MAX_LINES_PER_SECOND = 20;
+
+  private final EventLoop loop;
+  private final StatementStatistics statistics = new StatementStatistics();
+  private final LatencyHistory history = new LatencyHistory();
+  private int recentSlowCount;
+
+  public ActivityMonitor(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** Returns a copy, which another thread may read. */
+  public StatementStatistics copyStatistics() {
+    return new StatementStatistics().addStatistics(statistics);
+  }
+
+  LatencyHistory getHistory() {
+    return history;
+  }
+
+  long getMonotonicNanos() {
+    return loop.getMonotonicNanos();
+  }
+
+  void recordStatement(StatementKind kind, long endMicros, long durationMicros) {
+    statistics.getLatencies(kind).recordDuration(durationMicros);
+    if (kind != StatementKind.OTHER) {
+      history.recordDuration(endMicros, durationMicros);
+    }
+  }
+
+  void recordError(SqlState sqlState) {
+    statistics.addErrors(sqlState.getCode(), 1);
+  }
+
+  void logSlowStatement(int processId, String query, long durationMicros, SqlState outcome) {
+    if (recentSlowCount++ == 0) {
+      loop.schedule(1000, this::endLogPeriod);
+    }
+    if (recentSlowCount <= MAX_LINES_PER_SECOND) {
+      LOGGER.info(
+          "slow statement: durationMillis={} processId={} sqlState={}: {}",
+          durationMicros / 1000,
+          processId,
+          outcome.getCode(),
+          LiteralMasker.maskLiterals(query));
+    }
+  }
+
+  private void endLogPeriod() {
+    if (recentSlowCount > MAX_LINES_PER_SECOND) {
+      LOGGER.info("{} more slow statements were not logged", recentSlowCount - MAX_LINES_PER_SECOND);
+    }
+    recentSlowCount = 0;
+  }
+}

@@ -1,0 +1,67 @@
+package io.kindb.sql.activity;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+
+/**
+ * The latencies of the last five minutes, in intervals of the wall clock, so that the histories of
+ * different nodes can be added. Not thread-safe.
+ */
+public final class LatencyHistory {
+  private static final long INTERVAL_SECONDS = 5;
+  private static final long INTERVAL_MICROS = INTERVAL_SECONDS * 1_000_000;
+  private static final int INTERVAL_COUNT = 60;
+
+  /** The statements of one interval. {@code number} counts intervals from the Unix epoch. */
+  record Interval(long number, List<Long> bucketCounts) {}
+
+  /** The summary of an interval. */
+  public record Sample(long endMillis, double statementsPerSecond, double p99Millis) {}
+
+  private final NavigableMap<Long, LatencyHistogram> histograms = new TreeMap<>();
+  private LatencyHistogram current = new LatencyHistogram();
+  private long currentNumber = Long.MIN_VALUE;
+
+  void recordDuration(long endMicros, long durationMicros) {
+    long number = endMicros / INTERVAL_MICROS;
+    if (number != currentNumber) {
+      currentNumber = number;
+      current = getHistogram(number);
+      // Later intervals exist only after the clock was set back.
+      histograms.keySet().removeIf(other -> Math.abs(other - number) > INTERVAL_COUNT);
+    }
+    current.recordDuration(durationMicros);
+  }
+
+  List<Interval> listIntervals() {
+    return histograms.entrySet().stream()
+        .map(entry -> new Interval(entry.getKey(), entry.getValue().listCounts()))
+        .toList();
+  }
+
+  void addInterval(Interval interval) {
+    getHistogram(interval.number).addCounts(interval.bucketCounts);
+  }
+
+  /** Lists the intervals that ended in the five minutes before {@code nowMicros}, oldest first. */
+  public List<Sample> listSamples(long nowMicros) {
+    long openNumber = nowMicros / INTERVAL_MICROS;
+    return LongStream.range(openNumber - INTERVAL_COUNT, openNumber)
+        .mapToObj(this::summarizeInterval)
+        .toList();
+  }
+
+  private Sample summarizeInterval(long number) {
+    LatencyHistogram histogram = histograms.getOrDefault(number, new LatencyHistogram());
+    return new Sample(
+        (number + 1) * INTERVAL_SECONDS * 1000,
+        (double) histogram.getTotalCount() / INTERVAL_SECONDS,
+        histogram.estimateQuantileSeconds(0.99) * 1000);
+  }
+
+  private LatencyHistogram getHistogram(long number) {
+    return histograms.computeIfAbsent(number, _ -> new LatencyHistogram());
+  }
+}

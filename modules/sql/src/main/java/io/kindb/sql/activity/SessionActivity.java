@@ -1,0 +1,95 @@
+package io.kindb.sql.activity;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.SqlException;
+import io.kindb.sql.ast.Statement;
+import io.kindb.sql.parser.LiteralMasker;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The running or last statement of one session. It reports each to the loop's monitor. */
+public final class SessionActivity {
+  /** As PostgreSQL's {@code track_activity_query_size}. */
+  private static final int MAX_QUERY_LENGTH = 1024;
+
+  private final ActivityMonitor monitor;
+  private final int processId;
+  private String query = "";
+  private StatementKind kind = StatementKind.OTHER;
+  private boolean running;
+  private long queryStartMicros;
+  private long queryStartNanos;
+  private long stateChangeMicros;
+
+  public SessionActivity(ActivityMonitor monitor, int processId, long sessionStartMicros) {
+    this.monitor = monitor;
+    this.processId = processId;
+    stateChangeMicros = sessionStartMicros;
+  }
+
+  /** Returns the part of {@code sql} that is retained for reports. */
+  public static String truncateQuery(String sql) {
+    if (sql.length() <= MAX_QUERY_LENGTH) {
+      return sql;
+    }
+    boolean splitsPair = Character.isLowSurrogate(sql.charAt(MAX_QUERY_LENGTH));
+    return sql.substring(0, splitsPair ? MAX_QUERY_LENGTH - 1 : MAX_QUERY_LENGTH);
+  }
+
+  /** Called for a Query message, which may hold several statements, and for an Execute. */
+  public void startQuery(String sql, long wallClockMicros) {
+    query = truncateQuery(sql);
+    kind = StatementKind.OTHER;
+    running = true;
+    queryStartMicros = wallClockMicros;
+    stateChangeMicros = wallClockMicros;
+    queryStartNanos = monitor.getMonotonicNanos();
+  }
+
+  /** A query of several statements counts as the kind of its last. */
+  public void setStatement(Statement statement) {
+    kind = StatementKind.classifyStatement(statement);
+  }
+
+  /**
+   * Called at the end of every operation, also of one that started no query.
+   *
+   * @param slowThresholdMillis the duration from which a query is logged, or -1 for none
+   */
+  public void finishOperation(@Nullable RuntimeException failure, long slowThresholdMillis) {
+    SqlState outcome =
+        switch (failure) {
+          case null -> SqlState.SUCCESSFUL_COMPLETION;
+          case SqlException error -> error.getSqlState();
+          default -> SqlState.INTERNAL_ERROR;
+        };
+    if (failure != null) {
+      monitor.recordError(outcome);
+    }
+    if (running) {
+      running = false;
+      long durationMicros = (monitor.getMonotonicNanos() - queryStartNanos) / 1000;
+      stateChangeMicros = queryStartMicros + durationMicros;
+      monitor.recordStatement(kind, stateChangeMicros, durationMicros);
+      if (slowThresholdMillis >= 0 && durationMicros >= slowThresholdMillis * 1000) {
+        monitor.logSlowStatement(processId, query, durationMicros, outcome);
+      }
+    }
+  }
+
+  /** Returns the query, without its constants if one of them may be a password. */
+  public String getQuery() {
+    return query.toLowerCase(Locale.ROOT).contains("password")
+        ? LiteralMasker.maskLiterals(query)
+        : query;
+  }
+
+  /** Returns null before the first query. */
+  public @Nullable Long findQueryStartMicros() {
+    return query.isEmpty() ? null : queryStartMicros;
+  }
+
+  public long getStateChangeMicros() {
+    return stateChangeMicros;
+  }
+}

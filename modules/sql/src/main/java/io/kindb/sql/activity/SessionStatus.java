@@ -1,0 +1,25 @@
+package io.kindb.sql.activity;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row of {@code pg_stat_activity}. Times are in microseconds since the Unix epoch.
+ *
+ * @param state as PostgreSQL names it, such as {@code idle in transaction}
+ * @param query the beginning of the running statement, or else of the last one
+ * @param blockerProcessIds the sessions whose row locks this one waits for
+ */
+public record SessionStatus(
+    int processId,
+    int nodeId,
+    String userName,
+    String applicationName,
+    @Nullable String clientHost,
+    long sessionStartMicros,
+    @Nullable Long transactionStartMicros,
+    @Nullable Long queryStartMicros,
+    long stateChangeMicros,
+    String state,
+    String query,
+    List<Integer> blockerProcessIds) {}

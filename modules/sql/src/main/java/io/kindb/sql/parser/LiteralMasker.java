@@ -1,0 +1,41 @@
+package io.kindb.sql.parser;
+
+import io.kindb.catalog.SqlException;
+import org.antlr.v4.runtime.Token;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
+
+/** Removes users' data from SQL text, for logs and reports. */
+public final class LiteralMasker {
+  private LiteralMasker() {}
+
+  /**
+   * Returns {@code sql} on one line, without comments, and with a question mark for each constant.
+   * An ellipsis replaces everything from an invalid or truncated token on.
+   */
+  public static String maskLiterals(String sql) {
+    var tokenizer = new Tokenizer(new SourceCursor(sql));
+    var masked = new StringBuilder();
+    int previousEnd = 0;
+    try {
+      for (SqlToken token = tokenizer.scanToken();
+          token.getType() != Token.EOF;
+          token = tokenizer.scanToken()) {
+        if (token.getStartIndex() > previousEnd && !masked.isEmpty()) {
+          masked.append(' ');
+        }
+        masked.append(isLiteral(token) ? "?" : token.getSourceText(token));
+        previousEnd = token.getStopIndex() + 1;
+      }
+    } catch (SqlException _) {
+      masked.append(" ...");
+    }
+    // A quoted identifier may hold a line break.
+    return masked.toString().replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", " ");
+  }
+
+  private static boolean isLiteral(SqlToken token) {
+    return token.getType() == SQLParser.StringConstant
+        || token.getType() == SQLParser.Integer
+        || token.getType() == SQLParser.Numeric;
+  }
+}
