@@ -3,12 +3,14 @@ package io.kindb.catalog;
 import io.kindb.runtime.Since;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * One immutable version of the schema with all its constraints. Lists are ordered by id.
  *
- * @param nextId the id of the next table, index, constraint or sequence
+ * @param nextId the id of the next table, index, constraint, sequence or object
  * @param transitional whether the version lies between a change's point of no return and its
  *     target. It may then show old and new elements together, cascades may still follow the old
  *     ones, and a block's rows may precede its schema.
@@ -19,10 +21,12 @@ public record Catalog(
     List<Table> tables,
     List<ForeignKey> foreignKeys,
     List<Sequence> sequences,
-    @Since(2) boolean transitional) {
+    @Since(2) boolean transitional,
+    @Since(3) List<CatalogObject> objects) {
 
   /** The catalog of a new cluster. Ids below {@code nextId} are reserved for system relations. */
-  public static final Catalog INITIAL = new Catalog(1, 16_384, List.of(), List.of(), List.of());
+  public static final Catalog INITIAL =
+      new Catalog(1, 16_384, List.of(), List.of(), List.of(), List.of());
 
   /** Creates a version that is not transitional. */
   public Catalog(
@@ -30,16 +34,25 @@ public record Catalog(
       int nextId,
       List<Table> tables,
       List<ForeignKey> foreignKeys,
-      List<Sequence> sequences) {
-    this(version, nextId, tables, foreignKeys, sequences, false);
+      List<Sequence> sequences,
+      List<CatalogObject> objects) {
+    this(version, nextId, tables, foreignKeys, sequences, false, objects);
   }
 
   public Catalog withTransitional(boolean isTransitional) {
-    return new Catalog(version, nextId, tables, foreignKeys, sequences, isTransitional);
+    return new Catalog(version, nextId, tables, foreignKeys, sequences, isTransitional, objects);
   }
 
   public Catalog withVersion(long newVersion) {
-    return new Catalog(newVersion, nextId, tables, foreignKeys, sequences);
+    return new Catalog(newVersion, nextId, tables, foreignKeys, sequences, objects);
+  }
+
+  public <T extends CatalogObject> Stream<T> streamObjects(Class<T> type) {
+    return objects.stream().filter(type::isInstance).map(type::cast);
+  }
+
+  public <T extends CatalogObject> Optional<T> findObject(Class<T> type, String name) {
+    return streamObjects(type).filter(object -> object.name().equals(name)).findFirst();
   }
 
   /**

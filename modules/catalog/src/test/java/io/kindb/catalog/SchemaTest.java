@@ -125,7 +125,7 @@ class SchemaTest {
   private Schema createSchema() {
     List<Table> tables =
         IntStream.rangeClosed(1, TABLE_COUNT).mapToObj(SchemaTest::createTable).toList();
-    return new Schema(new Catalog(1, 200, tables, keys, List.of()), 8);
+    return new Schema(new Catalog(1, 200, tables, keys, List.of(), List.of()), 8);
   }
 
   private static Table createTable(int id) {

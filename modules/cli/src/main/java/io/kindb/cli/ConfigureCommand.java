@@ -47,14 +47,23 @@ final class ConfigureCommand extends HostCommand {
     checkRange("--dead-node-timeout", deadNodeTimeoutSeconds, 1, Integer.MAX_VALUE);
     checkRange("--cascade-wait", cascadeWaitMillis, 0, ClusterSettings.MAX_CASCADE_WAIT_MILLIS);
     checkRange("--slow-statement", slowStatementMillis, -1, Integer.MAX_VALUE);
-    if (Stream.of(replicaCount, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis, slowStatementMillis)
+    if (Stream.of(
+            replicaCount,
+            movesPerMinute,
+            deadNodeTimeoutSeconds,
+            cascadeWaitMillis,
+            slowStatementMillis)
         .allMatch(Objects::isNull)) {
       throw new CommandException("no setting was given; see 'kindb configure --help'");
     }
     try (AdminClient client = openAdminClient()) {
       client.send(
           new AdminRequest.Configure(
-              replicaCount, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis, slowStatementMillis));
+              replicaCount,
+              movesPerMinute,
+              deadNodeTimeoutSeconds,
+              cascadeWaitMillis,
+              slowStatementMillis));
     }
     printLine("Changed the settings.");
   }

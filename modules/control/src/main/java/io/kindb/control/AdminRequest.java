@@ -44,7 +44,7 @@ public sealed interface AdminRequest {
       @Nullable Integer movesPerMinute,
       @Nullable Integer deadNodeTimeoutSeconds,
       @Nullable Integer cascadeWaitMillis,
- @Nullable Integer slowStatementMillis)
+      @Nullable Integer slowStatementMillis)
       implements AdminRequest {
     public ClusterSettings applyTo(ClusterSettings settings) {
       return new ClusterSettings(
@@ -52,7 +52,7 @@ public sealed interface AdminRequest {
           Objects.requireNonNullElse(movesPerMinute, settings.movesPerMinute()),
           Objects.requireNonNullElse(deadNodeTimeoutSeconds, settings.deadNodeTimeoutSeconds()),
           cascadeWaitMillis != null ? cascadeWaitMillis : settings.cascadeWaitMillis(),
-slowStatementMillis != null ? slowStatementMillis : settings.slowStatementMillis());
+          slowStatementMillis != null ? slowStatementMillis : settings.slowStatementMillis());
     }
   }
 }

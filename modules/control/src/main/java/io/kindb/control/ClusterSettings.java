@@ -12,14 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param movesPerMinute the limit on replica moves that are started; 0 suspends them
  * @param deadNodeTimeoutSeconds the silence after which a node's replicas are re-created elsewhere
  * @param cascadeWaitMillis the {@code cascade_wait} of new sessions, or null for the longest
- * @param slowStatementMillis the {@code log_min_duration_statement} of new sessions, or null for 1 s
+ * @param slowStatementMillis the {@code log_min_duration_statement} of new sessions, or null for 1
+ *     s
  */
 public record ClusterSettings(
     int replicaCount,
     int movesPerMinute,
     int deadNodeTimeoutSeconds,
     @Since(2) @Nullable Integer cascadeWaitMillis,
- @Since(3) @Nullable Integer slowStatementMillis) {
+    @Since(3) @Nullable Integer slowStatementMillis) {
   public static final ClusterSettings DEFAULT = new ClusterSettings(3, 1200, 300, null, null);
 
   public static final int MAX_REPLICA_COUNT = 7;
@@ -64,6 +65,7 @@ public record ClusterSettings(
   }
 
   public ClusterSettings withReplicaCount(int count) {
-    return new ClusterSettings(count, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis, slowStatementMillis);
+    return new ClusterSettings(
+        count, movesPerMinute, deadNodeTimeoutSeconds, cascadeWaitMillis, slowStatementMillis);
   }
 }

@@ -42,6 +42,7 @@ public final class CatalogEditor {
             nextId,
             List.copyOf(tables.values()),
             List.copyOf(foreignKeys.values()),
+            List.of(),
             List.of()),
         truncatedTableIds);
   }

@@ -1,7 +1,5 @@
 package io.kindb.kvclient;
 
-import java.util.EnumMap;
-import java.util.Map;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.lock.LockRegistry;
 import io.kindb.partition.FollowedTerms;
@@ -9,6 +7,8 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeRuntime;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** The transaction services of one event loop. */
 public record Gateway(
@@ -31,7 +31,7 @@ public record Gateway(
         router,
         new Committer(loop, runtime, router),
         new LockRegistry(loop, router),
- new EnumMap<>(RetryException.Reason.class));
+        new EnumMap<>(RetryException.Reason.class));
   }
 
   /** Returns the node's newest catalog version. A node that has none serves nothing (I12). */

@@ -97,7 +97,8 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
         List.of(
             createTable(PARENTS, List.of(0), List.of()),
             createTable(CHILDREN, childKeyColumnIds, List.of(reverseIndex)));
-    schemas.install(new Catalog(version, 200, tables, List.of(foreignKey), List.of()), null, 1);
+    schemas.install(
+        new Catalog(version, 200, tables, List.of(foreignKey), List.of(), List.of()), null, 1);
   }
 
   TableSchema getTable(int tableId) {

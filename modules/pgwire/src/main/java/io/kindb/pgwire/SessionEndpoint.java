@@ -1,7 +1,5 @@
 package io.kindb.pgwire;
 
-import io.netty.util.NetUtil;
-import java.net.InetSocketAddress;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
@@ -12,6 +10,8 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.session.SessionClient;
 import io.netty.channel.Channel;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;

@@ -1,22 +1,22 @@
 package io.kindb.server;
 
-import io.kindb.sql.activity.ActivityCollector;
-import io.kindb.sql.activity.ActivityMonitor;
-import io.kindb.sql.session.SessionDefaults;
-import io.kindb.control.ClusterSettings;
 import io.kindb.catalog.SchemaRegistry;
+import io.kindb.control.ClusterSettings;
 import io.kindb.control.node.ControlNode;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.sequence.SequenceGenerator;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.NodeRuntime;
+import io.kindb.sql.activity.ActivityCollector;
+import io.kindb.sql.activity.ActivityMonitor;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.ddl.SqlRowEvaluator;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.expression.BuiltinFunctions;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.plan.Planner;
+import io.kindb.sql.session.SessionDefaults;
 import io.kindb.sql.session.SessionDirectory;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.sql.session.SqlEngine;
@@ -77,18 +77,18 @@ final class SqlLayer {
             () -> CascadeLister.listCascades(gateway),
             new ClusterAuditor(gateway)::audit,
             sequence -> SequenceGenerator.readCounter(gateway, sequence),
-collector::listSessions,
-SqlEngine.listSettingNames());
-    var engine = new SqlEngine(
-        new ExecutionServices(loop, runtime::getWallClockMicros, database),
-        directory,
-        schemas,
-        new Planner(FUNCTIONS, new SystemRelations(sources)),
-        new DdlExecutor(control.getSchemaChanger(gateway, rowEvaluator), FUNCTIONS),
-        this::getSessionDefaults,
- monitor,
-        runtime.getMemoryBudget().getShareBytes(MemoryClass.SORTS)
-            / loopCount);
+            collector::listSessions,
+            SqlEngine.listSettingNames());
+    var engine =
+        new SqlEngine(
+            new ExecutionServices(loop, runtime::getWallClockMicros, database),
+            directory,
+            schemas,
+            new Planner(FUNCTIONS, new SystemRelations(sources)),
+            new DdlExecutor(control.getSchemaChanger(gateway, rowEvaluator), FUNCTIONS),
+            this::getSessionDefaults,
+            monitor,
+            runtime.getMemoryBudget().getShareBytes(MemoryClass.SORTS) / loopCount);
     return new LoopEngine(engine, database, monitor, collector);
   }
 

@@ -1,21 +1,21 @@
 package io.kindb.server;
 
-import io.kindb.control.SchemaChangeStatus;
-import io.kindb.sql.activity.LatencyHistory;
-import io.kindb.sql.activity.StatementStatistics;
-import io.kindb.kvclient.RetryException;
-import java.util.Map;
 import io.kindb.catalog.Catalog;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.PartitionStatus;
+import io.kindb.control.SchemaChangeStatus;
 import io.kindb.control.node.ControlNode;
 import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.RetryException;
 import io.kindb.partition.PartitionHost;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.activity.LatencyHistory;
+import io.kindb.sql.activity.StatementStatistics;
 import io.kindb.transaction.cascade.CascadeLister;
 import io.kindb.transaction.cascade.RunningCascade;
 import java.util.List;
+import java.util.Map;
 
 /** Reports the state of a node and its cluster. It works only on request. */
 public final class StatusCollector {
@@ -39,11 +39,15 @@ public final class StatusCollector {
   private final List<PartitionHost> partitionHosts;
   private final List<SqlLayer.LoopEngine> engines;
 
-  StatusCollector(ControlNode control, List<Gateway> gateways, List<PartitionHost> partitionHosts, List<SqlLayer.LoopEngine> engines) {
+  StatusCollector(
+      ControlNode control,
+      List<Gateway> gateways,
+      List<PartitionHost> partitionHosts,
+      List<SqlLayer.LoopEngine> engines) {
     this.control = control;
     this.gateways = gateways;
     this.partitionHosts = partitionHosts;
- this.engines = engines;
+    this.engines = engines;
   }
 
   /** Called on {@code loop}. */

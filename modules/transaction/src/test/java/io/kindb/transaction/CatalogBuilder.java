@@ -184,6 +184,7 @@ final class CatalogBuilder {
         nextId,
         List.copyOf(tables.values()),
         List.copyOf(foreignKeys.values()),
+        List.of(),
         List.of());
   }
 

@@ -1,6 +1,5 @@
 package io.kindb.control.node;
 
-import java.util.Set;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.AdminRequest;
 import io.kindb.control.ClusterInspector;
@@ -36,6 +35,7 @@ import io.kindb.runtime.UnreachableException;
 import io.kindb.transaction.RowEvaluator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,12 @@
 package io.kindb.control.plan;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.CatalogObject;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
+import io.kindb.runtime.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,15 +19,16 @@ import java.util.stream.Stream;
 /**
  * The difference between two catalogs. Its size depends on the change, not on the catalog.
  *
- * @param tables the new and the changed tables; likewise {@code foreignKeys} and {@code sequences}
- * @param removedIds the ids of the removed tables, foreign keys and sequences
+ * @param tables the new and the changed tables; likewise the other lists
+ * @param removedIds the ids of the removed elements
  */
 public record CatalogDelta(
     int nextId,
     List<Table> tables,
     List<ForeignKey> foreignKeys,
     List<Sequence> sequences,
-    List<Integer> removedIds) {
+    List<Integer> removedIds,
+    @Since(3) List<CatalogObject> objects) {
 
   /** Returns the delta that turns {@code source} into {@code target}. */
   public static CatalogDelta compute(Catalog source, Catalog target) {
@@ -35,11 +38,16 @@ public record CatalogDelta(
         findChanges(source.tables(), target.tables(), Table::id, removedIds),
         findChanges(source.foreignKeys(), target.foreignKeys(), ForeignKey::id, removedIds),
         findChanges(source.sequences(), target.sequences(), Sequence::id, removedIds),
-        removedIds);
+        removedIds,
+        findChanges(source.objects(), target.objects(), CatalogObject::id, removedIds));
   }
 
   public boolean isEmpty() {
-    return tables.isEmpty() && foreignKeys.isEmpty() && sequences.isEmpty() && removedIds.isEmpty();
+    return tables.isEmpty()
+        && foreignKeys.isEmpty()
+        && sequences.isEmpty()
+        && objects.isEmpty()
+        && removedIds.isEmpty();
   }
 
   /** Returns the version that follows {@code source}. */
@@ -49,7 +57,8 @@ public record CatalogDelta(
         nextId,
         merge(source.tables(), tables, Table::id),
         merge(source.foreignKeys(), foreignKeys, ForeignKey::id),
-        merge(source.sequences(), sequences, Sequence::id));
+        merge(source.sequences(), sequences, Sequence::id),
+        merge(source.objects(), objects, CatalogObject::id));
   }
 
   /** Returns the tables, indexes and sequences of {@code source} whose data this delta abandons. */

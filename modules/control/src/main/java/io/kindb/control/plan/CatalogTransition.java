@@ -80,7 +80,8 @@ final class CatalogTransition {
         target.nextId(),
         List.copyOf(tables.values()),
         List.copyOf(keys.values()),
-        computeSequences(published));
+        computeSequences(published),
+        (published ? target : base).objects());
   }
 
   /** Returns the base, but with the ids that the change has used still reserved. */

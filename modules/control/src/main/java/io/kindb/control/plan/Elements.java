@@ -32,7 +32,8 @@ final class Elements {
         nextId,
         List.copyOf(tables),
         List.copyOf(foreignKeys),
-        catalog.sequences());
+        catalog.sequences(),
+        catalog.objects());
   }
 
   static Table withContents(

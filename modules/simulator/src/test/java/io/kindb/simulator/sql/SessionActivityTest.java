@@ -1,11 +1,11 @@
 package io.kindb.simulator.sql;
 
-import io.kindb.simulator.cluster.SimulatedCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.simulator.cluster.SimulatedCluster;import io.kindb.simulator.runtime.Simulation;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.runtime.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

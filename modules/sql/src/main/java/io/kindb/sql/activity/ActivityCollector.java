@@ -1,8 +1,8 @@
 package io.kindb.sql.activity;
 
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.UnreachableException;
 import java.util.ArrayList;

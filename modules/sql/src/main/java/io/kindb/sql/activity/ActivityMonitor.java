@@ -62,7 +62,8 @@ public final class ActivityMonitor {
 
   private void endLogPeriod() {
     if (recentSlowCount > MAX_LINES_PER_SECOND) {
-      LOGGER.info("{} more slow statements were not logged", recentSlowCount - MAX_LINES_PER_SECOND);
+      LOGGER.info(
+          "{} more slow statements were not logged", recentSlowCount - MAX_LINES_PER_SECOND);
     }
     recentSlowCount = 0;
   }

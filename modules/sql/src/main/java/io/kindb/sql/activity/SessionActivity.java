@@ -1,7 +1,7 @@
 package io.kindb.sql.activity;
 
-import io.kindb.catalog.SqlState;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.parser.LiteralMasker;
 import java.util.Locale;

@@ -1,3 +1,2 @@
 /** What sessions are doing and how long their statements take, as an operator sees it. */
 package io.kindb.sql.activity;
-

@@ -3,6 +3,7 @@ package io.kindb.sql.ddl;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.CatalogObject;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Sequence;
@@ -34,6 +35,7 @@ final class CatalogDraft {
   private final SortedMap<Integer, Table> tables = new TreeMap<>();
   private final SortedMap<Integer, ForeignKey> foreignKeys = new TreeMap<>();
   private final SortedMap<Integer, Sequence> sequences = new TreeMap<>();
+  private final SortedMap<Integer, CatalogObject> objects = new TreeMap<>();
   private final SortedSet<Integer> truncatedTableIds = new TreeSet<>();
   private final SortedSet<Integer> lockedTableIds = new TreeSet<>();
   private final SortedMap<Integer, RowConversion> conversionsByTableId = new TreeMap<>();
@@ -46,6 +48,7 @@ final class CatalogDraft {
     base.tables().forEach(this::putTable);
     base.foreignKeys().forEach(this::putForeignKey);
     base.sequences().forEach(this::putSequence);
+    base.objects().forEach(this::putObject);
   }
 
   Catalog getBase() {
@@ -59,7 +62,8 @@ final class CatalogDraft {
         nextId,
         List.copyOf(tables.values()),
         getForeignKeys(),
-        List.copyOf(sequences.values()));
+        List.copyOf(sequences.values()),
+        List.copyOf(objects.values()));
   }
 
   SchemaChange buildChange() {
@@ -133,6 +137,14 @@ final class CatalogDraft {
 
   void removeSequence(int sequenceId) {
     sequences.remove(sequenceId);
+  }
+
+  void putObject(CatalogObject object) {
+    objects.put(object.id(), object);
+  }
+
+  void removeObject(int objectId) {
+    objects.remove(objectId);
   }
 
   @Nullable CatalogRelation findRelation(QualifiedName name) {

@@ -1,7 +1,7 @@
 package io.kindb.sql.expression;
 
-import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.SqlException;
 import java.time.ZoneId;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.activity.SessionStatus;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.ast.Statement;
 import io.kindb.transaction.StatementSettings;
 import java.time.ZoneId;
@@ -44,10 +44,13 @@ final class ClientSession implements Session {
     var query = new SimpleQueryRun(engine, state, dispatcher, timer, interruption);
     objects.removeStatement("");
     objects.closePortal("");
-    return runAfterBoundQueries(null, interruption, () -> {
-      state.startQuery(sql);
-      return query.executeStatements(sql);
-    });
+    return runAfterBoundQueries(
+        null,
+        interruption,
+        () -> {
+          state.startQuery(sql);
+          return query.executeStatements(sql);
+        });
   }
 
   @Override
@@ -70,7 +73,7 @@ final class ClientSession implements Session {
                         statements.isEmpty() ? null : statements.getFirst().getStatement());
                     return engine.prepareStatement(
                         !statementName.isEmpty(),
- sql,
+                        sql,
                         statements,
                         parameterTypeOids,
                         settings,

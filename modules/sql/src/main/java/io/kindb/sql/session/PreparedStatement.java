@@ -1,11 +1,11 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.activity.SessionActivity;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.activity.SessionActivity;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.type.SqlType;
 import java.util.List;

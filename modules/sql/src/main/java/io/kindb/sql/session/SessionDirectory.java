@@ -1,6 +1,5 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.activity.SessionStatus;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.EventLoop;
@@ -8,6 +7,7 @@ import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
+import io.kindb.sql.activity.SessionStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.activity.SessionActivity;
-import io.kindb.sql.activity.SessionStatus;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.activity.SessionActivity;
+import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.execution.SessionContext;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.sql.execution.SessionSequences;

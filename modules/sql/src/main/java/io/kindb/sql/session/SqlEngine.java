@@ -1,6 +1,5 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.activity.ActivityMonitor;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Schema;
@@ -8,6 +7,7 @@ import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.activity.ActivityMonitor;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.expression.ParameterTypes;

@@ -1,13 +1,13 @@
 package io.kindb.sql.system;
 
-import io.kindb.catalog.SqlState;
-import io.kindb.catalog.SqlException;
 import static io.kindb.sql.type.SqlType.INTEGER;
 import static io.kindb.sql.type.SqlType.NAME;
 import static io.kindb.sql.type.SqlType.OID;
 import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.expression.EvaluationContext;

@@ -17,7 +17,7 @@ public final class SystemRelations {
   private static final List<RelationDefinition<?>> DEFINITIONS =
       Stream.of(
               ClusterViews.defineRelations(),
-ActivityViews.defineRelations(),
+              ActivityViews.defineRelations(),
               RelationCatalogs.defineRelations(),
               ConstraintCatalogs.defineRelations(),
               ServerCatalogs.defineRelations(),

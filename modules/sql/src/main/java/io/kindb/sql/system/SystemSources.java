@@ -1,10 +1,10 @@
 package io.kindb.sql.system;
 
-import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.catalog.Sequence;
 import io.kindb.control.ClusterInspector;
 import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.transaction.audit.AuditReport;
 import io.kindb.transaction.cascade.RunningCascade;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.kindb.sql.system;
 
-import java.util.TreeSet;
-import io.kindb.sql.activity.ActivityCollector;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +11,7 @@ import io.kindb.control.SchemaChangeStatus;
 import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.DdlFixture;
 import io.kindb.sql.expression.BindingScope;
@@ -25,6 +24,7 @@ import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.audit.AuditReport;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,7 +103,7 @@ class CatalogFunctionsTest {
             () -> Promise.of(List.of()),
             () -> Promise.of(new AuditReport(0, 0, 1, 0, List.of(), 0)),
             _ -> Promise.of(new SequenceCounter(1, true, 0)),
-() -> Promise.of(new ActivityCollector.SessionList(List.of(), new TreeSet<>())),
+            () -> Promise.of(new ActivityCollector.SessionList(List.of(), new TreeSet<>())),
             List.of());
     int valueCount = 0;
     for (RelationDefinition<?> definition : SystemRelations.getDefinitions()) {

@@ -1,0 +1,48 @@
+package io.kindb.catalog;
+
+import io.kindb.runtime.Since;
+import io.kindb.runtime.Tag;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user with a password and privileges of its own.
+ *
+ * @param scramSecret in the format of PostgreSQL's {@code rolpassword}; null without a password
+ * @param privileges distinct, and in the order of their declaration
+ */
+@Tag(1)
+@Since(3)
+public record Role(
+    int id, String name, boolean canLogin, @Nullable String scramSecret, List<Privilege> privileges)
+    implements CatalogObject {
+  /** What a role may do. Each applies to all tables. */
+  public enum Privilege {
+    @Tag(0)
+    READ_DATA,
+    @Tag(1)
+    WRITE_DATA,
+    /** Includes reading and writing, and allows DDL. */
+    @Tag(2)
+    OWN_SCHEMA,
+    @Tag(3)
+    READ_ACTIVITY,
+    @Tag(4)
+    SIGNAL_SESSIONS,
+    /** Includes all others, and allows changes to roles. */
+    @Tag(5)
+    SUPERUSER
+  }
+
+  public boolean hasPrivilege(Privilege privilege) {
+    boolean concernsData = privilege == Privilege.READ_DATA || privilege == Privilege.WRITE_DATA;
+    return privileges.contains(privilege)
+        || privileges.contains(Privilege.SUPERUSER)
+        || (concernsData && privileges.contains(Privilege.OWN_SCHEMA));
+  }
+
+  @Override
+  public String toString() {
+    return "role " + name;
+  }
+}
