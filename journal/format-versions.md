@@ -41,3 +41,17 @@ The chosen form leaves the bytes of version 1 unchanged: tags were assigned as t
 A third of the simulator's fault seeds upgrade their nodes to a release with one more cluster version. No such version exists yet, so its layouts equal today's:
 those seeds test the activation protocol, and `RecordCodecTest` tests layouts that differ. Handwritten formats (rows, keys, WAL frames, Raft messages) are not in the description;
 the stored ones are covered by the released data directory.
+
+## A removed node of the old release
+
+Seed 1167263 halted a node with "has format version 3". Its log shows the cause: the last node of the old release was removed, and 19 ms later the cluster
+activated the next version. The image that announces the removal is then a message in a version that the node cannot read. A dead node that is
+decommissioned and started later meets the same, so no delay before the activation can fix it.
+
+| Option | Verdict |
+|---|---|
+| Treat every unreadable version as a removal | A member that was upgraded, missed the activation and was rolled back would discard its store |
+| A membership query in a frozen format | Needs per-message versions for replies, and a frame reader that skips what it cannot read |
+| Record the highest version that the store has ever announced (chosen) | A version is activated only when every member has announced it. A higher one therefore proves the removal, and any other still halts with the store intact |
+
+`UpgradeTest` has both cases.

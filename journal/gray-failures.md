@@ -37,8 +37,11 @@ loop caches each partition's leader, and asked the lossy node for every redirect
 After an ordinary move, the last rule costs one further redirect. Each loop still pays for its first request to the degraded node.
 
 The event loop also waited for the file that bounds the hybrid clock. Its extension began 1 s before the clock reached the bound, and takes longer than that at 20 IOPS.
-It now begins 3 s before, and the margin grows with the duration of the last write. Holding back frames instead of blocking the loop would remove the wait altogether, but a
-timestamp above the bound could then reach the local log; that was not built. A larger fixed margin makes the clock jump further at every restart.
+It now begins 3 s before, and the margin grows with the duration of the last write. A larger fixed margin makes the clock jump further at every restart.
+
+A stall of seconds or a step of the wall clock still blocked the loops. Holding back *outgoing* frames would have let a timestamp above the bound reach the local log.
+Instead the clock stops following the wall clock 100 ms below its bound, and only counts, which leaves 100 million timestamps. An *incoming* frame with a higher clock
+waits in its connection until the bound is extended.
 
 ## Result
 

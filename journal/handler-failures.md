@@ -21,9 +21,28 @@ A callback that discards the failure of a bare call needs none, since the destin
 The log shows a repeating defect once in 10 s for each loop, because cascade steps and recoveries retry for ever.
 
 An exception in the evaluation of a commit, which decodes rows and computes patches, is a no vote, and the client gets XX000. An evaluation changes only its own
-pending mutation, as a refusal shows. Any other exception that a *write* handler throws before its first continuation still stops the node: it may have half changed the leader's state.
-Reads change nothing, so both of their paths now fail only the request. Requests to the metadata group are still repeated after a handler's failure, until their
-timeout, but the failure is logged.
+pending mutation, as a refusal shows. Reads change nothing, so both of their paths fail only the request.
 
 I expected the stricter simulator to expose hidden exceptions at once. The existing tests showed none. `HandlerFailureTest` plants one on a leader,
 before and after a wait, and the mutation `leader-exception` plants one for random seeds.
+
+## Write handlers
+
+At first any other exception of a write handler stopped the node, since it may have half changed the leader's state. The gateway then repeated the request at each successor.
+
+| Option | Why or why not |
+|---|---|
+| Fail the request and continue | A lock, an attempt or a pending write can stay behind for ever |
+| Catch every exception at the event loop | It unwinds through shared loops, such as a frame's messages or the scheduler's slice, and the damaged owner is unknown |
+| End the leadership and begin another (chosen) | A handler changes replicated state only by proposing effects, and everything else belongs to one period of leadership. A failed leadership transfer already takes this path |
+
+Each leadership gets a `GuardedLoop`, so a task or timer that a handler starts is covered without a call at its site. The replica appends an empty entry,
+and creates the next leader when that is applied, 100 ms later at the earliest. Row locks are lost, as in a failover.
+
+The metadata leader restarts in the same way, but after 5 s. Its job is durable, so each leader would meet the same defect, and an immediate restart would also
+starve the membership duties and the request that cancels the job. A statement's metadata request is no longer repeated after a handler's failure; a background duty's is, after a second.
+
+What still stops a node is an exception while a log entry is applied, in Raft or in the storage, and a violated invariant.
+
+The stress test then logged a defect that no seed could find. A retry sorted its writes again, in place, while a leader on another thread of the same node still
+evaluated the aborted attempt. The writes are now sorted once.

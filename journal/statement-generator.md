@@ -73,5 +73,5 @@ The replay's patch kept the column's stamp, so the next write looked like one th
   so the child passed to another row instead of getting its ON UPDATE action. The write buffer now records the key from which a row has moved.
 - A dropped index kept one entry. A SET NULL step's transaction was still prepared when the index was reclaimed, and wrote afterwards. The drop now waits for prepared writes in its range.
 
-Three later builds ran 113,550 further seeds, with one failure that is still open. In seed 1167263 the next cluster version is activated right after a node's removal, and a node of the old release then halts on
-a message in that version. It is probably the removed node, which had not stopped yet; that was not confirmed. A recorded history of 370 s and 303,452 requests passed on the build of the 108,000 seeds.
+Three later builds ran 113,550 further seeds, with one failure. In seed 1167263 the next cluster version is activated right after a node's removal, and a node of the old release then halts on
+a message in that version. It was the removed node ([format-versions.md](format-versions.md#a-removed-node-of-the-old-release)). A recorded history of 370 s and 303,452 requests passed on the build of the 108,000 seeds.

@@ -36,3 +36,15 @@ Local, on 12 reserved vCPUs of a busy machine, at 5,000 requests/s, one run each
 
 I suspected the single flush thread of limiting the moves, and tried two. But flushes had been busy for only 28 of 49 s, and
 the trial (42 moves a minute, without the mix) was no better than the 40 before any change. It was not kept.
+
+## No stall at all
+
+Bulk work waited for the store, but client writes could still reach RocksDB's limits on a slow disk, and then blocked every loop and the heartbeats.
+
+| Option | Verdict |
+|---|---|
+| Write with `noSlowdown` and keep refused batches | Reads must see those batches, so each needs an index, and their memory has no bound |
+| Postpone applying committed entries | Breaks the rule that the applied index equals the commit index, on which reads and leadership changes rely |
+| Turn RocksDB's limits off, and delay the log's next sync at the same limits (chosen) | The node then behaves as with a slow disk, which is simulated and measured: it accepts 32 MiB more, holds its commits, and gives its leaderships away |
+
+The memtables can so exceed their budget by about 32 MiB. `WriteBacklogTest` writes with flushes stopped. The effect on latency was not measured.

@@ -35,6 +35,7 @@ public final class CommitRequest {
   private final Int2ObjectMap<Participant> participants = new Int2ObjectLinkedOpenHashMap<>(3);
   private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
   private int writeCount;
+  private boolean isSorted;
 
   public CommitRequest(FenceTag tag) {
     this(tag, WorkClass.FOREGROUND);
@@ -78,6 +79,17 @@ public final class CommitRequest {
       if (!participants.containsKey(partitionId)) {
         putEmptyParticipant(partitionId);
       }
+    }
+  }
+
+  /**
+   * Sorts each participant's writes, which every replica then inserts at about half the cost. Only
+   * the first call changes them: a leader on another thread may still read an earlier attempt's.
+   */
+  void sortWrites() {
+    if (!isSorted) {
+      isSorted = true;
+      participants.values().forEach(participant -> participant.writes().sort(Write.KEY_ORDER));
     }
   }
 

@@ -10,7 +10,6 @@ import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.protocol.PartitionRequest.ResolvedRange;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
-import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
@@ -118,9 +117,8 @@ public final class Committer {
       if (participantIds.length > 1) {
         unresolvedTimestamps.add(id.timestamp());
       }
+      request.sortWrites();
       for (Participant participant : participants) {
-        // Every replica inserts keys that are in order at about half the cost.
-        participant.writes().sort(Write.KEY_ORDER);
         var prepare =
             new Prepare(
                 id,

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class PartitionReplica implements StateMachine {
   private static final int MAX_DEFERRED_COMMAND_BYTES = 1 << 10;
 
+  /** Limits the cost of a defect that each new leader meets again. */
+  private static final long LEADER_RESTART_DELAY_MILLIS = 100;
+
   private final List<byte[]> deferredCommands = new ArrayList<>(0);
   private final PartitionHost host;
   private final Replica replica;
@@ -111,7 +114,14 @@ final class PartitionReplica implements StateMachine {
 
   @Override
   public void onLeadershipGained() {
-    leader = new PartitionLeader(host.getContext(), replica, getState());
+    leader = new PartitionLeader(host.getContext(), replica, getState(), this::replaceLeader);
+    leader.start();
+  }
+
+  /** Discards a leader whose handler has failed. The next one starts from the replicated state. */
+  private void replaceLeader() {
+    onLeadershipLost();
+    host.getContext().loop().schedule(LEADER_RESTART_DELAY_MILLIS, replica::restartLeadership);
   }
 
   @Override

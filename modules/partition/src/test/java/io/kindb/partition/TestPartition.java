@@ -68,6 +68,11 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
     machine.onLeadershipGained();
   }
 
+  @Override
+  public void restartLeadership() {
+    throw new AssertionError("a handler has failed");
+  }
+
   void installCatalog(long version) {
     installCatalog(version, "fk");
   }

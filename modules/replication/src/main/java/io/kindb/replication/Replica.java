@@ -27,6 +27,12 @@ public interface Replica {
   long propose(byte[] command);
 
   /**
+   * Ends the state machine's current leadership in a later task, and begins another once all
+   * proposals are applied. That discards its volatile state. Has no effect unless it leads.
+   */
+  void restartLeadership();
+
+  /**
    * Yields true once a majority has acknowledged this leader's term in a message round that began
    * after this call, and false if leadership is lost first. One round serves all of a loop's
    * groups.

@@ -1,6 +1,7 @@
 package io.kindb.runtime;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The format version in which a node writes messages, log entries and checkpoints. Each of them
@@ -18,8 +19,11 @@ public final class ClusterVersion {
   /** The newest version that this release defines. */
   public static final int LATEST = 3;
 
+  private record RemovalListener(int maxAnnouncedVersion, Runnable action) {}
+
   private final int maxSupported;
   private final AtomicInteger active;
+  private volatile @Nullable RemovalListener removalListener;
 
   public ClusterVersion(int maxSupported) {
     this(OLDEST, maxSupported);
@@ -53,6 +57,31 @@ public final class ClusterVersion {
       UnknownFormatException.checkVersion(sourceName, version, maxSupported);
       active.accumulateAndGet(version, Math::max);
     }
+  }
+
+  /**
+   * Runs {@code action}, on any thread, when a peer uses a version above {@code
+   * maxAnnouncedVersion}. If this node has never announced more, such a version could be activated
+   * only after its removal, and it cannot read the image that says so.
+   */
+  public void setRemovalListener(int maxAnnouncedVersion, Runnable action) {
+    removalListener = new RemovalListener(maxAnnouncedVersion, action);
+  }
+
+  /**
+   * Adopts the {@code version} of a message from the cluster. Returns false if that version proves
+   * that this node was removed.
+   *
+   * @throws UnknownFormatException if this node may be a member, and does not support it
+   */
+  public boolean observePeerVersion(int version) {
+    RemovalListener listener = version > maxSupported ? removalListener : null;
+    if (listener != null && version > listener.maxAnnouncedVersion) {
+      listener.action.run();
+      return false;
+    }
+    observeVersion(version, "a message of the cluster");
+    return true;
   }
 
   /** Returns a writer that has written the active version, and continues in that version. */

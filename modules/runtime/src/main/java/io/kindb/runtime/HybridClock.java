@@ -12,6 +12,15 @@ public interface HybridClock {
   /** Returns a timestamp greater than every timestamp returned or observed before. */
   long nextTimestamp();
 
-  /** Raises the clock to at least {@code timestamp}. */
+  /**
+   * Raises the clock to at least {@code timestamp}, a value in a message or in the log. The clock
+   * of the message's frame was higher, so the durable bound covers it.
+   */
   void observeTimestamp(long timestamp);
+
+  /**
+   * Raises the clock to at least a peer's {@code timestamp}, if the durable bound allows that.
+   * Otherwise it starts to extend the bound, and returns false.
+   */
+  boolean tryObserveTimestamp(long timestamp);
 }

@@ -39,6 +39,12 @@ public interface Storage extends AutoCloseable {
    */
   void flush();
 
+  /**
+   * Blocks while flushes or compactions are far behind. The store never delays a write, since that
+   * would block an event loop, so the log calls this before each sync, on a worker thread.
+   */
+  default void awaitBacklogReduction() {}
+
   @Override
   void close();
 }

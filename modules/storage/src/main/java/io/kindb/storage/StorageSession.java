@@ -48,7 +48,7 @@ public interface StorageSession extends StorageReader {
 
   /**
    * Completes when the store has no backlog of flushes or compactions. Bulk writes wait for it, so
-   * that the store never has to stall all writes.
+   * that {@link Storage#awaitBacklogReduction} does not have to delay all writes.
    */
   default Promise<Unit> awaitWriteCapacity() {
     return Promise.done();

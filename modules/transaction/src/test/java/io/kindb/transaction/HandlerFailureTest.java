@@ -4,9 +4,11 @@ import static io.kindb.transaction.Statements.insertRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.catalog.DataType;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
@@ -98,9 +100,35 @@ class HandlerFailureTest extends IntegrityTestBase {
     assertThat(selectAll("projects")).hasSize(3);
   }
 
+  @Test
+  void exceptionInAWriteHandlerReplacesOnlyThatLeadership() {
+    cluster.simulation.setDefectListener((_, defect) -> defects.add(defect));
+    otherClient.gate.holdRequests(PartitionRequest.Resolve.class::isInstance);
+    otherClient.execute(insertRow("projects", 12, 1));
+    int partitionId = getPartitionId(createDefectiveRead(12));
+
+    Promise<PartitionResponse> response =
+        client.gateway.router().send(partitionId, createDefectiveWrite());
+
+    assertThatThrownBy(() -> await(response)).isInstanceOf(HandlerException.class);
+    assertThat(defects).hasSize(1);
+    otherClient.gate.releaseRequests();
+    assertThat(selectAll("projects")).as("with the insert that was prepared").hasSize(3);
+    client.execute(insertRow("projects", 13, 1));
+    assertThat(selectAll("projects")).hasSize(4);
+  }
+
   private Promise<PartitionResponse> sendDefectiveRead(long projectId) {
     PartitionRequest.ProjectRows read = createDefectiveRead(projectId);
     return client.gateway.router().sendOrRefuse(getPartitionId(read), read);
+  }
+
+  /** An increment of 0 causes a division by zero, after the leader has activated the sequence. */
+  private PartitionRequest createDefectiveWrite() {
+    return new PartitionRequest.AllocateSequenceValues(
+        new Sequence(9_999, "defective", DataType.BIGINT, 1, 0, 1, 100, 1, 0),
+        client.gateway.getLatestSchema().getVersion(),
+        1);
   }
 
   private PartitionRequest.ProjectRows createDefectiveRead(long projectId) {

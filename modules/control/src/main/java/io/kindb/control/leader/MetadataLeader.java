@@ -16,6 +16,7 @@ import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
 import java.util.stream.Stream;
@@ -57,6 +58,18 @@ public final class MetadataLeader {
 
   /** Fails with {@link UnreachableException} if the leadership ends first. */
   public Promise<MetadataResponse> handleRequest(int sourceNodeId, MetadataRequest request) {
+    Promise<MetadataResponse> response =
+        Promise.start(() -> dispatchRequest(sourceNodeId, request));
+    response.onComplete(
+        (_, failure) -> {
+          if (failure != null && !(failure instanceof ExpectedFailure)) {
+            leadership.scheduleRestart();
+          }
+        });
+    return response;
+  }
+
+  private Promise<MetadataResponse> dispatchRequest(int sourceNodeId, MetadataRequest request) {
     return switch (request) {
       case MetadataRequest.Watch watch -> watchImage(sourceNodeId, watch);
       case MetadataRequest.AdmitNode(NodeDescriptor node) -> admitNode(node);

@@ -77,15 +77,18 @@ public final class Membership {
 
   /** Completes when the node has an image. That of a node that was removed does not name it. */
   public Promise<Unit> joinCluster() {
+    int maxVersion = runtime.getClusterVersion().getMaxSupported();
     if (identity == null) {
-      writeIdentity(new StoreIdentity(loop.getRandom().nextLong(), null));
+      writeIdentity(new StoreIdentity(loop.getRandom().nextLong(), null, maxVersion));
+    } else if (identity.maxAnnouncedVersion() < maxVersion) {
+      writeIdentity(new StoreIdentity(identity.storeId(), identity.founder(), maxVersion));
     }
     loop.getMessenger()
         .serve(
             MembershipRequest.SERVICE,
             (_, request) -> identityWrite.then(_ -> handleRequest(request)));
     if (isMember()) {
-      return Promise.done();
+      return identityWrite;
     }
     LOGGER.info("Waiting for 'kindb init' or for admission through {}", joinAddresses);
     identityWrite.onValue(_ -> requestAdmission());
@@ -99,6 +102,11 @@ public final class Membership {
         options.zone(),
         runtime.getEventLoops().size(),
         runtime.getClusterVersion().getMaxSupported());
+  }
+
+  /** Returns the highest cluster version whose support this store may ever have announced. */
+  public int getMaxAnnouncedVersion() {
+    return requireNonNull(identity).maxAnnouncedVersion();
   }
 
   boolean isMember() {
@@ -168,7 +176,7 @@ public final class Membership {
       applicantAddresses.add(node.address());
     } else if (request instanceof MembershipRequest.Reserve(NodeAddress founder)
         && current.founder() == null) {
-      writeIdentity(new StoreIdentity(current.storeId(), founder));
+      writeIdentity(new StoreIdentity(current.storeId(), founder, current.maxAnnouncedVersion()));
       joinIntervalMillis = MIN_JOIN_INTERVAL_MILLIS;
     }
     List<NodeAddress> knownAddresses =

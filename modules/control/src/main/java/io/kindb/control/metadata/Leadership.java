@@ -17,6 +17,8 @@ import java.util.function.Supplier;
  * ends, the pending and all later operations fail with {@link UnreachableException}.
  */
 public final class Leadership {
+  private static final long RESTART_DELAY_MILLIS = 5_000;
+
   private final Replica replica;
   private final Function<MetadataCommand, byte[]> commandEncoder;
   private final Supplier<MetadataState> stateSupplier;
@@ -82,15 +84,32 @@ public final class Leadership {
     waiters.signalChange();
   }
 
-  /** Repeats {@code iteration} until the leadership ends. Any other failure stops the node. */
+  /** Repeats {@code iteration} until the leadership ends. A defect restarts the leadership. */
   public void repeatWhileActive(Supplier<Promise<Unit>> iteration) {
     Promise.repeatWhile(() -> iteration.get().map(_ -> !ended))
-        .recover(
-            failure ->
-                ended && failure instanceof UnreachableException
-                    ? Promise.done()
-                    : Promise.failed(failure))
-        .onValue(_ -> {});
+        .onComplete(
+            (_, failure) -> {
+              if (failure != null && !(ended && failure instanceof UnreachableException)) {
+                replica.getEventLoop().reportDefect("a duty of the metadata leader", failure);
+                scheduleRestart();
+              }
+            });
+  }
+
+  /**
+   * Has a new leadership start from the replicated state, after a defect in this one. Until then
+   * its other duties continue, so they make progress even if each leadership meets the defect.
+   */
+  public void scheduleRestart() {
+    replica
+        .getEventLoop()
+        .schedule(
+            RESTART_DELAY_MILLIS,
+            () -> {
+              if (!ended) {
+                replica.restartLeadership();
+              }
+            });
   }
 
   void handleApplied(long index) {

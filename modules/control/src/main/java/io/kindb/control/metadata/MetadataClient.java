@@ -6,6 +6,7 @@ import io.kindb.control.async.Tasks;
 import io.kindb.control.image.ImageFetcher;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.UnreachableException;
@@ -18,6 +19,7 @@ public final class MetadataClient {
 
   private static final long CALL_TIMEOUT_MILLIS = MetadataRequest.MAX_WAIT_MILLIS + 1_000;
   private static final long MIN_RETRY_DELAY_MILLIS = 50;
+  private static final long HANDLER_FAILURE_PAUSE_MILLIS = 1_000;
 
   private final EventLoop loop;
   private final ImageFetcher fetcher;
@@ -31,37 +33,57 @@ public final class MetadataClient {
 
   /**
    * Yields the leader's response, which is never {@code NotLeader}. Fails with {@link
-   * UnreachableException} if no leader answers within the default timeout.
+   * UnreachableException} if no leader answers within the default timeout, and with {@link
+   * HandlerException}, without a retry, if the leader's handler fails.
    */
   public Promise<MetadataResponse> send(MetadataRequest request) {
     long deadlineMillis = loop.getMonotonicMillis() + DEFAULT_TIMEOUT_MILLIS;
     return Tasks.repeatUntilPresent(
         () ->
             loop.getMonotonicMillis() < deadlineMillis
-                ? sendOnce(request)
+                ? callLeader(request)
                 : Promise.failed(
                     new UnreachableException("the metadata group has no reachable leader")));
   }
 
-  /** As {@link #send}, but fails with a {@link SqlException} of {@code stateIfUnreachable}. */
+  /**
+   * As {@link #send}, but fails with a {@link SqlException} of {@code stateIfUnreachable}. A
+   * handler's failure is an internal error, unless it leaves the statement's outcome unknown.
+   */
   public Promise<MetadataResponse> sendForStatement(
       MetadataRequest request, SqlState stateIfUnreachable) {
     return send(request)
         .recover(
-            failure ->
-                Promise.failed(
-                    new SqlException(stateIfUnreachable, String.valueOf(failure.getMessage()))));
+            failure -> {
+              SqlState state =
+                  failure instanceof UnreachableException
+                          || stateIfUnreachable == SqlState.STATEMENT_COMPLETION_UNKNOWN
+                      ? stateIfUnreachable
+                      : SqlState.INTERNAL_ERROR;
+              return Promise.failed(new SqlException(state, String.valueOf(failure.getMessage())));
+            });
   }
 
   /**
-   * Makes one attempt. If it reaches no leader, it yields nothing, after a pause where one is due.
+   * Makes one attempt for a background duty. If it reaches no leader, or the leader's handler
+   * fails, it yields nothing, after a pause where one is due.
    */
   public Promise<Optional<MetadataResponse>> sendOnce(MetadataRequest request) {
+    return callLeader(request)
+        .reportDefect(loop, "a request to the metadata leader")
+        .recover(_ -> loop.sleep(HANDLER_FAILURE_PAUSE_MILLIS).map(_ -> Optional.empty()));
+  }
+
+  private Promise<Optional<MetadataResponse>> callLeader(MetadataRequest request) {
     boolean guessing = leaderNodeId == Network.NO_NODE;
     int nodeId = guessing ? selectNextVoter() : leaderNodeId;
     return loop.getMessenger()
         .call(MetadataRequest.SERVICE, nodeId, 0, request, CALL_TIMEOUT_MILLIS)
-        .recover(_ -> Promise.of(new MetadataResponse.NotLeader(Network.NO_NODE)))
+        .recover(
+            failure ->
+                failure instanceof UnreachableException
+                    ? Promise.of(new MetadataResponse.NotLeader(Network.NO_NODE))
+                    : Promise.failed(failure))
         .then(response -> handleResponse(nodeId, guessing, response));
   }
 

@@ -11,6 +11,7 @@ import io.kindb.control.metadata.MetadataClient;
 import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.control.metadata.MetadataResponse;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.UnreachableException;
 
 /** Answers an operator's requests, forwarding them to the metadata leader. Runs on loop 0. */
 record AdminService(
@@ -41,7 +42,10 @@ record AdminService(
         .send(request)
         .handle(
             this::convertResponse,
-            _ -> Promise.of(new AdminResponse.Retry("the metadata group is unavailable")));
+            failure ->
+                failure instanceof UnreachableException
+                    ? Promise.of(new AdminResponse.Retry("the metadata group is unavailable"))
+                    : Promise.failed(failure));
   }
 
   private Promise<AdminResponse> convertResponse(MetadataResponse response) {

@@ -154,6 +154,11 @@ public final class ControlNode {
                 removal.complete(Unit.VALUE);
                 return;
               }
+              runtime
+                  .getClusterVersion()
+                  .setRemovalListener(
+                      membership.getMaxAnnouncedVersion(),
+                      () -> controlLoop.execute(() -> removal.complete(Unit.VALUE)));
               fetcher.serveFetches();
               controlLoop
                   .getMessenger()

@@ -20,6 +20,7 @@ import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkPriority;
+import io.kindb.runtime.WorkScheduler;
 import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One period in which this node leads a partition: its log, and the state that all request handlers
  * share. After it ends, nothing is proposed and no callback runs.
+ *
+ * <p>A handler changes the replicated state only by proposing effects. So its exception can damage
+ * only the state of this period, and {@link #handleFailure ends the period} instead of the node.
  */
 final class Leadership {
   /** One log entry, with a callback for each of its effects. */
@@ -55,6 +59,8 @@ final class Leadership {
   final List<byte[]> closedPrefixes = new ArrayList<>(0);
 
   private final Replica replica;
+  private final GuardedLoop loop;
+  private final Runnable failureHandler;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>(2);
   private final Set<MemoryReservation> reservations = new LinkedHashSet<>();
   private boolean active = true;
@@ -62,8 +68,10 @@ final class Leadership {
   /** The effects that wait for the next log entry. */
   private @Nullable Proposal nextProposal;
 
-  Leadership(LoopContext context, Replica replica, PartitionState state) {
-    this.context = context;
+  Leadership(LoopContext context, Replica replica, PartitionState state, Runnable failureHandler) {
+    this.failureHandler = failureHandler;
+    loop = new GuardedLoop(context.loop(), this::handleFailure);
+    this.context = context.withLoop(loop);
     this.replica = replica;
     this.state = state;
     storage = replica.getStorage();
@@ -99,6 +107,34 @@ final class Leadership {
   void end() {
     active = false;
     List.copyOf(reservations).forEach(this::closeReservation);
+  }
+
+  /** Reports the exception of a handler, and ends this leadership unless it has ended. */
+  void handleFailure(RuntimeException defect) {
+    loop.reportDefect("the leader of partitionId=" + getPartitionId(), defect);
+    if (active) {
+      failureHandler.run();
+    }
+  }
+
+  /** Runs {@code task} now, and passes its exception to {@link #handleFailure}. */
+  void runGuarded(Runnable task) {
+    loop.runGuarded(task);
+  }
+
+  /** Schedules bulk work, and passes its exception to {@link #handleFailure}. */
+  void submitTask(WorkPriority priority, WorkScheduler.Task task) {
+    loop.getScheduler()
+        .submitTask(
+            priority,
+            () -> {
+              try {
+                return task.run();
+              } catch (RuntimeException exception) {
+                handleFailure(exception);
+                return 0;
+              }
+            });
   }
 
   /** Returns an empty reservation, which lasts at most as long as this leadership. */
@@ -156,7 +192,9 @@ final class Leadership {
         proposal.index);
     for (int position = 0; position < proposal.effects.size(); position++) {
       applier.accept(proposal.effects.get(position));
-      proposal.callbacks.get(position).run();
+      if (active) {
+        runGuarded(proposal.callbacks.get(position));
+      }
     }
   }
 

@@ -28,4 +28,23 @@ public record LoopContext(
     CascadeAdmission cascadeAdmission,
     StaleEntryCollector staleEntryCollector,
     OutcomeHorizon outcomeHorizon,
-    LongAdder fenceRefusalCount) {}
+    LongAdder fenceRefusalCount) {
+  LoopContext withLoop(EventLoop newLoop) {
+    return new LoopContext(
+        newLoop,
+        runtime,
+        schemas,
+        catalogRefresher,
+        resolver,
+        cascadeExecutor,
+        thresholds,
+        historyBudget,
+        preparedBudget,
+        pins,
+        clockHistory,
+        cascadeAdmission,
+        staleEntryCollector,
+        outcomeHorizon,
+        fenceRefusalCount);
+  }
+}

@@ -59,6 +59,9 @@ final class Participant {
 
     this.tombstones = tombstones;
     this.sweeper = sweeper;
+  }
+
+  void start() {
     leadership.state.getPrepared().forEach(this::inheritPrepared);
   }
 
@@ -284,8 +287,8 @@ final class Participant {
   }
 
   /**
-   * An evaluation changes only {@code pending}, so its exception is a no vote. Stopping the node
-   * instead would stop each leader in turn, as the gateway repeats its request.
+   * An evaluation changes only {@code pending}, so its exception is a no vote, and the leadership
+   * continues.
    */
   private PartitionResponse.@Nullable Aborted evaluatePrepare(
       PartitionRequest.Prepare request, PendingMutation pending) {

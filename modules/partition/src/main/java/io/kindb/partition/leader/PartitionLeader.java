@@ -14,6 +14,7 @@ import io.kindb.partition.state.PartitionFormat;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -42,9 +43,15 @@ public final class PartitionLeader {
   /** Includes answered ones, until the next tick or until those before them are answered. */
   private final ArrayDeque<Promise<PartitionResponse>> openResponses = new ArrayDeque<>();
 
-  /** {@code state} must include every entry of earlier leaders. */
-  public PartitionLeader(LoopContext context, Replica replica, PartitionState state) {
-    leadership = new Leadership(context, replica, state);
+  /**
+   * {@code state} must include every entry of earlier leaders.
+   *
+   * @param failureHandler runs after the exception of a handler, and must {@link #close} this
+   *     leader
+   */
+  public PartitionLeader(
+      LoopContext context, Replica replica, PartitionState state, Runnable failureHandler) {
+    leadership = new Leadership(context, replica, state, failureHandler);
     fence = new FenceKeeper(leadership);
     reads = new ReadHandler(leadership, fence);
     rowLocks = new RowLockHandler(leadership, fence);
@@ -56,12 +63,29 @@ public final class PartitionLeader {
     sweeper = new OutcomeSweeper(leadership);
     participant = new Participant(leadership, fence, tombstones, sweeper);
     steps = new StepHandler(leadership, fence, rowLocks, tombstones, cleanup);
-    state.getTombstones().forEach(tombstones::startTombstone);
+  }
+
+  /** Takes over the unfinished transactions and cascades of earlier leaders. */
+  public void start() {
+    leadership.runGuarded(
+        () -> {
+          participant.start();
+          leadership.state.getTombstones().forEach(tombstones::startTombstone);
+        });
   }
 
   /** The response completes with {@code NotLeader} if leadership ends first. */
   public Promise<PartitionResponse> handleRequest(int sourceNodeId, PartitionRequest request) {
-    Promise<PartitionResponse> response = dispatchRequest(sourceNodeId, request);
+    Promise<PartitionResponse> response;
+    try {
+      response = dispatchRequest(sourceNodeId, request);
+    } catch (RuntimeException exception) {
+      leadership.handleFailure(exception);
+      return Promise.failed(new HandlerException(exception.toString()));
+    }
+    if (!leadership.isActive()) {
+      return Promise.of(leadership.createNotLeader());
+    }
     while (!openResponses.isEmpty() && openResponses.getFirst().isDone()) {
       openResponses.remove();
     }
@@ -75,6 +99,10 @@ public final class PartitionLeader {
   }
 
   public void handleTick() {
+    leadership.runGuarded(this::runPeriodicWork);
+  }
+
+  private void runPeriodicWork() {
     openResponses.removeIf(Promise::isDone);
     leadership.history.handleTick();
     leadership.movedKeys.removeExpiredKeys(leadership.getMonotonicMillis());
@@ -106,7 +134,7 @@ public final class PartitionLeader {
   }
 
   public void handleNodeLoss(int nodeId) {
-    participant.handleTimeouts(nodeId);
+    leadership.runGuarded(() -> participant.handleTimeouts(nodeId));
   }
 
   public void close() {
@@ -134,7 +162,7 @@ public final class PartitionLeader {
 
   private Promise<PartitionResponse> dispatchRequest(int sourceNodeId, PartitionRequest request) {
     return switch (request) {
-      // A read changes no state, so the node survives its failure.
+      // A read changes no state, so its failure does not end the leadership.
       case PartitionRequest.Read read -> Promise.start(() -> reads.read(read));
       case PartitionRequest.Prepare prepare -> participant.prepare(sourceNodeId, prepare);
       case PartitionRequest.Resolve resolve -> participant.resolve(resolve);

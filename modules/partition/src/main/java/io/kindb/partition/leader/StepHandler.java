@@ -77,7 +77,7 @@ final class StepHandler {
           entryKeys.subList(start, Math.min(entryKeys.size(), start + WorkScheduler.MAX_TASK_COST));
       var removed = new Promise<Unit>();
       removals.add(removed);
-      loop.getScheduler().submitTask(priority, () -> startRemoval(batch, removed));
+      leadership.submitTask(priority, () -> startRemoval(batch, removed));
     }
     return Promise.all(removals).map(_ -> PartitionResponse.DONE);
   }
@@ -121,7 +121,7 @@ final class StepHandler {
 
   private void submitTask(PartitionRequest.ApplySteps request, WorkScheduler.Task task) {
     WorkPriority priority = leadership.computePriority(request.cascade().id(), request.width());
-    leadership.context.loop().getScheduler().submitTask(priority, task);
+    leadership.submitTask(priority, task);
   }
 
   private StepBatch createBatch(List<RowStep> steps) {

@@ -87,7 +87,7 @@ final class SubtreeRemover {
           result.complete(rowCount);
           return rowCount / SCANNED_ROWS_PER_COST;
         };
-    leadership.context.loop().getScheduler().submitTask(WorkPriority.FOREGROUND, scan);
+    leadership.submitTask(WorkPriority.FOREGROUND, scan);
     return result;
   }
 

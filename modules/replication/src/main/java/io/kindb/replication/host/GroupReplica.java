@@ -102,6 +102,18 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   }
 
   @Override
+  public void restartLeadership() {
+    services.loop.execute(
+        () ->
+            updateRaft(
+                _ -> {
+                  if (servingLeader != null) {
+                    servingLeader.interruptService();
+                  }
+                }));
+  }
+
+  @Override
   public Promise<Boolean> confirmLeadership() {
     if (servingLeader == null) {
       return Promise.of(false);

@@ -34,7 +34,7 @@ final class LoopServices {
     this.links = links;
     localNodeId = node.runtime().getNetwork().getLocalNodeId();
     session = node.storage().getSession(loop);
-    walWriter = new WalWriter(node.wal(), loop);
+    walWriter = new WalWriter(node.wal(), node.storage(), loop);
     scheduler = new ReplicaScheduler(loop, node.options());
     entrySender = new EntrySender(node, loop, links);
     snapshotSender = new SnapshotSender(loop, session, node.options());

@@ -60,6 +60,12 @@ public final class Leader {
     return appendEntry(LogEntry.Kind.COMMAND, command);
   }
 
+  /** Stops serving until an entry that follows all proposals is committed. */
+  public void interruptService() {
+    servingIndex = appendEntry(LogEntry.Kind.NO_OP, new byte[0]);
+    flush();
+  }
+
   /** Sends the entries and the confirmation round that have accumulated. */
   public void flush() {
     if (flushedIndex < log.getLastIndex()) {

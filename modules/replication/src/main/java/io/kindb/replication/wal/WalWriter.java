@@ -4,6 +4,7 @@ import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.Storage;
 import java.util.ArrayDeque;
 import java.util.zip.CRC32C;
 
@@ -14,6 +15,7 @@ public final class WalWriter {
   private static final int MAX_WAITER_COUNT = 100_000;
 
   private final WriteAheadLog wal;
+  private final Storage storage;
   private final EventLoop loop;
   private final ByteWriter prefix = new ByteWriter();
   private final CRC32C checksum = new CRC32C();
@@ -23,7 +25,8 @@ public final class WalWriter {
   private boolean isSyncScheduled;
   private boolean isRetryScheduled;
 
-  public WalWriter(WriteAheadLog wal, EventLoop loop) {
+  public WalWriter(WriteAheadLog wal, Storage storage, EventLoop loop) {
+    this.storage = storage;
     this.wal = wal;
     this.loop = loop;
     durablePosition = wal.getDurablePosition();
@@ -94,7 +97,9 @@ public final class WalWriter {
     handleSynced();
   }
 
+  /** A store that is behind acts as a slow disk: commits wait, and leaderships move away. */
   private Unit syncPendingFrame() {
+    storage.awaitBacklogReduction();
     wal.syncPendingFrame(this);
     return Unit.VALUE;
   }

@@ -71,7 +71,10 @@ final class WriteAheadLogTest {
   void recordsOfTwoLoopsShareOneFrame() {
     restart(disk, 0);
     long firstPosition = append(writer, "a");
-    long secondPosition = append(new WalWriter(wal, node.getProcess().getEventLoop(1)), "b");
+    long secondPosition =
+        append(
+            new WalWriter(wal, node.getProcess().getStorage(), node.getProcess().getEventLoop(1)),
+            "b");
     simulation.runFor(10);
     assertThat(wal.getDurablePosition())
         .isEqualTo(FrameFormat.HEADER_BYTES + 2 * (secondPosition - firstPosition));
@@ -181,7 +184,7 @@ final class WriteAheadLogTest {
             SALT,
             replayPosition,
             (_, content) -> recoveredTexts.add(content.readString()));
-    writer = new WalWriter(wal, loop);
+    writer = new WalWriter(wal, node.getProcess().getStorage(), loop);
   }
 
   private static long append(WalWriter target, String text) {

@@ -15,9 +15,9 @@ import java.util.function.LongSupplier;
  * A hybrid clock whose upper bound is kept on disk.
  *
  * <p>Invariant: no timestamp is returned or observed above the durable bound. The bound is extended
- * in the background well before the clock reaches it, and further while the disk is slow. So a
- * caller blocks on the disk only after a forward jump of the clock, a long idle period, or a sudden
- * stall of the disk for several seconds.
+ * in the background well before the clock reaches it, and further while the disk is slow. If the
+ * disk stalls or the wall clock jumps, the clock stops following the wall clock just below the
+ * bound, and only counts. A caller blocks on the disk only if {@link #COUNTING_RANGE} is used up.
  */
 public final class BoundedHybridClock implements HybridClock {
   private static final String FILE_NAME = "clock";
@@ -32,28 +32,37 @@ public final class BoundedHybridClock implements HybridClock {
 
   private static final long MAX_MARGIN = 60_000_000L << LOGICAL_BITS;
 
+  /** About 100 million timestamps below the bound, which the clock enters only by counting. */
+  private static final long COUNTING_RANGE = 100_000L << LOGICAL_BITS;
+
   private final Disk disk;
   private final LongSupplier wallClockMicros;
   private final Executor blockingExecutor;
   private final AtomicLong lastTimestamp;
+  private final AtomicLong requestedTimestamp = new AtomicLong();
   private final AtomicBoolean extensionScheduled = new AtomicBoolean();
   private long timestampMargin = TIMESTAMP_MARGIN;
   private volatile long durableBound;
   private volatile long extensionThreshold;
 
+  /** Blocks on the disk. */
   public BoundedHybridClock(Disk disk, LongSupplier wallClockMicros, Executor blockingExecutor) {
     this.disk = disk;
     this.wallClockMicros = wallClockMicros;
     this.blockingExecutor = blockingExecutor;
     this.durableBound = readBound(disk);
     this.lastTimestamp = new AtomicLong(durableBound);
+    extendBound();
   }
 
   @Override
   public long nextTimestamp() {
     long physical = wallClockMicros.getAsLong() << LOGICAL_BITS;
     long timestamp =
-        lastTimestamp.accumulateAndGet(physical, (last, now) -> Math.max(last + 1, now));
+        lastTimestamp.accumulateAndGet(
+            Math.min(physical, durableBound - COUNTING_RANGE),
+            (last, now) -> Math.max(last + 1, now));
+    requestBound(Math.max(physical, timestamp));
     ensureBoundCovers(timestamp);
     return timestamp;
   }
@@ -63,16 +72,27 @@ public final class BoundedHybridClock implements HybridClock {
     if (timestamp > lastTimestamp.get()) {
       lastTimestamp.accumulateAndGet(timestamp, Math::max);
     }
+    requestBound(timestamp);
     ensureBoundCovers(timestamp);
   }
 
-  private void ensureBoundCovers(long timestamp) {
+  @Override
+  public boolean tryObserveTimestamp(long timestamp) {
+    if (timestamp > durableBound - COUNTING_RANGE) {
+      requestBound(timestamp);
+      return false;
+    }
+    observeTimestamp(timestamp);
+    return true;
+  }
+
+  /** Starts an extension in the background if {@code timestamp} is near the bound or above it. */
+  private void requestBound(long timestamp) {
     if (timestamp <= extensionThreshold) {
       return;
     }
-    if (timestamp > durableBound) {
-      extendBound();
-    } else if (extensionScheduled.compareAndSet(false, true)) {
+    requestedTimestamp.accumulateAndGet(timestamp, Math::max);
+    if (extensionScheduled.compareAndSet(false, true)) {
       blockingExecutor.execute(
           () -> {
             extendBound();
@@ -81,12 +101,18 @@ public final class BoundedHybridClock implements HybridClock {
     }
   }
 
+  private void ensureBoundCovers(long timestamp) {
+    if (timestamp > durableBound) {
+      extendBound();
+    }
+  }
+
   private synchronized void extendBound() {
-    long timestamp = lastTimestamp.get();
+    long physical = wallClockMicros.getAsLong() << LOGICAL_BITS;
+    long timestamp = Math.max(physical, Math.max(lastTimestamp.get(), requestedTimestamp.get()));
     if (timestamp <= extensionThreshold) {
       return;
     }
-    long physical = wallClockMicros.getAsLong() << LOGICAL_BITS;
     long bound =
         Math.max(durableBound, Math.max(physical + WALL_CLOCK_MARGIN, timestamp + timestampMargin));
     var writer = new ByteWriter();

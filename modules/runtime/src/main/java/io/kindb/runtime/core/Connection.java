@@ -34,6 +34,7 @@ public final class Connection {
   private final boolean accepted;
   private final RoundTripMeter meter = new RoundTripMeter();
   private final FramePacer.Schedule schedule;
+  private final ClockGate clockGate;
   private ByteWriter frame = new ByteWriter();
   private Transport.@Nullable Link link;
   private boolean closed;
@@ -42,19 +43,25 @@ public final class Connection {
     this.messenger = messenger;
     this.peerNodeId = peerNodeId;
     this.accepted = accepted;
+    clockGate =
+        new ClockGate(messenger.getLoop(), messenger.getContext().getClock(), this::dispatchFrame);
     schedule = messenger.getFramePacer().createSchedule(peerNodeId, meter, this::flush);
   }
 
   /** Handles a frame from the peer. The array must not be modified afterwards. */
   public void handleFrame(byte[] receivedFrame) {
+    clockGate.addFrame(receivedFrame);
+  }
+
+  private void dispatchFrame(byte[] receivedFrame) {
     var reader = new ByteReader(receivedFrame);
-    messenger.getContext().getClock().observeTimestamp(reader.readLong());
+    reader.readLong();
     meter.readHeader(reader, messenger.getLoop().getMonotonicNanos());
     ClusterVersion clusterVersion = messenger.getContext().getClusterVersion();
     while (reader.getRemaining() > 0) {
       int formatVersion = reader.readFormatVersion();
-      if (isToOwnCluster()) {
-        clusterVersion.observeVersion(formatVersion, "a message of the cluster");
+      if (isToOwnCluster() && !clusterVersion.observePeerVersion(formatVersion)) {
+        return;
       }
       Envelope envelope;
       try {
@@ -73,6 +80,7 @@ public final class Connection {
   public void handleClose() {
     if (!closed) {
       closed = true;
+      clockGate.discardFrames();
       frame = new ByteWriter(0);
       messenger.handleClose(this);
     }

@@ -29,7 +29,16 @@ import org.jspecify.annotations.Nullable;
 public final class LoopMessenger implements Messenger {
   private record Subscription<M>(Topic<M> topic, MessageHandler<M> handler) {}
 
-  private record Server<Q, R>(Service<Q, R> service, RequestHandler<Q, R> handler) {}
+  private record Server<Q, R>(Service<Q, R> service, RequestHandler<Q, R> handler) {
+    /** A handler's exception fails only its request. */
+    Promise<R> handleRequest(int sourceNodeId, Q request) {
+      try {
+        return handler.handleRequest(sourceNodeId, request);
+      } catch (RuntimeException exception) {
+        return Promise.failed(exception);
+      }
+    }
+  }
 
   private static final Codec<CallFailure> FAILURE_CODEC = RecordCodec.create(CallFailure.class);
   private static final String NOT_SERVED = "the destination does not serve it";
@@ -228,7 +237,7 @@ public final class LoopMessenger implements Messenger {
     var server = (Server<Q, R>) serversById.get(service.id());
     return server == null
         ? Promise.failed(new UnreachableException(NOT_SERVED))
-        : server.handler().handleRequest(nodeId, request);
+        : server.handleRequest(nodeId, request);
   }
 
   /**
@@ -269,7 +278,7 @@ public final class LoopMessenger implements Messenger {
       return;
     }
     boolean isDeferrable = Deferrable.isDeferrable(request);
-    Promise<R> response = server.handler().handleRequest(connection.getPeerNodeId(), request);
+    Promise<R> response = server.handleRequest(connection.getPeerNodeId(), request);
     response.onComplete(
         (value, failure) -> {
           if (failure != null) {

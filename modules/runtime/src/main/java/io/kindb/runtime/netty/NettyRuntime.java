@@ -165,5 +165,10 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
 
     @Override
     public void observeTimestamp(long timestamp) {}
+
+    @Override
+    public boolean tryObserveTimestamp(long timestamp) {
+      return true;
+    }
   }
 }

@@ -139,7 +139,10 @@ public final class NodeProcess {
       if (error instanceof UnknownFormatException) {
         LOGGER.error("halting: {}", error.getMessage());
       } else {
-        LOGGER.error("halting after a fatal error", error);
+        LOGGER.error(
+            "halting: after this error the replicated state in memory is uncertain;"
+                + " a restart recovers it from the log",
+            error);
       }
       if (error.getCause() instanceof CorruptDataException corruption) {
         markStoreInvalid(String.valueOf(corruption.getMessage()));

@@ -7,6 +7,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
@@ -102,13 +103,35 @@ class SimulationTest {
   @Test
   void clockFollowsMessagesAndSurvivesACrash() {
     first.jumpClock(3_600_000);
+    first.getProcess().getClock().nextTimestamp();
+    simulation.runFor(10);
     long sentTimestamp = first.getProcess().getClock().nextTimestamp();
     simulation.await(call(2, 0));
     long receivedTimestamp = second.getProcess().getClock().nextTimestamp();
     second.crash();
     second.jumpClock(-60_000);
+    assertThat(sentTimestamp >> HybridClock.LOGICAL_BITS)
+        .isGreaterThan(second.getWallClockMicros() + 3_000_000_000L);
     assertThat(receivedTimestamp).isGreaterThan(sentTimestamp);
     assertThat(second.start().getClock().nextTimestamp()).isGreaterThan(receivedTimestamp);
+  }
+
+  @Test
+  void clockCountsAndFramesWaitWhileTheDiskIsStalled() {
+    second.setMaxBlockingLatencyMicros(1_000_000_000_000L);
+    byte[] clockFile = second.getDisk().readFile("clock");
+    HybridClock clock = second.getProcess().getClock();
+    simulation.runFor(10_000);
+    first.getProcess().getClock().nextTimestamp();
+    simulation.runFor(10);
+
+    long timestamp = clock.nextTimestamp();
+    Promise<?> response = call(2, 0);
+    simulation.runFor(10);
+
+    assertThat(clock.nextTimestamp()).isGreaterThan(timestamp);
+    assertThat(response.isDone()).as("answered above the durable bound").isFalse();
+    assertThat(second.getDisk().readFile("clock")).as("written by a loop").isEqualTo(clockFile);
   }
 
   @Test

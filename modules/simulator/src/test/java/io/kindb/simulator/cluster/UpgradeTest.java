@@ -3,6 +3,7 @@ package io.kindb.simulator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.control.AdminRequest;
 import io.kindb.runtime.ClusterVersion;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,6 +62,40 @@ class UpgradeTest {
         .hasStackTraceContaining("a message of the cluster has format version " + NEW_VERSION);
     cluster.killNode(nodeIndex);
     assertThat(cluster.connect(0).query("SELECT * FROM kindb.nodes")).hasSize(3);
+  }
+
+  @Test
+  void removedNodeOfOldReleaseLearnsOfItsRemovalAfterActivation() {
+    int oldIndex = cluster.addNode();
+    cluster.waitUntilReady();
+    int oldNodeId = cluster.getNodeId(oldIndex);
+    cluster.killNode(oldIndex);
+    cluster.getSimulation().await(cluster.callAdmin(new AdminRequest.Decommission(oldNodeId)));
+    IntStream.range(0, 3).forEach(nodeIndex -> installRelease(nodeIndex, NEW_VERSION));
+    cluster.getSimulation().runFor(30_000);
+    assertThat(listActiveVersions()).containsOnly(NEW_VERSION);
+
+    cluster.startNode(oldIndex);
+    cluster.getSimulation().runFor(5_000);
+
+    assertThat(cluster.isRemoved(oldIndex)).isTrue();
+    assertThat(countRows(0)).isEqualTo(20L);
+  }
+
+  @Test
+  void memberThatMissedActivationAndReturnedToOldReleaseKeepsItsStore() {
+    installRelease(0, NEW_VERSION);
+    int nodeId = cluster.getNodeId(0);
+    cluster.killNode(0);
+    installRelease(1, NEW_VERSION);
+    installRelease(2, NEW_VERSION);
+    assertThat(listActiveVersions()).containsOnly(NEW_VERSION);
+
+    assertThatThrownBy(() -> installRelease(0, OLD_VERSION))
+        .hasStackTraceContaining("a message of the cluster has format version " + NEW_VERSION);
+
+    installRelease(0, NEW_VERSION);
+    assertThat(cluster.getNodeId(0)).isEqualTo(nodeId);
   }
 
   private void installRelease(int nodeIndex, int maxClusterVersion) {

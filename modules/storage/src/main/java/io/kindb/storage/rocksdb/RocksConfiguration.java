@@ -11,12 +11,15 @@ import org.rocksdb.DataBlockIndexType;
 import org.rocksdb.Filter;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 
 /** RocksDB's options for a memory budget, with the native objects that they refer to. */
 final class RocksConfiguration implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static final int MEMTABLE_COUNT = 4;
+  private static final int UNLIMITED_COUNT = 1 << 20;
+  private static final long UNLIMITED_BYTES = 1L << 60;
 
   /** Below this cache size, whole filters and indexes of large files would evict each other. */
   private static final long MIN_CACHE_BYTES_FOR_WHOLE_FILTERS = 512 * MIB;
@@ -55,8 +58,6 @@ final class RocksConfiguration implements AutoCloseable {
         .setTableFormatConfig(createTableConfiguration(cacheBytes))
         .useFixedLengthPrefixExtractor(Storage.FILTER_PREFIX_LENGTH)
         .setWriteBufferSize(memtableBytes)
-        // The extra one is that of a checkpoint, which is seldom full.
-        .setMaxWriteBufferNumber(MEMTABLE_COUNT + 1)
         .setMemtablePrefixBloomSizeRatio(0.03)
         .setMemtableWholeKeyFiltering(true)
         .setMemtableMaxRangeDeletions(MAX_RANGE_DELETIONS_PER_MEMTABLE)
@@ -71,10 +72,15 @@ final class RocksConfiguration implements AutoCloseable {
         .setBytesPerSync(MIB)
         .setMaxLogFileSize(8 * MIB)
         .setKeepLogFileNum(3);
-    // A stall blocks an event loop, and with it the node's heartbeats, so it is a last resort.
+    // A stall would block an event loop, so WriteBacklog enforces these limits on the log instead.
+    // RocksDB writes its informational messages from the thread that fills a memtable.
     options
-        .setLevel0SlowdownWritesTrigger(48)
-        .setLevel0StopWritesTrigger(96)
+        .setMaxWriteBufferNumber(UNLIMITED_COUNT)
+        .setLevel0SlowdownWritesTrigger(UNLIMITED_COUNT)
+        .setLevel0StopWritesTrigger(UNLIMITED_COUNT)
+        .setSoftPendingCompactionBytesLimit(UNLIMITED_BYTES)
+        .setHardPendingCompactionBytesLimit(UNLIMITED_BYTES)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setAvoidUnnecessaryBlockingIO(true);
     // Each key is written by one loop, so no order is needed between the batches of two loops.
     options.setUnorderedWrite(true);

@@ -102,6 +102,11 @@ public final class RocksStorage implements Storage {
     }
   }
 
+  @Override
+  public void awaitBacklogReduction() {
+    WriteBacklog.blockWhileCritical(database);
+  }
+
   /** Closes the store. No other thread may be using it. */
   @Override
   public void close() {
