@@ -11,6 +11,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.ongres.scram</groupId>
+      <artifactId>scram-common</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.kindb</groupId>
       <artifactId>kindb-control</artifactId>
       <version>${project.version}</version>

@@ -3,6 +3,7 @@ package io.kindb.catalog;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,14 @@ public record Role(
     return privileges.contains(privilege)
         || privileges.contains(Privilege.SUPERUSER)
         || (concernsData && privileges.contains(Privilege.OWN_SCHEMA));
+  }
+
+  public Role withPrivilege(Privilege changed, boolean granted) {
+    List<Privilege> held =
+        Stream.of(Privilege.values())
+            .filter(privilege -> privilege == changed ? granted : privileges.contains(privilege))
+            .toList();
+    return new Role(id, name, canLogin, scramSecret, held);
   }
 
   @Override

@@ -48,7 +48,7 @@ public final class PgServer implements AutoCloseable {
     requiresPassword = passwords != null;
     var admission =
         new Admission(
-            passwords == null ? null : new ScramVerifier(passwords),
+            passwords == null ? null : ScramVerifier.createForPasswords(passwords),
             options.tlsContext(),
             new SessionSlots(options.maxConnections()),
             options.memoryBudget());

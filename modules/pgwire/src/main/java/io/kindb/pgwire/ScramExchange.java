@@ -91,12 +91,7 @@ final class ScramExchange {
   }
 
   private String formatServerFirst() {
-    return "r="
-        + nonce
-        + ",s="
-        + encodeBase64(verifier.getSalt())
-        + ",i="
-        + ScramVerifier.ITERATION_COUNT;
+    return "r=" + nonce + ",s=" + encodeBase64(verifier.salt()) + ",i=" + verifier.iterationCount();
   }
 
   /** Checks the body of a SASLResponse and returns the server's final message, or throws 28P01. */

@@ -1,105 +1,71 @@
 package io.kindb.pgwire;
 
-import com.ongres.saslprep.SASLprep;
 import com.ongres.scram.common.ScramFunctions;
-import com.ongres.scram.common.ScramMechanism;
-import java.security.GeneralSecurityException;
+import io.kindb.catalog.Role;
+import io.kindb.sql.role.ScramSecret;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import javax.crypto.SecretKeyFactory;
-import javax.crypto.spec.PBEKeySpec;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Checks SCRAM proofs against the accepted passwords, which share one salt. Deriving their keys is
- * slow, so it is repeated only when the passwords change. Thread-safe.
- */
-final class ScramVerifier {
-  private record Keys(byte[] storedKey, byte[] serverKey) {}
+/** Checks SCRAM proofs against the secrets of the accepted passwords, which share one salt. */
+record ScramVerifier(int iterationCount, byte[] salt, Supplier<List<ScramSecret>> secrets) {
+  private static final SecureRandom RANDOM = new SecureRandom();
 
-  private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
-  static final int ITERATION_COUNT = 4096;
-  private static final int SALT_BYTES = 16;
-  private static final int KEY_BITS = 256;
+  /** Deriving a secret is slow, so it is repeated only when the passwords change. Thread-safe. */
+  private static final class SecretCache implements Supplier<List<ScramSecret>> {
+    private final Supplier<List<String>> passwordSource;
+    private final byte[] salt = ScramFunctions.salt(ScramSecret.SALT_BYTES, RANDOM);
+    private List<String> passwords = List.of();
+    private List<ScramSecret> secrets = List.of();
 
-  private final byte[] salt = ScramFunctions.salt(SALT_BYTES, new SecureRandom());
-  private final Supplier<List<String>> passwordSource;
-  private List<String> passwords = List.of();
-  private List<Keys> keys = List.of();
+    SecretCache(Supplier<List<String>> passwordSource) {
+      this.passwordSource = passwordSource;
+    }
 
-  ScramVerifier(Supplier<List<String>> passwordSource) {
-    this.passwordSource = passwordSource;
-    refreshKeys();
+    @Override
+    public synchronized List<ScramSecret> get() {
+      List<String> currentPasswords = passwordSource.get();
+      if (!currentPasswords.equals(passwords)) {
+        secrets =
+            currentPasswords.stream()
+                .flatMap(ScramSecret::listPreparedForms)
+                .distinct()
+                .map(password -> ScramSecret.deriveSecret(password, salt))
+                .toList();
+        passwords = currentPasswords;
+      }
+      return secrets;
+    }
   }
 
-  byte[] getSalt() {
-    return salt;
+  static ScramVerifier createForPasswords(Supplier<List<String>> passwordSource) {
+    var cache = new SecretCache(passwordSource);
+    // The first client must not wait for the derivation.
+    var _ = cache.get();
+    return new ScramVerifier(ScramSecret.DEFAULT_ITERATION_COUNT, cache.salt, cache);
+  }
+
+  /**
+   * Returns the verifier of a user, or null if it is trusted. The cluster's password is not
+   * accepted for a role, so a role without a password can log in only where the cluster has none.
+   */
+  static @Nullable ScramVerifier selectVerifier(
+      @Nullable Role role, @Nullable ScramVerifier clusterVerifier) {
+    if (role != null && role.scramSecret() != null) {
+      ScramSecret secret = ScramSecret.parseSecret(role.scramSecret()).orElseThrow();
+      return new ScramVerifier(secret.iterationCount(), secret.salt(), () -> List.of(secret));
+    }
+    return role == null || clusterVerifier == null
+        ? clusterVerifier
+        : new ScramVerifier(clusterVerifier.iterationCount, clusterVerifier.salt, List::of);
   }
 
   /** Returns the server's signature if {@code proof} is that of an accepted password. */
   Optional<byte[]> verifyProof(byte[] proof, String authMessage) {
-    return refreshKeys().stream()
-        .filter(
-            candidate ->
-                ScramFunctions.verifyClientProof(
-                    MECHANISM, proof, candidate.storedKey(), authMessage))
-        .findFirst()
-        .map(proven -> ScramFunctions.serverSignature(MECHANISM, proven.serverKey(), authMessage));
-  }
-
-  private synchronized List<Keys> refreshKeys() {
-    List<String> currentPasswords = passwordSource.get();
-    if (!currentPasswords.equals(passwords)) {
-      keys =
-          currentPasswords.stream()
-              .flatMap(ScramVerifier::listPreparedForms)
-              .distinct()
-              .map(this::deriveKeys)
-              .toList();
-      passwords = currentPasswords;
-    }
-    return keys;
-  }
-
-  /**
-   * Returns the forms in which clients hash {@code password}. RFC 4013 lists U+200B both as a space
-   * and as a character to remove: libpq does the first, and pgjdbc the second. libpq hashes the raw
-   * password if SASLprep rejects or empties it, and some drivers always do.
-   */
-  private static Stream<String> listPreparedForms(String password) {
-    return Stream.of(
-        password,
-        applySaslPrep(password, password),
-        applySaslPrep(password.replace('\u200B', ' '), password));
-  }
-
-  private static String applySaslPrep(String text, String fallback) {
-    try {
-      String prepared = new SASLprep().prepareStored(text);
-      return prepared.isEmpty() ? fallback : prepared;
-    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
-      return fallback; // The text has a prohibited character, or none that remains.
-    }
-  }
-
-  /** The SCRAM library has no way to skip its own preparation for a password that is not ASCII. */
-  private byte[] computeSaltedPassword(String preparedPassword) {
-    try {
-      return SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
-          .generateSecret(
-              new PBEKeySpec(preparedPassword.toCharArray(), salt, ITERATION_COUNT, KEY_BITS))
-          .getEncoded();
-    } catch (GeneralSecurityException exception) {
-      throw new IllegalStateException("cannot derive a SCRAM key", exception);
-    }
-  }
-
-  private Keys deriveKeys(String preparedPassword) {
-    byte[] saltedPassword = computeSaltedPassword(preparedPassword);
-    return new Keys(
-        ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, saltedPassword)),
-        ScramFunctions.serverKey(MECHANISM, saltedPassword));
+    return secrets.get().stream()
+        .flatMap(secret -> secret.verifyProof(proof, authMessage).stream())
+        .findFirst();
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.pgwire;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Role;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.pgwire.BackendWriter.AuthenticationStep;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Handles a connection until its session opens: optional encryption requests, then a cancel request
- * or the startup message, then SCRAM if the server has a password. Any error ends the connection.
+ * or the startup message, then SCRAM if the server or the role has a password. Any error ends the
+ * connection.
  */
 final class StartupHandler extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(StartupHandler.class);
@@ -46,6 +48,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   private final BackendWriter writer;
   private final EventLoop.Timer timeout;
   private Map<String, String> parameters = Map.of();
+  private @Nullable Role role;
   private @Nullable ScramExchange exchange;
   private boolean isClosed;
 
@@ -177,7 +180,8 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
     }
     // libpq acts on 57P03, by trying its next host, only before any authentication message.
     SessionFactory readyFactory = sessionFactory.get();
-    ScramVerifier verifier = admission.verifier();
+    role = readyFactory.findRole(getUserName());
+    ScramVerifier verifier = ScramVerifier.selectVerifier(role, admission.verifier());
     if (verifier == null) {
       openSession(readyFactory);
     } else {
@@ -208,7 +212,7 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
             loop,
             writer,
             new InputQueue(channel, decoder),
-            client -> factory.openSession(parameters, client));
+            client -> factory.openSession(role, parameters, client));
     writer.writeBackendKeyData(connection.createCancelKey(RANDOM.nextInt()));
     writer.writeReadyForQuery(TransactionStatus.IDLE);
     decoder.allowLargeMessages();

@@ -3,6 +3,7 @@ package io.kindb.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kindb.catalog.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
@@ -12,9 +13,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The negotiation of channel binding (RFC 5802, section 6). */
 class ScramExchangeTest {
-  private static final ScramVerifier VERIFIER = new ScramVerifier(() -> List.of("password"));
+  private static final ScramVerifier VERIFIER =
+      ScramVerifier.createForPasswords(() -> List.of("password"));
 
   private final ScramExchange boundExchange = new ScramExchange(VERIFIER, encodeText("server"));
+
+  @Test
+  void roleWithoutPasswordIsTrustedOnlyWhereEveryoneIs() {
+    var role = new Role(1, "analyst", true, null, List.of());
+
+    assertThat(ScramVerifier.selectVerifier(role, null)).isNull();
+    assertThat(ScramVerifier.selectVerifier(role, VERIFIER).secrets().get()).isEmpty();
+  }
 
   @Test
   void offersBindingOnlyIfConnectionHasOne() {

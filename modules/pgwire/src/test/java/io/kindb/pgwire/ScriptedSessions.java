@@ -1,5 +1,6 @@
 package io.kindb.pgwire;
 
+import io.kindb.catalog.Role;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.session.Session;
@@ -18,7 +19,13 @@ final class ScriptedSessions implements SessionFactory {
   }
 
   @Override
-  public Session openSession(Map<String, String> startupParameters, SessionClient client) {
+  public Role findRole(String userName) {
+    return null;
+  }
+
+  @Override
+  public Session openSession(
+      Role role, Map<String, String> startupParameters, SessionClient client) {
     lastSession = new ScriptedSession(startupParameters, client);
     listener.accept(lastSession);
     return lastSession;

@@ -45,7 +45,7 @@ class StartupProtocolTest {
     var unauthenticated =
         new ProtocolClient(
             new Admission(
-                new ScramVerifier(() -> List.of("password")),
+                ScramVerifier.createForPasswords(() -> List.of("password")),
                 null,
                 new SessionSlots(1),
                 new MemoryBudget(3 << 20)));

@@ -95,7 +95,8 @@ public final class SimulatedConnection {
 
   private Session getSession(RunningNode running, EventLoop loop) {
     if (session == null) {
-      session = running.node.getSessionFactory(loop).openSession(STARTUP_PARAMETERS, collector);
+      session =
+          running.node.getSessionFactory(loop).openSession(null, STARTUP_PARAMETERS, collector);
     }
     return session;
   }

@@ -36,7 +36,7 @@ final class RecordingClient implements SessionClient {
 
   RecordingClient(Simulation simulation, SessionFactory factory) {
     this.simulation = simulation;
-    session = factory.openSession(Map.of("user", "kindb", "database", "kindb"), this);
+    session = factory.openSession(null, Map.of("user", "kindb", "database", "kindb"), this);
   }
 
   /** Runs a simple query and returns its rows. */

@@ -35,7 +35,7 @@ class SessionDirectoryTest {
   void refusesUnknownDatabase(String name) {
     assertFails(
         SqlState.INVALID_CATALOG_NAME,
-        () -> otherNode.openSession(Map.of("user", "kindb", "database", name), operator));
+        () -> otherNode.openSession(null, Map.of("user", "kindb", "database", name), operator));
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record SessionStatus(
     int processId,
     int nodeId,
+    int roleId,
     String userName,
     String applicationName,
     @Nullable String clientHost,
@@ -22,4 +23,22 @@ public record SessionStatus(
     long stateChangeMicros,
     String state,
     String query,
-    List<Integer> blockerProcessIds) {}
+    List<Integer> blockerProcessIds) {
+  /** Returns the row as a user without the privilege to read it sees it. */
+  public SessionStatus hideQuery() {
+    return new SessionStatus(
+        processId,
+        nodeId,
+        roleId,
+        userName,
+        applicationName,
+        null,
+        sessionStartMicros,
+        transactionStartMicros,
+        queryStartMicros,
+        stateChangeMicros,
+        state,
+        "<insufficient privilege>",
+        blockerProcessIds);
+  }
+}

@@ -65,6 +65,47 @@ public sealed interface DdlCommand {
   /** LOCK TABLE, in a mode that excludes other writers. */
   record LockTable(List<QualifiedName> tables) implements DdlCommand {}
 
+  /** A statement that changes roles. */
+  sealed interface RoleCommand extends DdlCommand {
+    String getCommandTag();
+
+    /** A null component was not given. An empty {@code password} removes it. */
+    record Attributes(
+        @Nullable Boolean canLogin, @Nullable Boolean superuser, @Nullable String password) {}
+
+    record Create(String name, Attributes attributes, List<String> grantedNames)
+        implements RoleCommand {
+      @Override
+      public String getCommandTag() {
+        return "CREATE ROLE";
+      }
+    }
+
+    /** {@code name} is null for CURRENT_USER. */
+    record Alter(@Nullable String name, Attributes attributes) implements RoleCommand {
+      @Override
+      public String getCommandTag() {
+        return "ALTER ROLE";
+      }
+    }
+
+    record Remove(List<String> names, boolean ifExists) implements RoleCommand {
+      @Override
+      public String getCommandTag() {
+        return "DROP ROLE";
+      }
+    }
+
+    /** GRANT or REVOKE of membership. */
+    record SetMembership(boolean grants, List<String> grantedNames, List<String> memberNames)
+        implements RoleCommand {
+      @Override
+      public String getCommandTag() {
+        return grants ? "GRANT ROLE" : "REVOKE ROLE";
+      }
+    }
+  }
+
   /** The objects that share the namespace of relations. */
   enum RelationKind {
     TABLE,

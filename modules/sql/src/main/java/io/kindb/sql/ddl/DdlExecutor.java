@@ -1,6 +1,7 @@
 package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Role;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.SchemaChange;
@@ -17,6 +18,7 @@ import io.kindb.sql.ast.DdlCommand.CreateSequence;
 import io.kindb.sql.ast.DdlCommand.CreateTable;
 import io.kindb.sql.ast.DdlCommand.Drop;
 import io.kindb.sql.ast.DdlCommand.Rename;
+import io.kindb.sql.ast.DdlCommand.RoleCommand;
 import io.kindb.sql.ast.DdlCommand.SetOwner;
 import io.kindb.sql.ast.DdlCommand.SetSchemaOwner;
 import io.kindb.sql.ast.DdlCommand.SetSequenceCache;
@@ -25,6 +27,7 @@ import io.kindb.sql.ast.DdlCommand.Truncate;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.FunctionRegistry;
+import io.kindb.sql.role.Privileges;
 import io.kindb.transaction.Database;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
@@ -32,7 +35,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Executes DDL statements. Each instance belongs to one event loop. */
 public final class DdlExecutor {
@@ -129,13 +131,19 @@ public final class DdlExecutor {
       case Drop drop -> "DROP " + drop.kind();
       case Truncate _ -> "TRUNCATE TABLE";
       case DdlCommand.LockTable _ -> "LOCK TABLE";
+      case RoleCommand role -> role.getCommandTag();
     };
   }
 
   private SchemaChange bindCommand(
       DdlCommand command, CatalogDraft draft, EvaluationContext context) {
     var expressions = new StoredExpressions(draft, functions, context);
+    var roles = new RoleCommands(draft, context);
+    if (!(command instanceof RoleCommand)) {
+      checkPrivilege(command, new Privileges(draft.getBase(), context.getRoleId()));
+    }
     switch (command) {
+      case RoleCommand role -> roles.bindCommand(role);
       case CreateTable create -> new TableCommands(draft, expressions).createTable(create);
       case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
       case CreateIndex create -> new IndexCommands(draft).createIndex(create);
@@ -144,8 +152,8 @@ public final class DdlExecutor {
       case SetSequenceOwner setOwner -> new SequenceCommands(draft).setOwningColumn(setOwner);
       case CreateSchema create -> checkSchemaCreation(create, draft);
       case Rename rename -> new RenameCommands(draft).renameRelation(rename);
-      case SetOwner setOwner -> checkOwner(setOwner, draft, context.getUserName());
-      case SetSchemaOwner setOwner -> checkSchemaOwner(setOwner, context.getUserName());
+      case SetOwner setOwner -> checkOwner(setOwner, draft, roles);
+      case SetSchemaOwner setOwner -> checkSchemaOwner(setOwner, roles);
       case Comment _ ->
           draft.addNotice(
               new SqlException(
@@ -159,6 +167,14 @@ public final class DdlExecutor {
     return draft.buildChange();
   }
 
+  private static void checkPrivilege(DdlCommand command, Privileges privileges) {
+    privileges.checkPrivilege(
+        command instanceof DdlCommand.LockTable
+            ? Role.Privilege.WRITE_DATA
+            : Role.Privilege.OWN_SCHEMA,
+        getCommandTag(command));
+  }
+
   private static void checkSchemaCreation(CreateSchema create, CatalogDraft draft) {
     if (!create.name().equals(CatalogRelation.SCHEMA_NAME)) {
       throw SqlException.createUnsupported("a schema other than " + CatalogRelation.SCHEMA_NAME);
@@ -169,24 +185,16 @@ public final class DdlExecutor {
             SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(create.name())));
   }
 
-  /** The only role owns every relation, so a valid OWNER TO changes nothing. */
-  private static void checkOwner(SetOwner command, CatalogDraft draft, String userName) {
+  private static void checkOwner(SetOwner command, CatalogDraft draft, RoleCommands roles) {
     if (draft.resolveRelation(command.name(), command.ifExists()) != null) {
-      checkRole(command.owner(), userName);
+      roles.checkNewOwner(command.owner());
     }
   }
 
-  private static void checkSchemaOwner(SetSchemaOwner command, String userName) {
+  private static void checkSchemaOwner(SetSchemaOwner command, RoleCommands roles) {
     if (!command.name().equals(CatalogRelation.SCHEMA_NAME)) {
       throw SqlException.createUnsupported("a schema other than " + CatalogRelation.SCHEMA_NAME);
     }
-    checkRole(command.owner(), userName);
-  }
-
-  private static void checkRole(@Nullable String roleName, String userName) {
-    if (roleName != null && !roleName.equals(userName)) {
-      throw new SqlException(
-          SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(roleName));
-    }
+    roles.checkNewOwner(command.owner());
   }
 }

@@ -3,6 +3,7 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.role.Privileges;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.function.LongSupplier;
@@ -60,6 +61,11 @@ class DetachedContext implements EvaluationContext {
   @Override
   public String getUserName() {
     throw createError("the user name");
+  }
+
+  @Override
+  public int getRoleId() {
+    return Privileges.ADMINISTRATOR_ID;
   }
 
   @Override

@@ -16,6 +16,9 @@ public interface SessionContext {
 
   String getUserName();
 
+  /** Returns the id of the session's role in the catalog, or 0 for an administrator. */
+  int getRoleId();
+
   String getDatabaseName();
 
   /** Returns the number that identifies this session in the cluster. */
@@ -36,7 +39,10 @@ public interface SessionContext {
   /** Acts as SET, or as SET LOCAL if {@code local}. */
   void changeSetting(String name, String value, boolean local);
 
-  /** Throws 25006, naming {@code operation}, in a read-only transaction. */
+  /**
+   * Throws 25006, naming {@code operation}, in a read-only transaction, and 42501 for a role that
+   * may not write.
+   */
   void checkWritable(String operation);
 
   void sendWarning(SqlException warning);

@@ -67,6 +67,11 @@ public class SessionEvaluation implements EvaluationContext {
   }
 
   @Override
+  public int getRoleId() {
+    return session.getRoleId();
+  }
+
+  @Override
   public String getDatabaseName() {
     return session.getDatabaseName();
   }

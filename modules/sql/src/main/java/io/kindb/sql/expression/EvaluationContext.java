@@ -32,6 +32,9 @@ public interface EvaluationContext {
 
   String getUserName();
 
+  /** Returns the id of the session's role in the catalog, or 0 for an administrator. */
+  int getRoleId();
+
   String getDatabaseName();
 
   /** Returns the value of {@code pg_backend_pid()}. */

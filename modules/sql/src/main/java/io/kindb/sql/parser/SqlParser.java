@@ -4,6 +4,7 @@ import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.antlr.v4.runtime.ParserRuleContext;
 
 /**
  * Parses SQL text. Thread-safe.
@@ -40,9 +41,12 @@ public final class SqlParser {
     while (scanner.skipToStatement()) {
       List<SqlToken> tokens = scanner.scanStatement();
       TokenRewriter.rewriteStatement(tokens);
+      ParserRuleContext tree = GrammarParser.parseStatement(tokens);
+      Statement roleStatement = RoleConverter.convertStatement(tokens);
       statements.add(
-          SyntaxNode.readTree(
-              GrammarParser.parseStatement(tokens), StatementConverter::readStatement));
+          roleStatement != null
+              ? roleStatement
+              : SyntaxNode.readTree(tree, StatementConverter::readStatement));
     }
     return statements;
   }

@@ -316,6 +316,10 @@ final class ClientSession implements Session {
     return cancelKey;
   }
 
+  boolean acceptsSignalFrom(int roleId) {
+    return state.getRole().acceptsSignalFrom(roleId);
+  }
+
   boolean hasCancelKey(CancelKey key) {
     return key.equals(cancelKey);
   }

@@ -89,6 +89,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   public Promise<Unit> run(RowAccess rows) {
     ResolvedPlan resolved = resolver.resolvePlan(rows::getSchema);
     Plan plan = resolved.cached.plan();
+    state.checkReadable();
     if (plan.command().isWrite()) {
       state.checkWritable(plan.command().getOperationName());
     } else if (!plan.hasSideEffects()) {

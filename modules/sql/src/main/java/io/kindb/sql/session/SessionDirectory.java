@@ -32,9 +32,18 @@ public final class SessionDirectory {
       new Service<>(77, RecordCodec.create(BlockerQuery.class), RecordCodec.create(Blockers.class));
 
   /** {@code requiredKey} is null if the sender is an authenticated session. */
-  record Signal(int processId, boolean terminates, @Nullable CancelKey requiredKey) {}
+  record Signal(
+      int processId, boolean terminates, @Nullable CancelKey requiredKey, int senderRoleId) {}
 
-  record Receipt(boolean delivered) {}
+  record Receipt(boolean found, boolean permitted) {
+    boolean checkDelivered() {
+      if (found && !permitted) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to signal another role's session");
+      }
+      return found;
+    }
+  }
 
   record BlockerQuery(int processId) {}
 
@@ -50,8 +59,7 @@ public final class SessionDirectory {
     this.runtime = runtime;
     this.loop = loop;
     lastSessionNumber = loop.getIndex();
-    loop.getMessenger()
-        .serve(SERVICE, (_, signal) -> Promise.of(new Receipt(deliverSignal(signal))));
+    loop.getMessenger().serve(SERVICE, (_, signal) -> Promise.of(deliverSignal(signal)));
     loop.getMessenger().serve(BLOCKER_SERVICE, (_, query) -> listBlockers(query.processId));
   }
 
@@ -80,7 +88,7 @@ public final class SessionDirectory {
   Promise<Boolean> sendSignal(Signal signal) {
     return signal.processId <= 0
         ? Promise.of(false)
-        : callSession(SERVICE, signal.processId, signal).map(Receipt::delivered);
+        : callSession(SERVICE, signal.processId, signal).map(Receipt::checkDelivered);
   }
 
   /** Yields no blocker for a session that does not exist or whose node is unreachable. */
@@ -109,18 +117,21 @@ public final class SessionDirectory {
         .map(Blockers::new);
   }
 
-  private boolean deliverSignal(Signal signal) {
+  private Receipt deliverSignal(Signal signal) {
     ClientSession session = sessionsByProcessId.get(signal.processId);
     if (session == null
         || (signal.requiredKey != null && !session.hasCancelKey(signal.requiredKey))) {
-      return false;
+      return new Receipt(false, false);
+    }
+    if (!session.acceptsSignalFrom(signal.senderRoleId)) {
+      return new Receipt(true, false);
     }
     if (signal.terminates) {
       session.terminate();
     } else {
       session.cancel();
     }
-    return true;
+    return new Receipt(true, true);
   }
 
   private int findUnusedProcessId() {

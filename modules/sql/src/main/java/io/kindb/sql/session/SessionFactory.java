@@ -1,19 +1,26 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.Role;
 import io.kindb.runtime.Promise;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Opens sessions on one event loop, and cancels the statements of any in the cluster. */
 public interface SessionFactory {
+  /** Returns the role that a client named {@code userName} must authenticate as, if any. */
+  @Nullable Role findRole(String userName);
+
   /**
    * Opens a session for an authenticated client.
    *
+   * @param role the result of {@link #findRole}; if null, the client is an administrator
    * @param startupParameters the startup message's parameters, {@code user} and {@code database}
    *     included
    * @throws SqlException if the database is unknown, a parameter is invalid, or the node cannot
    *     serve SQL yet
    */
-  Session openSession(Map<String, String> startupParameters, SessionClient client);
+  Session openSession(
+      @Nullable Role role, Map<String, String> startupParameters, SessionClient client);
 
   /**
    * Cancels the running statement of the session that has {@code key}, on whichever node it is.

@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.Role;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -23,6 +24,7 @@ final class SessionState implements SessionContext {
   private final SessionClient client;
   private final SchemaRegistry schemas;
   private final String userName;
+  private final SessionRole role;
   private final int processId;
   private final SessionDirectory directory;
   private final SessionSettings settings;
@@ -40,6 +42,7 @@ final class SessionState implements SessionContext {
   SessionState(
       SqlEngine engine,
       int processId,
+      int roleId,
       Map<String, String> startupParameters,
       SessionClient client) {
     this.processId = processId;
@@ -48,6 +51,7 @@ final class SessionState implements SessionContext {
     schemas = engine.getSchemas();
     sessionStartMicros = engine.getServices().wallClockMicros().getAsLong();
     activity = new SessionActivity(engine.getMonitor(), processId, sessionStartMicros);
+    role = new SessionRole(schemas, roleId);
     userName = startupParameters.getOrDefault("user", "kindb");
     Database database = engine.getServices().database();
     settings =
@@ -118,6 +122,7 @@ final class SessionState implements SessionContext {
     return new SessionStatus(
         processId,
         nodeId,
+        role.getId(),
         userName,
         SessionActivity.truncateQuery(settings.getCurrent().getValue(Setting.APPLICATION_NAME)),
         client.findHost(),
@@ -161,6 +166,9 @@ final class SessionState implements SessionContext {
   public @Nullable String findSetting(String name) {
     return switch (Setting.findByName(name)) {
       case CATALOG_VERSION -> Long.toString(schemas.getLatestVersion());
+      case IS_SUPERUSER ->
+          role.getPrivileges().hasPrivilege(Role.Privilege.SUPERUSER) ? "on" : "off";
+      case SESSION_AUTHORIZATION -> userName;
       case TRANSACTION_ISOLATION -> block.getIsolation();
       case TRANSACTION_READ_ONLY -> block.getReadOnly();
       case null, default -> settings.getCurrent().findValue(name);
@@ -174,17 +182,43 @@ final class SessionState implements SessionContext {
           block.setIsolation(Setting.TRANSACTION_ISOLATION.normalizeValue(value));
       case TRANSACTION_READ_ONLY ->
           block.setReadOnly(Setting.TRANSACTION_READ_ONLY.normalizeValue(value));
+      case ROLE, SESSION_AUTHORIZATION -> {
+        if (!value.equalsIgnoreCase("none")) {
+          role.getPrivileges().checkPrivilege(Role.Privilege.OWN_SCHEMA, "SET " + name);
+        }
+        settings.changeValue(name, value, local);
+      }
       case null, default -> settings.changeValue(name, value, local);
     }
   }
 
   @Override
   public void checkWritable(String operation) {
+    checkReadWriteMode(operation);
+    role.getPrivileges().checkPrivilege(Role.Privilege.WRITE_DATA, operation);
+  }
+
+  /** Throws 42501 if the session's role has been dropped, or may no longer read. */
+  void checkReadable() {
+    role.getPrivileges().checkPrivilege(Role.Privilege.READ_DATA, "database " + getDatabaseName());
+  }
+
+  /** Throws 25006 in a read-only transaction. */
+  void checkReadWriteMode(String operation) {
     if (block.getReadOnly().equals("on")) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot execute " + operation + " in a read-only transaction");
     }
+  }
+
+  SessionRole getRole() {
+    return role;
+  }
+
+  @Override
+  public int getRoleId() {
+    return role.getId();
   }
 
   @Override
@@ -220,16 +254,18 @@ final class SessionState implements SessionContext {
   @Override
   public Promise<Boolean> signalSession(int targetProcessId, boolean terminates) {
     return directory
-        .sendSignal(new SessionDirectory.Signal(targetProcessId, terminates, null))
+        .sendSignal(new SessionDirectory.Signal(targetProcessId, terminates, null, role.getId()))
         .handle(
             delivered ->
                 delivered
                     ? Promise.of(true)
                     : warnOfUndeliveredSignal("PID " + targetProcessId + " is not a session"),
             failure ->
-                warnOfUndeliveredSignal(
-                    "could not send signal to process %d: %s"
-                        .formatted(targetProcessId, failure.getMessage())));
+                failure instanceof SqlException
+                    ? Promise.failed(failure)
+                    : warnOfUndeliveredSignal(
+                        "could not send signal to process %d: %s"
+                            .formatted(targetProcessId, failure.getMessage())));
   }
 
   @Override

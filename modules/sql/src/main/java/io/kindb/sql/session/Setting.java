@@ -57,6 +57,8 @@ enum Setting {
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
   MAX_INDEX_KEYS("max_index_keys", "32", false, null),
   MIN_CATALOG_VERSION("min_catalog_version", "0", false, SettingParsers::normalizeVersion),
+  PASSWORD_ENCRYPTION(
+      "password_encryption", "scram-sha-256", false, SettingParsers.acceptOnly("scram-sha-256")),
   RETAIN_CATALOG("retain_catalog", "off", false, SettingParsers::normalizeBoolean),
   ROLE("role", "none", false, SettingParsers.acceptOnly("none", "kindb")),
   ROW_SECURITY("row_security", "on", false, SettingParsers::normalizeBoolean),

@@ -2,6 +2,8 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Role;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
@@ -13,6 +15,7 @@ import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.plan.Command;
 import io.kindb.sql.plan.Planner;
+import io.kindb.sql.role.Privileges;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.Map;
@@ -56,11 +59,21 @@ public final class SqlEngine implements SessionFactory {
   }
 
   @Override
-  public Session openSession(Map<String, String> startupParameters, SessionClient client) {
-    if (schemas.findLatestSchema() == null) {
+  public @Nullable Role findRole(String userName) {
+    return getCatalog().findObject(Role.class, userName).orElse(null);
+  }
+
+  @Override
+  public Session openSession(
+      @Nullable Role role, Map<String, String> startupParameters, SessionClient client) {
+    int roleId = role == null ? Privileges.ADMINISTRATOR_ID : role.id();
+    if (role != null && !(role.canLogin() && role.equals(findRole(role.name())))) {
       throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW, "the node has not received a catalog yet");
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "role \"%s\" is not permitted to log in".formatted(role.name()));
     }
+    new Privileges(getCatalog(), roleId)
+        .checkPrivilege(Role.Privilege.READ_DATA, "database " + DATABASE_NAME);
     String databaseName = startupParameters.get("database");
     if (!DATABASE_NAME.equals(databaseName)) {
       throw new SqlException(
@@ -70,12 +83,23 @@ public final class SqlEngine implements SessionFactory {
     }
     return directory.addSession(
         processId ->
-            new ClientSession(this, new SessionState(this, processId, startupParameters, client)));
+            new ClientSession(
+                this, new SessionState(this, processId, roleId, startupParameters, client)));
+  }
+
+  private Catalog getCatalog() {
+    Schema schema = schemas.findLatestSchema();
+    if (schema == null) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW, "the node has not received a catalog yet");
+    }
+    return schema.getCatalog();
   }
 
   @Override
   public Promise<Boolean> cancelStatement(CancelKey key) {
-    return directory.sendSignal(new SessionDirectory.Signal(key.processId(), false, key));
+    return directory.sendSignal(
+        new SessionDirectory.Signal(key.processId(), false, key, Privileges.ADMINISTRATOR_ID));
   }
 
   /** Returns the settings of a new session, before its startup parameters. */

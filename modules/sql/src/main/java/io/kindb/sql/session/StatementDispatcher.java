@@ -65,7 +65,7 @@ final class StatementDispatcher {
     if (statement.command() instanceof DdlCommand.LockTable && block.isAutocommit()) {
       throw TransactionBlock.createOutsideBlockError("LOCK TABLE");
     }
-    state.checkWritable("a schema change");
+    state.checkReadWriteMode("a schema change");
     objects.closePortals();
     StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
     DdlExecutor executor = engine.getDdlExecutor();

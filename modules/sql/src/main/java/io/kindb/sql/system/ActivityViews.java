@@ -6,11 +6,13 @@ import static io.kindb.sql.type.SqlType.OID;
 import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
 
+import io.kindb.catalog.Role;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.DateTimes;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +41,7 @@ final class ActivityViews {
         .addContextColumn("datname", NAME, EvaluationContext::getDatabaseName)
         .addColumn("pid", INTEGER, SessionStatus::processId)
         .addConstants(INTEGER, null, "leader_pid")
+        .addColumn("usesysid", OID, row -> row.roleId() == 0 ? Oids.ROLE : row.roleId())
         .addColumn("usename", NAME, SessionStatus::userName)
         .addColumn("application_name", TEXT, SessionStatus::applicationName)
         .addColumn("client_addr", TEXT, SessionStatus::clientHost)
@@ -86,8 +89,18 @@ final class ActivityViews {
                         "the sessions of nodes %s are missing, because those nodes did not answer"
                             .formatted(found.unreachableNodeIds())));
               }
-              return found.sessions();
+              return hideForeignQueries(found.sessions(), context);
             });
+  }
+
+  private static List<SessionStatus> hideForeignQueries(
+      List<SessionStatus> sessions, EvaluationContext context) {
+    int roleId = context.getRoleId();
+    boolean seesAll =
+        new Privileges(context.getCatalog(), roleId).hasPrivilege(Role.Privilege.READ_ACTIVITY);
+    return sessions.stream()
+        .map(session -> seesAll || session.roleId() == roleId ? session : session.hideQuery())
+        .toList();
   }
 
   private static List<LockWait> listWaits(List<SessionStatus> sessions) {

@@ -11,6 +11,7 @@ import static io.kindb.sql.type.SqlType.TEXT;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Role;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ddl.CatalogConstraint;
@@ -66,9 +67,11 @@ public final class CatalogFunctions {
     registry.addStable(
         Signature.of("pg_get_userbyid", NAME, OID),
         arguments ->
-            arguments.getLong(0) == Oids.ROLE
-                ? arguments.getContext().getUserName()
-                : "unknown (OID=%d)".formatted(arguments.getLong(0)));
+            RoleCatalogs.streamRoles(arguments.getContext())
+                .filter(role -> role.id() == arguments.getLong(0))
+                .map(Role::name)
+                .findAny()
+                .orElse("unknown (OID=%d)".formatted(arguments.getLong(0))));
     registry.addStable(
         Signature.of("pg_table_is_visible", BOOLEAN, OID), CatalogFunctions::isRelationVisible);
     registry.addImmutable(

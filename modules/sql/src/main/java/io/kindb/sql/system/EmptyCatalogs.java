@@ -11,7 +11,6 @@ final class EmptyCatalogs {
   /** A relation's name and then its columns. A column without a type is an oid. */
   private static final List<String> CATALOG_SIGNATURES =
       List.of(
-          "pg_auth_members roleid member",
           "pg_description objoid classoid objsubid:int4 description:text",
           "pg_enum oid enumtypid enumsortorder:float4 enumlabel:name",
           "pg_extension oid extname:name extowner extnamespace extversion:text",

@@ -44,7 +44,7 @@ final class InformationSchema {
     return defineView("schemata", _ -> Stream.of(Namespace.values()))
         .addContextColumn("catalog_name", NAME, EvaluationContext::getDatabaseName)
         .addColumn("schema_name", NAME, Namespace::getName)
-        .addContextColumn("schema_owner", NAME, EvaluationContext::getUserName);
+        .addContextColumn("schema_owner", NAME, RoleCatalogs::getOwnerName);
   }
 
   private static RelationDefinition<?> defineTables() {

@@ -75,7 +75,9 @@ final class ReferenceFunctions {
         REGROLE,
         "role",
         SqlState.UNDEFINED_OBJECT,
-        context -> Stream.of(new ObjectReference(Oids.ROLE, context.getUserName())));
+        context ->
+            RoleCatalogs.streamRoles(context)
+                .map(role -> new ObjectReference(role.id(), role.name())));
     addListedType(
         registry, REGPROC, "function", SqlState.UNDEFINED_FUNCTION, _ -> FUNCTIONS.stream());
   }

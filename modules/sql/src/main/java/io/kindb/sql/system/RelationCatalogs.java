@@ -19,7 +19,6 @@ import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.TableColumn;
-import io.kindb.sql.expression.EvaluationContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -157,7 +156,7 @@ final class RelationCatalogs {
     return defineCatalog("pg_tables", CatalogRelation::streamTables)
         .addConstants(NAME, CatalogRelation.SCHEMA_NAME, "schemaname")
         .addColumn("tablename", NAME, Table::name)
-        .addContextColumn("tableowner", NAME, EvaluationContext::getUserName)
+        .addContextColumn("tableowner", NAME, RoleCatalogs::getOwnerName)
         .addConstants(NAME, null, "tablespace")
         .addColumn("hasindexes", BOOLEAN, RelationCatalogs::hasIndexes)
         .addConstants(BOOLEAN, false, "hasrules", "hastriggers", "rowsecurity");

@@ -11,7 +11,6 @@ import static io.kindb.sql.type.SqlType.REGPROC;
 import static io.kindb.sql.type.SqlType.SMALLINT;
 import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
-import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
 import static io.kindb.sql.type.SqlType.UNKNOWN;
 
 import io.kindb.runtime.Promise;
@@ -41,8 +40,6 @@ final class ServerCatalogs {
         defineCollations(),
         defineTablespaces(),
         defineDatabases(),
-        defineRoles(),
-        defineUsers(),
         defineSettings());
   }
 
@@ -120,30 +117,6 @@ final class ServerCatalogs {
         .addConstants(TEXT, "C", "datcollate", "datctype")
         .addConstants(TEXT, null, "daticulocale", "daticurules")
         .addConstants(TEXT_ARRAY, null, "datacl");
-  }
-
-  private static RelationDefinition<?> defineRoles() {
-    return defineSingleObject("pg_roles", EvaluationContext::getUserName)
-        .addColumn("rolname", NAME, name -> name)
-        .addConstants(BOOLEAN, true, "rolinherit", "rolcanlogin")
-        .addConstants(
-            BOOLEAN,
-            false,
-            "rolsuper",
-            "rolcreaterole",
-            "rolcreatedb",
-            "rolreplication",
-            "rolbypassrls")
-        .addConstants(INTEGER, -1, "rolconnlimit")
-        .addConstants(TIMESTAMPTZ, null, "rolvaliduntil")
-        .addConstants(OID, Oids.ROLE, "oid");
-  }
-
-  private static RelationDefinition<?> defineUsers() {
-    return defineSingleObject("pg_user", EvaluationContext::getUserName)
-        .addColumn("usename", NAME, name -> name)
-        .addConstants(OID, Oids.ROLE, "usesysid")
-        .addConstants(BOOLEAN, false, "usecreatedb", "usesuper");
   }
 
   private static RelationDefinition<?> defineSettings() {

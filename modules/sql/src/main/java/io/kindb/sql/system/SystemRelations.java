@@ -21,6 +21,7 @@ public final class SystemRelations {
               RelationCatalogs.defineRelations(),
               ConstraintCatalogs.defineRelations(),
               ServerCatalogs.defineRelations(),
+              RoleCatalogs.defineRelations(),
               EmptyCatalogs.defineRelations(),
               InformationSchema.defineRelations())
           .flatMap(List::stream)

@@ -1,0 +1,208 @@
+package io.kindb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Roles, through the protocol, on real nodes. Changes are made through another node. */
+@Timeout(300)
+class RoleTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws SQLException {
+    cluster = new TestCluster(directory);
+    cluster.start();
+    cluster.execute(
+        """
+        CREATE TABLE tasks (id serial PRIMARY KEY, title text);
+        INSERT INTO tasks (title) VALUES ('first');
+        CREATE USER analyst PASSWORD 'reads' IN ROLE pg_read_all_data;
+        CREATE ROLE app WITH LOGIN ENCRYPTED PASSWORD 'wrîtes';
+        GRANT pg_read_all_data, pg_write_all_data TO app""");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.stop();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO tasks VALUES (9)",
+        "UPDATE tasks SET title = 'x' WHERE id = 1",
+        "DELETE FROM tasks WHERE id = 1",
+        "SELECT * FROM tasks FOR UPDATE",
+        "SELECT nextval('tasks_id_seq')",
+        "SELECT setval('tasks_id_seq', 1)",
+        "TRUNCATE tasks",
+        "DROP TABLE tasks",
+        "CREATE TABLE other (id int)",
+        "BEGIN READ WRITE; LOCK TABLE tasks",
+        "SET default_transaction_read_only = off; DELETE FROM tasks",
+        "SET ROLE kindb",
+        "SET SESSION AUTHORIZATION kindb",
+        "ALTER ROLE analyst SUPERUSER",
+        "ALTER ROLE app PASSWORD 'known'",
+        "GRANT pg_write_all_data TO analyst",
+        "CREATE USER accomplice SUPERUSER",
+        "DROP ROLE app"
+      })
+  void readOnlyRoleCannotWriteOrLiftItsRestriction(String sql) throws SQLException {
+    try (Connection analyst = connect("analyst", "reads")) {
+      assertFails("42501", () -> execute(analyst, sql));
+    }
+    try (Connection analyst = connect("analyst", "reads")) {
+      assertThat(queryText(analyst, "SELECT title FROM tasks WHERE id = 1")).isEqualTo("first");
+    }
+  }
+
+  @Test
+  void writerChangesRowsButNotTheSchema() throws SQLException {
+    try (Connection app = connect("app", "wrîtes")) {
+      execute(app, "INSERT INTO tasks (title) VALUES ('second')");
+      assertFails("42501", () -> execute(app, "ALTER TABLE tasks ADD COLUMN due date"));
+      assertThat(queryText(app, "SELECT current_user || current_setting('is_superuser')"))
+          .isEqualTo("appoff");
+    }
+  }
+
+  @Test
+  void revocationAndRemovalApplyToOpenSessionsAndPreparedStatements() throws SQLException {
+    cluster.execute("CREATE USER temporary PASSWORD 'p' IN ROLE kindb, pg_read_all_data");
+    try (Connection session = connect("temporary", "p");
+        PreparedStatement read = session.prepareStatement("SELECT * FROM tasks WHERE id = ?");
+        PreparedStatement write = session.prepareStatement("DELETE FROM tasks WHERE id = ?")) {
+      read.setInt(1, 1);
+      write.setInt(1, -1);
+      for (int count = 0; count < 10; count++) {
+        read.execute();
+        write.execute();
+      }
+      execute(session, "CREATE TABLE owned (id int)");
+
+      cluster.execute("REVOKE kindb FROM temporary");
+      assertFails("42501", write::execute);
+      assertFails("42501", () -> execute(session, "DROP TABLE owned"));
+      assertThat(read.execute()).isTrue();
+
+      cluster.execute("DROP ROLE temporary; CREATE USER temporary SUPERUSER");
+      assertFails("42501", read::execute);
+    }
+  }
+
+  @Test
+  void roleChangesItsOwnPasswordWhichNoViewShows() throws Exception {
+    cluster.execute("CREATE USER changer PASSWORD 'old secret' IN ROLE pg_read_all_data");
+    try (Connection changer = connect("changer", "old secret");
+        Connection administrator = cluster.connect(1)) {
+      execute(changer, "ALTER ROLE CURRENT_USER PASSWORD 'new secret'");
+      assertThat(
+              queryText(
+                  administrator,
+                  "SELECT string_agg(statement, ';') FROM (SELECT statement FROM kindb.schema_changes"
+                      + " UNION ALL SELECT query FROM pg_stat_activity WHERE usename = 'changer') t"))
+          .contains("PASSWORD ?")
+          .doesNotContain("secret");
+      assertFails("28P01", () -> connect("changer", "old secret"));
+      changer
+          .unwrap(PGConnection.class)
+          .alterUserPassword("changer", "hashed by the driver".toCharArray(), null);
+    }
+    connect("changer", "hashed by the driver").close();
+  }
+
+  @Test
+  void roleSeesAndSignalsOnlyItsOwnSessions() throws SQLException {
+    try (Connection analyst = connect("analyst", "reads");
+        Connection app = connect("app", "wrîtes")) {
+      String processId = queryText(app, "SELECT pg_backend_pid()");
+      assertThat(queryText(analyst, "SELECT query FROM pg_stat_activity WHERE pid = " + processId))
+          .isEqualTo("<insufficient privilege>");
+      String termination = "SELECT pg_terminate_backend(" + processId + ")";
+      assertFails("42501", () -> execute(analyst, termination));
+
+      cluster.execute(
+          "CREATE USER watcher PASSWORD 'p' IN ROLE pg_read_all_data, pg_signal_backend");
+      try (Connection watcher = connect("watcher", "p")) {
+        assertThat(queryText(watcher, termination)).isEqualTo("t");
+      }
+    }
+  }
+
+  @Test
+  void loginNeedsTheAttributeAndAPrivilege() throws SQLException {
+    cluster.execute(
+        "CREATE ROLE closed PASSWORD 'p' IN ROLE pg_read_all_data; CREATE USER empty PASSWORD 'p'");
+    assertFails("28000", () -> connect("closed", "p"));
+    assertFails("42501", () -> connect("empty", "p"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          CREATE ROLE analyst                                    | 42710
+          CREATE ROLE pg_mine                                    | 42939
+          CREATE ROLE twice LOGIN NOLOGIN                        | 42601
+          CREATE ROLE expiring VALID UNTIL '2030-01-01'          | 0A000
+          ALTER ROLE analyst SET statement_timeout = 1           | 0A000
+          ALTER ROLE kindb PASSWORD 'x'                          | 0A000
+          GRANT SELECT ON tasks TO analyst                       | 0A000
+          GRANT app TO analyst                                   | 0A000
+          GRANT kindb TO analyst WITH ADMIN OPTION               | 0A000
+          REVOKE ADMIN OPTION FOR pg_read_all_data FROM analyst  | 0A000
+          GRANT pg_read_all_data TO nobody                       | 42704
+          DROP ROLE nobody                                       | 42704
+          BEGIN; CREATE ROLE undone; ROLLBACK; DROP ROLE undone  | 42704
+          """)
+  void refusesInvalidAndUnsupportedStatements(String sql, String sqlState) {
+    assertFails(sqlState, () -> cluster.execute(sql));
+  }
+
+  private static Connection connect(String userName, String password) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + cluster.getAddress(1) + "/kindb", userName, password);
+  }
+
+  private static void execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private static String queryText(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      assertThat(rows.next()).isTrue();
+      return rows.getString(1);
+    }
+  }
+
+  private static void assertFails(String sqlState, ThrowingCallable action) {
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(sqlState));
+  }
+}

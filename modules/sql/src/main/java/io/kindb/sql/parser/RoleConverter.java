@@ -1,0 +1,173 @@
+package io.kindb.sql.parser;
+
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.DdlCommand.RoleCommand;
+import io.kindb.sql.ast.DdlStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
+
+/**
+ * Converts the statements on roles. The grammar has accepted them, but has no rules for most of
+ * their parts, so this class reads their tokens.
+ */
+final class RoleConverter {
+  /** Every role has these attributes. */
+  private static final Set<String> FIXED_ATTRIBUTES =
+      Set.of("inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls");
+
+  private final List<SqlToken> tokens;
+  private int tokenIndex;
+  private @Nullable Boolean canLogin;
+  private @Nullable Boolean superuser;
+  private @Nullable String password;
+
+  private RoleConverter(List<SqlToken> tokens) {
+    this.tokens = tokens.stream().filter(token -> token.getType() != Token.EOF).toList();
+  }
+
+  /** Returns null if {@code tokens} are those of another kind of statement. */
+  static @Nullable DdlStatement convertStatement(List<SqlToken> tokens) {
+    var converter = new RoleConverter(tokens.subList(0, Math.min(2, tokens.size())));
+    boolean concernsRoles =
+        converter.acceptWord("grant", "revoke")
+            || (converter.acceptWord("create", "alter", "drop")
+                && converter.acceptWord("role", "user"));
+    return concernsRoles ? new RoleConverter(tokens).readStatement() : null;
+  }
+
+  private DdlStatement readStatement() {
+    RoleCommand command =
+        switch (tokens.get(tokenIndex++).getText()) {
+          case "create" -> readCreate();
+          case "alter" -> readAlter();
+          case "drop" -> readDrop();
+          case "grant" -> readMembership(true, "to");
+          default -> readMembership(false, "from");
+        };
+    if (hasNext()) {
+      throw createUnsupportedError();
+    }
+    // Schema changes are listed with their text, which must not hold the password.
+    String sql = tokens.getFirst().getSourceText(tokens.get(tokenIndex - 1));
+    return new DdlStatement(command, LiteralMasker.maskLiterals(sql));
+  }
+
+  private RoleCommand readCreate() {
+    boolean isUser = tokens.get(tokenIndex++).getText().equals("user");
+    String name = readName();
+    readAttributes();
+    List<String> grantedNames = List.of();
+    if (acceptWord("in") && acceptWord("role", "group")) {
+      grantedNames = readNames();
+      readAttributes();
+    }
+    return new RoleCommand.Create(
+        name,
+        new RoleCommand.Attributes(
+            Objects.requireNonNullElse(canLogin, isUser), superuser, password),
+        grantedNames);
+  }
+
+  private RoleCommand readAlter() {
+    tokenIndex++;
+    String name = acceptWord("current_user", "current_role", "session_user") ? null : readName();
+    readAttributes();
+    return new RoleCommand.Alter(name, new RoleCommand.Attributes(canLogin, superuser, password));
+  }
+
+  private RoleCommand readDrop() {
+    tokenIndex++;
+    boolean ifExists = acceptWord("if") && acceptWord("exists");
+    return new RoleCommand.Remove(readNames(), ifExists);
+  }
+
+  private RoleCommand readMembership(boolean grants, String preposition) {
+    if (tokens.stream().anyMatch(token -> token.getType() == SQLParser.ON)) {
+      throw SqlException.createUnsupported("a privilege on individual objects")
+          .withField(
+              SqlException.Field.HINT,
+              "Grant the role pg_read_all_data, pg_write_all_data or kindb instead.");
+    }
+    List<String> grantedNames = readNames();
+    if (!acceptWord(preposition)) {
+      throw createUnsupportedError();
+    }
+    return new RoleCommand.SetMembership(grants, grantedNames, readNames());
+  }
+
+  private void readAttributes() {
+    acceptWord("with");
+    while (hasNext()) {
+      String word = tokens.get(tokenIndex).getText();
+      if (acceptWord("login", "nologin")) {
+        canLogin = requireUnset(canLogin, word.equals("login"));
+      } else if (acceptWord("superuser", "nosuperuser")) {
+        superuser = requireUnset(superuser, word.equals("superuser"));
+      } else if (acceptWord("password")) {
+        password =
+            requireUnset(password, acceptWord("null") ? "" : tokens.get(tokenIndex++).getText());
+      } else if (FIXED_ATTRIBUTES.contains(word) || word.equals("encrypted")) {
+        tokenIndex++;
+      } else {
+        return;
+      }
+    }
+  }
+
+  private <T> T requireUnset(@Nullable T previous, T value) {
+    if (previous != null) {
+      throw tokens
+          .get(tokenIndex - 1)
+          .addPosition(new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options"));
+    }
+    return value;
+  }
+
+  private List<String> readNames() {
+    var names = new ArrayList<String>();
+    do {
+      names.add(readName());
+    } while (acceptWord(","));
+    return List.copyOf(names);
+  }
+
+  private String readName() {
+    if (!hasNext() || isWord("current_user", "current_role", "session_user", "all")) {
+      throw createUnsupportedError();
+    }
+    return tokens.get(tokenIndex++).getText();
+  }
+
+  private boolean acceptWord(String... words) {
+    boolean present = isWord(words);
+    tokenIndex += present ? 1 : 0;
+    return present;
+  }
+
+  private boolean isWord(String... words) {
+    if (!hasNext()) {
+      return false;
+    }
+    SqlToken token = tokens.get(tokenIndex);
+    return token.getType() != SQLParser.QuotedIdentifier
+        && token.getType() != SQLParser.StringConstant
+        && List.of(words).contains(token.getText());
+  }
+
+  private boolean hasNext() {
+    return tokenIndex < tokens.size() && tokens.get(tokenIndex).getType() != SQLParser.SEMI_COLON;
+  }
+
+  private SqlException createUnsupportedError() {
+    SqlToken token = tokens.get(Math.min(tokenIndex, tokens.size() - 1));
+    String word = LiteralMasker.maskLiterals(token.getSourceText(token)).toUpperCase(Locale.ROOT);
+    return token.addPosition(SqlException.createUnsupported(word + " in a statement on roles"));
+  }
+}

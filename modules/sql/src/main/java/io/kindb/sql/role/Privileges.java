@@ -1,0 +1,69 @@
+package io.kindb.sql.role;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Role;
+import io.kindb.catalog.Role.Privilege;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The privileges of one user under one catalog version. */
+public final class Privileges {
+  /** The role id of a session that has proved the cluster's password, under any user name. */
+  public static final int ADMINISTRATOR_ID = 0;
+
+  /** The superuser that owns every table. */
+  public static final String OWNER_NAME = "kindb";
+
+  private final Set<Privilege> granted = EnumSet.noneOf(Privilege.class);
+
+  /** A role that has been dropped has no privilege. */
+  public Privileges(Catalog catalog, int roleId) {
+    Optional<Role> role =
+        catalog.streamObjects(Role.class).filter(other -> other.id() == roleId).findAny();
+    for (Privilege privilege : Privilege.values()) {
+      if (roleId == ADMINISTRATOR_ID || (role.isPresent() && role.get().hasPrivilege(privilege))) {
+        granted.add(privilege);
+      }
+    }
+  }
+
+  /** Returns the privilege that membership in a built-in role gives, or null for another name. */
+  public static @Nullable Privilege findByRoleName(String roleName) {
+    return switch (roleName) {
+      case OWNER_NAME -> Privilege.OWN_SCHEMA;
+      case "pg_read_all_data" -> Privilege.READ_DATA;
+      case "pg_write_all_data" -> Privilege.WRITE_DATA;
+      case "pg_read_all_stats" -> Privilege.READ_ACTIVITY;
+      case "pg_signal_backend" -> Privilege.SIGNAL_SESSIONS;
+      default -> null;
+    };
+  }
+
+  public boolean hasPrivilege(Privilege privilege) {
+    return granted.contains(privilege);
+  }
+
+  /** Throws 42501, naming {@code operation}, unless the user has {@code privilege}. */
+  public void checkPrivilege(Privilege privilege, String operation) {
+    if (!hasPrivilege(privilege)) {
+      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for " + operation)
+          .withField(
+              SqlException.Field.HINT, "It requires " + describeRequirement(privilege) + ".");
+    }
+  }
+
+  private static String describeRequirement(Privilege privilege) {
+    return switch (privilege) {
+      case READ_DATA -> "membership in pg_read_all_data";
+      case WRITE_DATA -> "membership in pg_write_all_data";
+      case OWN_SCHEMA -> "membership in " + OWNER_NAME;
+      case READ_ACTIVITY -> "membership in pg_read_all_stats";
+      case SIGNAL_SESSIONS -> "membership in pg_signal_backend";
+      case SUPERUSER -> "a superuser";
+    };
+  }
+}

@@ -1,0 +1,2 @@
+/** The passwords and privileges of roles. */
+package io.kindb.sql.role;

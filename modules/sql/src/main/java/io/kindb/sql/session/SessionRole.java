@@ -1,0 +1,53 @@
+package io.kindb.sql.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.Role;
+import io.kindb.catalog.SchemaRegistry;
+import io.kindb.sql.role.Privileges;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The privileges of one session, under the node's newest catalog. A statement checks them after it
+ * has chosen its catalog version, which is thus no newer. So if a revocation has been acknowledged,
+ * the statement either sees it or is refused by the fence and checks again (I13).
+ */
+final class SessionRole {
+  private final SchemaRegistry schemas;
+  private final int roleId;
+  private long catalogVersion;
+  private @Nullable Privileges privileges;
+
+  SessionRole(SchemaRegistry schemas, int roleId) {
+    this.schemas = schemas;
+    this.roleId = roleId;
+  }
+
+  int getId() {
+    return roleId;
+  }
+
+  Privileges getPrivileges() {
+    if (privileges == null || catalogVersion != schemas.getLatestVersion()) {
+      Catalog catalog = getCatalog();
+      catalogVersion = catalog.version();
+      privileges = new Privileges(catalog, roleId);
+    }
+    return privileges;
+  }
+
+  /** Only a superuser may signal a superuser's session. */
+  boolean acceptsSignalFrom(int senderRoleId) {
+    return senderRoleId == roleId
+        || new Privileges(getCatalog(), senderRoleId)
+            .hasPrivilege(
+                getPrivileges().hasPrivilege(Role.Privilege.SUPERUSER)
+                    ? Role.Privilege.SUPERUSER
+                    : Role.Privilege.SIGNAL_SESSIONS);
+  }
+
+  private Catalog getCatalog() {
+    return requireNonNull(schemas.findLatestSchema()).getCatalog();
+  }
+}

@@ -1,0 +1,91 @@
+package io.kindb.sql.system;
+
+import static io.kindb.sql.system.RelationDefinition.defineLocal;
+import static io.kindb.sql.type.SqlType.BOOLEAN;
+import static io.kindb.sql.type.SqlType.INTEGER;
+import static io.kindb.sql.type.SqlType.NAME;
+import static io.kindb.sql.type.SqlType.OID;
+import static io.kindb.sql.type.SqlType.TEXT;
+import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
+
+import io.kindb.catalog.Role;
+import io.kindb.catalog.Role.Privilege;
+import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.role.Privileges;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Defines the pg_catalog relations of roles. None of them shows a password's secret. */
+final class RoleCatalogs {
+  private record Membership(long roleOid, long memberOid) {}
+
+  /** The built-in roles that can be granted, with PostgreSQL's OIDs. */
+  private static final List<Role> PREDEFINED_ROLES =
+      List.of(
+          new Role(6181, "pg_read_all_data", false, null, List.of()),
+          new Role(6182, "pg_write_all_data", false, null, List.of()),
+          new Role(3375, "pg_read_all_stats", false, null, List.of()),
+          new Role(4200, "pg_signal_backend", false, null, List.of()));
+
+  private RoleCatalogs() {}
+
+  static List<RelationDefinition<?>> defineRelations() {
+    return List.of(defineRoles(), defineUsers(), defineMemberships());
+  }
+
+  /** Returns the name of the tables' owner. An administrator sees its own name there. */
+  static String getOwnerName(EvaluationContext context) {
+    return context.getRoleId() == Privileges.ADMINISTRATOR_ID
+        ? context.getUserName()
+        : Privileges.OWNER_NAME;
+  }
+
+  static Stream<Role> streamRoles(EvaluationContext context) {
+    var owner =
+        new Role((int) Oids.ROLE, getOwnerName(context), true, null, List.of(Privilege.SUPERUSER));
+    return Stream.concat(
+        Stream.concat(Stream.of(owner), PREDEFINED_ROLES.stream()),
+        context.getCatalog().streamObjects(Role.class));
+  }
+
+  private static RelationDefinition<?> defineRoles() {
+    return defineLocal(Namespace.PG_CATALOG, "pg_roles", RoleCatalogs::streamRoles)
+        .addColumn("rolname", NAME, Role::name)
+        .addColumn("rolsuper", BOOLEAN, role -> role.hasPrivilege(Privilege.SUPERUSER))
+        .addConstants(BOOLEAN, true, "rolinherit")
+        .addConstants(BOOLEAN, false, "rolcreaterole", "rolcreatedb")
+        .addColumn("rolcanlogin", BOOLEAN, Role::canLogin)
+        .addConstants(BOOLEAN, false, "rolreplication")
+        .addConstants(INTEGER, -1, "rolconnlimit")
+        .addConstants(TEXT, "********", "rolpassword")
+        .addConstants(TIMESTAMPTZ, null, "rolvaliduntil")
+        .addConstants(BOOLEAN, false, "rolbypassrls")
+        .addColumn("oid", OID, Role::id);
+  }
+
+  private static RelationDefinition<?> defineUsers() {
+    return defineLocal(
+            Namespace.PG_CATALOG, "pg_user", context -> streamRoles(context).filter(Role::canLogin))
+        .addColumn("usename", NAME, Role::name)
+        .addColumn("usesysid", OID, Role::id)
+        .addConstants(BOOLEAN, false, "usecreatedb")
+        .addColumn("usesuper", BOOLEAN, role -> role.hasPrivilege(Privilege.SUPERUSER));
+  }
+
+  private static RelationDefinition<?> defineMemberships() {
+    return RelationDefinition.defineCatalog(
+            "pg_auth_members",
+            catalog -> catalog.streamObjects(Role.class).flatMap(RoleCatalogs::streamMemberships))
+        .addColumn("roleid", OID, Membership::roleOid)
+        .addColumn("member", OID, Membership::memberOid)
+        .addConstants(OID, Oids.ROLE, "grantor")
+        .addConstants(BOOLEAN, false, "admin_option");
+  }
+
+  private static Stream<Membership> streamMemberships(Role member) {
+    var owner = new Role((int) Oids.ROLE, Privileges.OWNER_NAME, true, null, List.of());
+    return Stream.concat(Stream.of(owner), PREDEFINED_ROLES.stream())
+        .filter(granted -> member.privileges().contains(Privileges.findByRoleName(granted.name())))
+        .map(granted -> new Membership(granted.id(), member.id()));
+  }
+}
