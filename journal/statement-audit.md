@@ -37,3 +37,14 @@ are walked, and the usual upsert costs what it did. I counted these round trips 
 
 A statement of a block retried for 30 s when the conflict was in an earlier statement's change. Instead of recognizing each such case, a block whose
 conflict repeats reads the rows under its buffer, at the second, fourth and eighth conflict and so on, and fails at once if one has changed.
+
+## Invalid statements, and aggregates of an enclosing query
+
+About 330 statements, nearly all invalid, were run on both systems. 57 got another SQLSTATE than PostgreSQL's or 0A000, or were accepted. Two of those could give a
+wrong result: `LIMIT a` in a subquery read the enclosing query's `a` instead of failing, and a set-returning call under `CASE` multiplied the rows whatever its condition.
+
+An aggregate's level is known only after its arguments are bound, and binding them imports the outer columns as arguments of the subquery, which the outer
+query's grouping would then refuse. A separate pass that only resolves names would have repeated the scoping rules. So the call is bound once on trial, the imports are
+rolled back, and the enclosing clause binds it again.
+
+Narrowing a sequence reads its counter before the change starts. A `nextval` between the two can still pass the new bound; later calls then give 2200H.

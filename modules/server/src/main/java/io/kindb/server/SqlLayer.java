@@ -85,7 +85,10 @@ final class SqlLayer {
             directory,
             schemas,
             new Planner(FUNCTIONS, new SystemRelations(sources)),
-            new DdlExecutor(control.getSchemaChanger(gateway, rowEvaluator), FUNCTIONS),
+            new DdlExecutor(
+                control.getSchemaChanger(gateway, rowEvaluator),
+                FUNCTIONS,
+                sequence -> SequenceGenerator.readCounter(gateway, sequence)),
             this::getSessionDefaults,
             monitor,
             runtime.getMemoryBudget().getShareBytes(MemoryClass.SORTS) / loopCount);

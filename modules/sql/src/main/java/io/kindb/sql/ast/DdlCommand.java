@@ -34,6 +34,13 @@ public sealed interface DdlCommand {
   record SetSequenceCache(QualifiedName name, boolean ifExists, long cacheSize)
       implements DdlCommand {}
 
+  /** {@code ALTER SEQUENCE name AS type}. */
+  record SetSequenceType(QualifiedName name, boolean ifExists, TypeName type)
+      implements DdlCommand {}
+
+  /** {@code DROP FUNCTION}. There are no stored functions, so it finds none. */
+  record DropFunctions(List<QualifiedName> names, boolean ifExists) implements DdlCommand {}
+
   /** {@code ALTER SEQUENCE name OWNED BY table.columnName}. */
   record SetSequenceOwner(
       QualifiedName name, boolean ifExists, QualifiedName table, String columnName)

@@ -14,8 +14,8 @@ public sealed interface DmlStatement extends Statement {
   /** Returns the RETURNING list, which is empty without that clause. */
   List<SelectItem> returning();
 
-  /** {@code SET columnName = value}. {@code SET (a, b) = (x, y)} is two assignments. */
-  record Assignment(String columnName, Expression value) {}
+  /** {@code SET a = x} or {@code SET (a, b) = (x, y)}, where a value may be {@code table.*}. */
+  record Assignment(List<String> columnNames, List<Expression> values) {}
 
   /** INSERT. DEFAULT VALUES has a source of one VALUES row with no expressions. */
   record Insert(

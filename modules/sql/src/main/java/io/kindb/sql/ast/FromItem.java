@@ -24,7 +24,8 @@ public sealed interface FromItem {
       FromItem left,
       FromItem right,
       @Nullable Expression condition,
-      List<String> usingColumns)
+      List<String> usingColumns,
+      @Nullable String usingAlias)
       implements FromItem {
     /** CROSS JOIN is INNER. */
     public enum Type {

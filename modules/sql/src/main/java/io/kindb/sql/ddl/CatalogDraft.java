@@ -13,6 +13,7 @@ import io.kindb.catalog.Table;
 import io.kindb.control.SchemaChange;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.type.PostgresList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -190,6 +191,11 @@ final class CatalogDraft {
 
   /** Like {@link #skipOrThrow}, but reports the name's schema instead if that is the cause. */
   void skipMissingObject(QualifiedName name, boolean ifExists, SqlException error) {
+    if (name.schema() == null && PostgresList.RELATIONS.containsName("pg_catalog." + name.name())) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: \"%s\" is a system catalog".formatted(name.name()));
+    }
     skipOrThrow(ifExists, Objects.requireNonNullElse(findSchemaError(name), error));
   }
 

@@ -2,11 +2,13 @@ package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Role;
+import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.StagedChanges;
+import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
@@ -25,9 +27,11 @@ import io.kindb.sql.ast.DdlCommand.SetSequenceCache;
 import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
 import io.kindb.sql.ast.DdlCommand.Truncate;
 import io.kindb.sql.ast.DdlStatement;
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.role.Privileges;
+import io.kindb.sql.type.PostgresList;
 import io.kindb.transaction.Database;
 import io.kindb.transaction.StatementSettings;
 import io.kindb.transaction.Transaction;
@@ -40,8 +44,13 @@ import java.util.function.Function;
 public final class DdlExecutor {
   private final SchemaChanger schemaChanger;
   private final FunctionRegistry functions;
+  private final Function<Sequence, Promise<SequenceCounter>> counterReader;
 
-  public DdlExecutor(SchemaChanger schemaChanger, FunctionRegistry functions) {
+  public DdlExecutor(
+      SchemaChanger schemaChanger,
+      FunctionRegistry functions,
+      Function<Sequence, Promise<SequenceCounter>> counterReader) {
+    this.counterReader = counterReader;
     this.schemaChanger = schemaChanger;
     this.functions = functions;
   }
@@ -110,8 +119,8 @@ public final class DdlExecutor {
           notices.clear();
           return bindCommand(statement.command(), new CatalogDraft(base, notices::add), context);
         };
-    return changer
-        .apply(binder)
+    return new SequenceBoundsCheck(counterReader)
+        .changeSchema(changer, binder)
         .andFinally(() -> notices.forEach(noticeConsumer))
         .map(_ -> getCommandTag(statement.command()));
   }
@@ -122,13 +131,14 @@ public final class DdlExecutor {
       case AlterTable _ -> "ALTER TABLE";
       case CreateIndex _ -> "CREATE INDEX";
       case CreateSequence _ -> "CREATE SEQUENCE";
-      case SetSequenceOwner _, SetSequenceCache _ -> "ALTER SEQUENCE";
+      case SetSequenceOwner _, SetSequenceCache _, DdlCommand.SetSequenceType _ -> "ALTER SEQUENCE";
       case CreateSchema _ -> "CREATE SCHEMA";
       case Rename rename -> "ALTER " + rename.kind();
       case SetOwner setOwner -> "ALTER " + setOwner.kind();
       case SetSchemaOwner _ -> "ALTER SCHEMA";
       case Comment _ -> "COMMENT";
       case Drop drop -> "DROP " + drop.kind();
+      case DdlCommand.DropFunctions _ -> "DROP FUNCTION";
       case Truncate _ -> "TRUNCATE TABLE";
       case DdlCommand.LockTable _ -> "LOCK TABLE";
       case RoleCommand role -> role.getCommandTag();
@@ -149,6 +159,7 @@ public final class DdlExecutor {
       case CreateIndex create -> new IndexCommands(draft).createIndex(create);
       case CreateSequence create -> new SequenceCommands(draft).createSequence(create);
       case SetSequenceCache setCache -> new SequenceCommands(draft).setCacheSize(setCache);
+      case DdlCommand.SetSequenceType setType -> new SequenceCommands(draft).setType(setType);
       case SetSequenceOwner setOwner -> new SequenceCommands(draft).setOwningColumn(setOwner);
       case CreateSchema create -> checkSchemaCreation(create, draft);
       case Rename rename -> new RenameCommands(draft).renameRelation(rename);
@@ -159,6 +170,8 @@ public final class DdlExecutor {
               new SqlException(
                   SqlState.SUCCESSFUL_COMPLETION, "comments are not stored, skipping"));
       case Drop drop -> new DropCommands(draft, drop.cascade()).dropRelations(drop);
+      case DdlCommand.DropFunctions drop ->
+          drop.names().forEach(name -> checkFunctionDrop(name, drop.ifExists(), draft));
       case Truncate truncate -> new TruncateCommand(draft).truncateTables(truncate);
       case DdlCommand.LockTable lock ->
           lock.tables().forEach(name -> draft.lockTable(draft.resolveTable(name).id()));
@@ -183,6 +196,18 @@ public final class DdlExecutor {
         create.ifNotExists(),
         new SqlException(
             SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(create.name())));
+  }
+
+  private static void checkFunctionDrop(QualifiedName name, boolean ifExists, CatalogDraft draft) {
+    if (PostgresList.FUNCTIONS.containsName(name.name())
+        && (name.schema() == null || name.schema().equals("pg_catalog"))) {
+      throw SqlException.createUnsupported("DROP FUNCTION with the name of a built-in function");
+    }
+    draft.skipMissingObject(
+        name,
+        ifExists,
+        new SqlException(
+            SqlState.UNDEFINED_FUNCTION, "function %s does not exist".formatted(name)));
   }
 
   private static void checkOwner(SetOwner command, CatalogDraft draft, RoleCommands roles) {

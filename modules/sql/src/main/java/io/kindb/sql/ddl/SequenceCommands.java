@@ -6,6 +6,7 @@ import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlCommand.CreateSequence;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.DdlCommand.SetSequenceCache;
@@ -106,6 +107,13 @@ final class SequenceCommands {
               sequence.maximum(),
               checkCacheSize(command.cacheSize()),
               sequence.originalId()));
+    }
+  }
+
+  void setType(DdlCommand.SetSequenceType command) {
+    Sequence sequence = resolveSequence(command.name(), command.ifExists());
+    if (sequence != null) {
+      changeSequenceType(sequence.id(), ColumnTypes.resolveType(command.type()).dataType());
     }
   }
 

@@ -6,6 +6,7 @@ import io.kindb.sql.ast.Option;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneOffset;
+import java.util.HashSet;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -15,12 +16,14 @@ final class StorageParameters {
       Pattern.compile(
           "fillfactor|parallel_workers|toast_tuple_target|(toast\\.)?((log_)?auto)?vacuum_\\w+");
   private static final Pattern INDEX_HINTS = Pattern.compile("fillfactor|deduplicate_items");
+  private static final Pattern FILL_FACTOR = Pattern.compile("([1-9][0-9]|100)(\\.[0-9]*)?");
 
   private static final List<String> DISABLED_TABLE_FEATURES = List.of("oids", "user_catalog_table");
 
   private StorageParameters() {}
 
   static void checkTableParameters(List<Option> parameters) {
+    checkDistinct(parameters);
     for (Option parameter : parameters) {
       if (!DISABLED_TABLE_FEATURES.contains(parameter.name())) {
         checkHint(parameter, TABLE_HINTS);
@@ -32,6 +35,7 @@ final class StorageParameters {
 
   /** Checks an index's parameters, and returns whether they include {@code local = true}. */
   static boolean isLocalIndex(List<Option> parameters) {
+    checkDistinct(parameters);
     boolean local = false;
     for (Option parameter : parameters) {
       if (parameter.name().equals("local")) {
@@ -54,6 +58,23 @@ final class StorageParameters {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "unrecognized parameter \"%s\"".formatted(parameter.name()));
+    }
+    String value = parameter.values().isEmpty() ? "true" : parameter.values().getFirst();
+    if (parameter.name().equals("fillfactor") && !FILL_FACTOR.matcher(value).matches()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "value %s for option \"fillfactor\" is not between 10 and 100".formatted(value));
+    }
+  }
+
+  private static void checkDistinct(List<Option> parameters) {
+    var names = new HashSet<String>();
+    for (Option parameter : parameters) {
+      if (!names.add(parameter.name())) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "parameter \"%s\" specified more than once".formatted(parameter.name()));
+      }
     }
   }
 }

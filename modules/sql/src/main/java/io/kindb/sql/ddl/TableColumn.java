@@ -33,6 +33,9 @@ public record TableColumn(Table table, Column column) {
   }
 
   public static SqlException createUndefinedError(Table table, String columnName) {
+    if (SYSTEM_COLUMN_NAMES.contains(columnName)) {
+      return SqlException.createUnsupported("changing the system column " + columnName);
+    }
     return new SqlException(
         SqlState.UNDEFINED_COLUMN, describeColumn(table, columnName) + " does not exist");
   }

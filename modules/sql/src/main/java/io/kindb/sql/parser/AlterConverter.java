@@ -2,6 +2,7 @@ package io.kindb.sql.parser;
 
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ADD;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALTER;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.BY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CACHE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.COLUMN;
@@ -133,7 +134,11 @@ final class AlterConverter {
     return node.readNextRule(
         option -> {
           if (option.peekToken() == CACHE) {
-            return new SetSequenceCache(name, ifExists, SequenceConverter.readNumber(option, null));
+            return new SetSequenceCache(name, ifExists, SequenceConverter.readNumber(option));
+          }
+          if (option.peekToken() == AS) {
+            return new DdlCommand.SetSequenceType(
+                name, ifExists, SequenceConverter.readType(option));
           }
           option.requireTokens(OWNED, BY);
           List<String> parts = option.readNextRule(NameConverter::convertNameParts);

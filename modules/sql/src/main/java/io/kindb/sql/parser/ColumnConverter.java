@@ -10,6 +10,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_co
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_table_column_definition;
 
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.ColumnDefinition;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.TableConstraint;
@@ -39,6 +40,10 @@ final class ColumnConverter {
     TypeName type = TypeConverter.readType(node);
     if (node.peekRule() == RULE_collate_identifier) {
       String collation = ExpressionConverter.readCollation(node);
+      if (!List.of("text", "varchar", "bpchar", "name").contains(type.name())) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + type.name());
+      }
       if (!List.of("default", "C", "POSIX").contains(collation)) {
         throw node.createUnsupportedError("collation \"" + collation + "\"");
       }

@@ -92,9 +92,16 @@ final class DdlConverter {
     return node.readRule(
         RULE_drop_statements,
         statement -> {
-          RelationKind kind = RelationKind.valueOf(statement.readText().toUpperCase(Locale.ROOT));
-          statement.acceptTokens(CONCURRENTLY);
-          return statement.readNextRule(targets -> convertDropTargets(targets, kind));
+          String keyword = statement.readText().toUpperCase(Locale.ROOT);
+          boolean isFunction = keyword.equals("FUNCTION");
+          RelationKind kind = isFunction ? RelationKind.TABLE : RelationKind.valueOf(keyword);
+          boolean concurrently = statement.acceptTokens(CONCURRENTLY);
+          Drop drop = statement.readNextRule(targets -> convertDropTargets(targets, kind));
+          if (concurrently && (drop.cascade() || drop.names().size() > 1)) {
+            throw statement.createUnsupportedError(
+                "DROP INDEX CONCURRENTLY with CASCADE or several indexes");
+          }
+          return isFunction ? new DdlCommand.DropFunctions(drop.names(), drop.ifExists()) : drop;
         });
   }
 
@@ -228,6 +235,9 @@ final class DdlConverter {
     node.acceptTokens(CONCURRENTLY);
     boolean ifNotExists = node.acceptRule(RULE_if_not_exists);
     String name = NameConverter.readOptionalIdentifier(node);
+    if (ifNotExists && name == null) {
+      throw node.getNextToken().createSyntaxError();
+    }
     node.requireTokens(ON);
     QualifiedName table = NameConverter.readTableName(node);
     return node.readRule(

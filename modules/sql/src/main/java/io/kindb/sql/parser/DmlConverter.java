@@ -11,6 +11,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.EQUAL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FROM;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INSERT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INTO;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEFT_PAREN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOTHING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ON;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.OVERRIDING;
@@ -45,9 +46,7 @@ import io.kindb.sql.ast.Query.CommonTable;
 import io.kindb.sql.ast.Query.Values;
 import io.kindb.sql.ast.SelectItem;
 import io.kindb.sql.ast.Statement;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts INSERT, UPDATE and DELETE. */
@@ -155,27 +154,27 @@ final class DmlConverter {
 
   private static List<Assignment> readAssignments(SyntaxNode parent) {
     parent.requireTokens(SET);
-    List<Assignment> assignments = new ArrayList<>();
-    parent
-        .readRules(RULE_update_set, DmlConverter::convertAssignments)
-        .forEach(assignments::addAll);
-    return List.copyOf(assignments);
+    return parent.readRules(RULE_update_set, DmlConverter::convertAssignment);
   }
 
-  private static List<Assignment> convertAssignments(SyntaxNode node) {
+  private static Assignment convertAssignment(SyntaxNode node) {
+    boolean hasColumnList = node.getTokenTypeAt(0) == LEFT_PAREN;
     List<String> columnNames = readTargetColumns(node);
     node.requireTokens(EQUAL);
-    node.acceptTokens(ROW);
+    boolean isRow = node.acceptTokens(ROW);
     if (node.peekRule() == RULE_table_subquery) {
       throw node.createUnsupportedError("assigning a subquery to a column list");
     }
     List<Expression> values = QueryConverter.readRowValues(node);
-    if (values.size() != columnNames.size()) {
-      throw node.createSyntaxError("number of columns does not match number of values");
+    if (hasColumnList && !isRow && values.size() == 1) {
+      throw node.createUnsupportedError("assigning one value without ROW to a column list");
     }
-    return IntStream.range(0, values.size())
-        .mapToObj(index -> new Assignment(columnNames.get(index), values.get(index)))
-        .toList();
+    if (!hasColumnList
+        && values.getFirst() instanceof Expression.Star star
+        && star.table() != null) {
+      throw node.createUnsupportedError("a reference to a whole row");
+    }
+    return new Assignment(columnNames, values);
   }
 
   private static List<SelectItem> readReturning(SyntaxNode parent) {

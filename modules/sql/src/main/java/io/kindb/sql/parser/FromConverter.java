@@ -16,6 +16,8 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_fr
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_from_item;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_from_primary;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_function_call;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_names_in_parens;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_names_references;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_table_subquery;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
@@ -28,6 +30,8 @@ import io.kindb.sql.ast.FromItem.DerivedTable;
 import io.kindb.sql.ast.FromItem.Join;
 import io.kindb.sql.ast.FromItem.Relation;
 import io.kindb.sql.ast.FromItem.TableFunction;
+import io.kindb.sql.ast.QualifiedName;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Converts FROM and USING lists. */
@@ -69,12 +73,24 @@ final class FromConverter {
     node.requireTokens(JOIN);
     FromItem right = readItem(node);
     Expression condition = ExpressionConverter.readClause(node, ON);
-    return new Join(
-        type,
-        left,
-        right,
-        condition,
-        node.acceptTokens(USING) ? NameConverter.readNamesInParentheses(node) : List.of());
+    List<QualifiedName> names =
+        node.acceptTokens(USING)
+            ? node.readRule(
+                RULE_names_in_parens,
+                list -> list.readRule(RULE_names_references, NameConverter::readQualifiedNames))
+            : List.of();
+    String alias = null;
+    var columnNames = new ArrayList<String>();
+    for (QualifiedName name : names) {
+      if (TokenRewriter.JOIN_ALIAS_QUALIFIER.equals(name.schema())) {
+        alias = name.name();
+      } else if (name.schema() != null) {
+        throw node.createSyntaxError("a column name in USING cannot be qualified");
+      } else {
+        columnNames.add(name.name());
+      }
+    }
+    return new Join(type, left, right, condition, List.copyOf(columnNames), alias);
   }
 
   private static FromItem convertPrimary(SyntaxNode node) {

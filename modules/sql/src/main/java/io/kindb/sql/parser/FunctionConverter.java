@@ -32,8 +32,8 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_ex
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_filter_clause;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_frame_clause;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_function_construct;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_identifier;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_partition_by_columns;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_pointer;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_schema_qualified_name_nontype;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_string_value_function;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_system_function;
@@ -79,7 +79,10 @@ final class FunctionConverter {
     QualifiedName name = NameConverter.readBuiltInName(node);
     boolean distinct = QueryConverter.readQuantifier(node, DISTINCT);
     List<Expression> arguments =
-        node.readRules(RULE_vex_or_named_notation, FunctionConverter::convertArgument);
+        NamedArguments.orderArguments(
+            node,
+            name,
+            node.readRules(RULE_vex_or_named_notation, FunctionConverter::convertArgument));
     boolean star = arguments.equals(List.of(new Star(null)));
     if (star && distinct) {
       throw node.createSyntaxError("DISTINCT cannot be applied to *");
@@ -94,11 +97,10 @@ final class FunctionConverter {
         name, star ? List.of() : arguments, star, distinct, orderBy, filter, window);
   }
 
-  private static Expression convertArgument(SyntaxNode node) {
-    if (node.peekRule() == RULE_identifier) {
-      throw node.createUnsupportedError("named argument");
-    }
-    return readExpression(node);
+  private static NamedArguments.Argument convertArgument(SyntaxNode node) {
+    String name = NameConverter.readOptionalIdentifier(node);
+    node.acceptRule(RULE_pointer);
+    return new NamedArguments.Argument(name, readExpression(node));
   }
 
   private static Expression convertFilter(SyntaxNode node) {
@@ -125,8 +127,14 @@ final class FunctionConverter {
 
   private static Expression convertConstruct(SyntaxNode node) {
     return switch (node.peekToken()) {
-      case COALESCE, NULLIF, GREATEST, LEAST ->
-          FunctionCall.of(node.readText(), readExpressions(node));
+      case COALESCE, GREATEST, LEAST -> FunctionCall.of(node.readText(), readExpressions(node));
+      case NULLIF -> {
+        FunctionCall call = FunctionCall.of(node.readText(), readExpressions(node));
+        if (call.arguments().size() != 2) {
+          throw node.createSyntaxError("NULLIF takes two arguments");
+        }
+        yield call;
+      }
       default -> {
         node.requireTokens(ROW);
         yield new RowConstructor(readExpressions(node));

@@ -98,6 +98,13 @@ final class NameConverter {
     try {
       return Long.parseLong(sign + digits.getText());
     } catch (NumberFormatException _) {
+      if (!digits.getText().chars().allMatch(Character::isDigit)) {
+        throw digits.addPosition(
+            new SqlException(
+                SqlState.INVALID_TEXT_REPRESENTATION,
+                "invalid input syntax for type bigint: \"%s%s\""
+                    .formatted(sign, digits.getText())));
+      }
       throw digits.addPosition(
           new SqlException(
               SqlState.NUMERIC_VALUE_OUT_OF_RANGE,

@@ -28,6 +28,8 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_ve
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.THEN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WHEN;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.ArrayConstructor;
 import io.kindb.sql.ast.Expression.ArraySubquery;
@@ -48,6 +50,9 @@ import java.util.List;
  * Converts the operands of operators: constants, column references, subqueries, CASE and arrays.
  */
 final class PrimaryConverter {
+  private static final List<String> SCHEMA_NAMES =
+      List.of("public", "pg_catalog", "information_schema", "kindb");
+
   private PrimaryConverter() {}
 
   static Expression convertPrimary(SyntaxNode node) {
@@ -106,6 +111,10 @@ final class PrimaryConverter {
       }
       var table =
           new QualifiedName(column.table() == null ? null : column.table().name(), column.name());
+      if (table.schema() != null && !SCHEMA_NAMES.contains(table.schema())) {
+        throw new SqlException(
+            SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + table + "\"");
+      }
       if (node.acceptTokens(DOT, MULTIPLY)) {
         return new Star(table);
       }

@@ -119,9 +119,6 @@ final class QueryConverter {
     while (node.hasNext()) {
       values.add(node.acceptTokens(DEFAULT) ? new Default() : readExpression(node));
     }
-    if (values.stream().anyMatch(value -> value instanceof Star star && star.table() != null)) {
-      throw node.createUnsupportedError("expanding \"table.*\" in a row of values");
-    }
     return List.copyOf(values);
   }
 
@@ -245,7 +242,11 @@ final class QueryConverter {
       node.requireTokens(DEFAULT);
       return constantRows.getRows();
     }
-    return List.of(readRowValues(node));
+    List<Expression> values = readRowValues(node);
+    if (values.stream().anyMatch(value -> value instanceof Star star && star.table() != null)) {
+      throw node.createUnsupportedError("expanding \"table.*\" in a row of values");
+    }
+    return List.of(values);
   }
 
   private static SelectItem convertSelectItem(SyntaxNode node) {

@@ -28,10 +28,13 @@ import io.kindb.sql.ast.DdlCommand.CreateSequence;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.SequenceOptions;
 import io.kindb.sql.ast.TypeName;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the options of sequences and identity columns. */
 final class SequenceConverter {
+  private final Set<Integer> optionTokenTypes = new HashSet<>();
   private @Nullable QualifiedName sequenceName;
   private @Nullable TypeName type;
   private @Nullable Long start;
@@ -76,13 +79,16 @@ final class SequenceConverter {
   }
 
   private void readOption(SyntaxNode node) {
+    if (!optionTokenTypes.add(node.peekToken() == NO ? node.getTokenTypeAt(1) : node.peekToken())) {
+      throw node.createSyntaxError("conflicting or redundant options");
+    }
     switch (node.peekToken()) {
-      case START -> start = readNumber(node, start);
-      case INCREMENT -> increment = readNumber(node, increment);
-      case MINVALUE -> minimum = readNumber(node, minimum);
-      case MAXVALUE -> maximum = readNumber(node, maximum);
+      case START -> start = readNumber(node);
+      case INCREMENT -> increment = readNumber(node);
+      case MINVALUE -> minimum = readNumber(node);
+      case MAXVALUE -> maximum = readNumber(node);
       case AS -> type = readType(node);
-      case CACHE -> cacheSize = readNumber(node, cacheSize);
+      case CACHE -> cacheSize = readNumber(node);
       case NO -> {
         node.requireTokens(NO);
         node.acceptAnyToken(MINVALUE, MAXVALUE, CYCLE);
@@ -94,7 +100,7 @@ final class SequenceConverter {
     }
   }
 
-  private static TypeName readType(SyntaxNode node) {
+  static TypeName readType(SyntaxNode node) {
     node.requireTokens(AS);
     return TypeName.of(
         switch (node.readToken().getType()) {
@@ -104,10 +110,7 @@ final class SequenceConverter {
         });
   }
 
-  static long readNumber(SyntaxNode node, @Nullable Long previous) {
-    if (previous != null) {
-      throw node.createSyntaxError("conflicting or redundant options");
-    }
+  static long readNumber(SyntaxNode node) {
     node.readToken();
     node.acceptAnyToken(WITH, BY);
     return node.readRule(RULE_numericonly, NameConverter::convertInteger);

@@ -11,7 +11,10 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CREATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEC;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DECIMAL;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFERRABLE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DOT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DROP;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FORMAT;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FUNCTION;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INTEGER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ISOLATION;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.LEFT_PAREN;
@@ -23,28 +26,37 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NUMERIC
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ONLY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.READ;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.REPEATABLE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RIGHT_PAREN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SCHEMA;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SELECT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENCE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SERIALIZABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SESSION;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SET;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SMALLINT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.START;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TO;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNCOMMITTED;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WRITE;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 
 /** Rewrites valid PostgreSQL syntax that the grammar rejects into an equivalent that it accepts. */
 final class TokenRewriter {
+  /** The qualifier of a join's alias in its USING list. No identifier can be empty. */
+  static final String JOIN_ALIAS_QUALIFIER = "";
+
   private TokenRewriter() {}
 
   /** Edits the tokens of one statement, which end with EOF. */
   static void rewriteStatement(List<SqlToken> tokens) {
     rewriteExpression(tokens);
+    moveJoinAliases(tokens);
     switch (tokens.getFirst().getType()) {
       case BEGIN, START -> separateTransactionModes(tokens);
       case SET -> {
@@ -55,6 +67,7 @@ final class TokenRewriter {
         respellSequenceType(tokens);
         ConstraintAttributeOrder.sortClauses(tokens);
       }
+      case DROP -> respellDropFunction(tokens);
       case COPY -> unquoteCopyFormat(tokens);
       default -> {}
     }
@@ -73,6 +86,53 @@ final class TokenRewriter {
         tokens.remove(index);
         digits.setText("-" + digits.getText());
       }
+    }
+  }
+
+  /** Rewrites {@code USING (a, b) AS name} as {@code USING (a, b, "".name)}. */
+  private static void moveJoinAliases(List<SqlToken> tokens) {
+    for (int index = 0; index < tokens.size() - 2; index++) {
+      if (tokens.get(index).getType() != USING || tokens.get(index + 1).getType() != LEFT_PAREN) {
+        continue;
+      }
+      int end = index + 3;
+      while (end < tokens.size() && tokens.get(end).getType() == COMMA) {
+        end += 2;
+      }
+      if (end + 3 < tokens.size()
+          && tokens.get(index + 2).getType() != SELECT
+          && tokens.get(end).getType() == RIGHT_PAREN
+          && tokens.get(end + 1).getType() == AS) {
+        SqlToken parenthesis = tokens.get(end);
+        tokens.set(end, new SqlToken(COMMA, ",", parenthesis));
+        tokens.set(end + 1, new SqlToken(SQLParser.Identifier, JOIN_ALIAS_QUALIFIER, parenthesis));
+        tokens.add(end + 2, new SqlToken(DOT, ".", parenthesis));
+        tokens.add(end + 4, new SqlToken(RIGHT_PAREN, ")", tokens.get(end + 3)));
+      }
+    }
+  }
+
+  /**
+   * Gives {@code DROP FUNCTION} the syntax of {@code DROP TABLE}, without argument lists, since the
+   * grammar allows it only one name. The keyword keeps its text.
+   */
+  private static void respellDropFunction(List<SqlToken> tokens) {
+    if (tokens.get(1).getType() != FUNCTION) {
+      return;
+    }
+    tokens.get(1).setType(TABLE);
+    var keptTokens = new ArrayList<SqlToken>();
+    int depth = 0;
+    for (SqlToken token : tokens) {
+      int previousDepth = depth;
+      depth += StatementScanner.getDepthChange(token.getType());
+      if (previousDepth <= 0 && depth <= 0) {
+        keptTokens.add(token);
+      }
+    }
+    if (depth == 0) {
+      tokens.clear();
+      tokens.addAll(keptTokens);
     }
   }
 

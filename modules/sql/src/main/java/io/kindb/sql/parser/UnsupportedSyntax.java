@@ -28,7 +28,7 @@ final class UnsupportedSyntax {
 
   private static final Pattern CLAUSE =
       Pattern.compile(
-          " (using \\( [^()]*+\\) as|group by (?:all|distinct)|is (?:not )?(?:\\S+ )?normalized|for read only|only \\(|all in tablespace|restart) ");
+          " (group by (?:all|distinct)|is (?:not )?(?:\\S+ )?normalized|for read only|only \\(|all in tablespace|restart) ");
 
   private UnsupportedSyntax() {}
 
@@ -44,8 +44,7 @@ final class UnsupportedSyntax {
     }
     Matcher clause = CLAUSE.matcher(outline);
     return clause.find()
-        ? SqlException.createUnsupported(
-            clause.group(1).replaceFirst("\\(.*\\)", "(...)").toUpperCase(Locale.ROOT))
+        ? SqlException.createUnsupported(clause.group(1).toUpperCase(Locale.ROOT))
         : syntaxError;
   }
 

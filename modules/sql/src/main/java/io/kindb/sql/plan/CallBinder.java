@@ -45,16 +45,23 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
     }
   }
 
+  private static final String AGGREGATE_ARGUMENTS = "aggregate function arguments";
+
   /** Binds {@code call}, or returns null if it is that of a scalar function. */
   @Nullable BoundExpression bindCall(Expression.FunctionCall call, ExpressionBinder binder) {
     String name = call.name().toString();
     PlanContext context = scope.environment().context();
     if (call.window() != null) {
+      if (clause.equals(AGGREGATE_ARGUMENTS)) {
+        throw new SqlException(
+            SqlState.GROUPING_ERROR,
+            "aggregate function calls cannot contain window function calls");
+      }
       context.countStackedOperator();
       return bindWindow(call, call.window(), createArgumentBinder(Kind.WINDOW));
     }
     if (context.getFunctions().isAggregate(name)) {
-      return calls.addAggregate(bindAggregate(call, createArgumentBinder(Kind.AGGREGATE)));
+      return bindAggregateAtItsLevel(call);
     }
     if (context.getFunctions().isSetFunction(name)) {
       checkNoAggregateClause(call);
@@ -82,14 +89,39 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
     return lockCall != null ? lockCall : SequenceBinder.bindCall(call, context, binder);
   }
 
+  /** An aggregate that reads only the columns of enclosing queries belongs to one of those. */
+  private BoundExpression bindAggregateAtItsLevel(Expression.FunctionCall call) {
+    Correlation correlation = scope.environment().correlation();
+    if (correlation == null) {
+      return calls.addAggregate(bindAggregate(call, createArgumentBinder(Kind.AGGREGATE)));
+    }
+    PlanContext context = scope.environment().context();
+    Runnable rollback = correlation.createRollback();
+    AggregateCall aggregate = bindAggregate(call, new ClauseBinder(scope, AGGREGATE_ARGUMENTS));
+    List<BoundExpression> inputs =
+        Stream.concat(aggregate.inputs().stream(), Stream.of(aggregate.filter())).toList();
+    if (context.collectColumns(inputs).isEmpty() && readsOuterColumn(context, inputs)) {
+      // Nested calls are bound twice at each level, so their number must be limited.
+      context.countJoinStep();
+      rollback.run();
+      return correlation.bindOuterAggregate(call);
+    }
+    checkAllowed(Kind.AGGREGATE);
+    return calls.addAggregate(aggregate);
+  }
+
+  private void checkAllowed(Kind kind) {
+    if (!allowedKinds.contains(kind)) {
+      throw new SqlException(kind.sqlState, kind.label + " functions are not allowed in " + clause);
+    }
+  }
+
   /**
    * Checks that the clause allows {@code kind}. Its arguments may hold the kinds computed before
    * it.
    */
   private ClauseBinder createArgumentBinder(Kind kind) {
-    if (!allowedKinds.contains(kind)) {
-      throw new SqlException(kind.sqlState, kind.label + " functions are not allowed in " + clause);
-    }
+    checkAllowed(kind);
     Set<Kind> earlierKinds = EnumSet.copyOf(allowedKinds);
     earlierKinds.removeIf(other -> other.compareTo(kind) >= 0);
     return new ClauseBinder(scope, kind.label + " function arguments", calls, earlierKinds);
@@ -137,18 +169,7 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    if (call.window() == null
-        && readsOnlyOuterColumns(
-            context, Stream.concat(inputs.stream(), Stream.of(filter)).toList())) {
-      throw SqlException.createUnsupported("an aggregate of only an enclosing query's columns");
-    }
     return new AggregateCall(aggregate, inputs, call.distinct(), order, filter);
-  }
-
-  /** Such an aggregate belongs to the enclosing query, and would group that query's rows. */
-  private static boolean readsOnlyOuterColumns(
-      PlanContext context, List<BoundExpression> expressions) {
-    return context.collectColumns(expressions).isEmpty() && readsOuterColumn(context, expressions);
   }
 
   private static boolean readsOuterColumn(PlanContext context, List<BoundExpression> expressions) {

@@ -37,6 +37,10 @@ final class ClauseBinder {
     return scope.environment().context();
   }
 
+  Scope getScope() {
+    return scope;
+  }
+
   BoundExpression bindExpression(Expression expression) {
     return binder.bind(expression);
   }
@@ -73,12 +77,12 @@ final class ClauseBinder {
     return switch (node) {
       case Expression.ColumnReference reference -> scope.resolveColumn(reference).value();
       case Expression.FunctionCall call -> callBinder.bindCall(call, binder);
-      case Expression.Exists(Query query) -> new SubqueryBinder(scope, query).bindExists();
-      case Expression.ScalarSubquery(Query query) -> new SubqueryBinder(scope, query).bindScalar();
-      case Expression.ArraySubquery(Query query) -> new SubqueryBinder(scope, query).bindArray();
+      case Expression.Exists(Query query) -> new SubqueryBinder(this, query).bindExists();
+      case Expression.ScalarSubquery(Query query) -> new SubqueryBinder(this, query).bindScalar();
+      case Expression.ArraySubquery(Query query) -> new SubqueryBinder(this, query).bindArray();
       case Expression.SubqueryComparison comparison -> {
         BoundExpression left = binder.bind(comparison.left());
-        yield new SubqueryBinder(scope, comparison.query())
+        yield new SubqueryBinder(this, comparison.query())
             .bindComparison(comparison.operator(), comparison.all(), left);
       }
       default -> null;

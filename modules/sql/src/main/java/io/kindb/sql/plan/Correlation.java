@@ -6,16 +6,36 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSlot;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The values that a subquery reads from its enclosing query, and receives as arguments. */
 final class Correlation {
+  private final ClauseBinder outerClause;
   private final Scope outerScope;
-  private final Map<BoundExpression, BoundSlot> slotsByArgument = new LinkedHashMap<>();
+  private final SequencedMap<BoundExpression, BoundSlot> slotsByArgument = new LinkedHashMap<>();
 
-  Correlation(Scope outerScope) {
-    this.outerScope = outerScope;
+  Correlation(ClauseBinder outerClause) {
+    this.outerClause = outerClause;
+    outerScope = outerClause.getScope();
+  }
+
+  /** Binds an aggregate in the enclosing query, which computes it and passes on its result. */
+  BoundExpression bindOuterAggregate(Expression.FunctionCall call) {
+    return slotsByArgument.computeIfAbsent(outerClause.bindExpression(call), this::addArgument);
+  }
+
+  /** Returns an action that removes the arguments added after this call, at every level. */
+  Runnable createRollback() {
+    int argumentCount = slotsByArgument.size();
+    Correlation outer = outerScope.environment().correlation();
+    Runnable outerRollback = outer == null ? () -> {} : outer.createRollback();
+    return () -> {
+      while (slotsByArgument.size() > argumentCount) {
+        slotsByArgument.pollLastEntry();
+      }
+      outerRollback.run();
+    };
   }
 
   /** Resolves {@code reference} in the enclosing queries, or returns null. */

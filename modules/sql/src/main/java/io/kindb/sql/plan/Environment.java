@@ -22,10 +22,15 @@ record Environment(
     return new Environment(context, null, List.of());
   }
 
-  /** Returns the environment of a subquery that may read the columns of {@code scope}. */
+  /** Returns the environment of a FROM item that may read the columns of {@code scope}. */
   static Environment createNested(Scope scope) {
-    return new Environment(
-        scope.environment().context, new Correlation(scope), scope.environment().commonTables);
+    return createNested(new ClauseBinder(scope, "FROM clause of their own query level"));
+  }
+
+  /** Returns the environment of a subquery in an expression of {@code clause}. */
+  static Environment createNested(ClauseBinder clause) {
+    Environment outer = clause.getScope().environment();
+    return new Environment(outer.context, new Correlation(clause), outer.commonTables);
   }
 
   /** Returns the values that the block reads from the enclosing row, once it has been planned. */

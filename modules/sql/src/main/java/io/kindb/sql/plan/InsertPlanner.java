@@ -1,5 +1,6 @@
 package io.kindb.sql.plan;
 
+import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT, with its ON CONFLICT clause. */
@@ -143,6 +145,13 @@ final class InsertPlanner {
   }
 
   private SqlException createNoArbiterError(@Nullable String constraintName) {
+    if (Stream.concat(
+            table.checks().stream().map(CheckConstraint::name),
+            target.getSchema().getParentEdges().stream().map(edge -> edge.getForeignKey().name()))
+        .anyMatch(name -> name.equals(constraintName))) {
+      return new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "constraint in ON CONFLICT clause has no associated index");
+    }
     return constraintName == null
         ? new SqlException(
             SqlState.INVALID_COLUMN_REFERENCE,

@@ -1,5 +1,7 @@
 package io.kindb.sql.plan;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
@@ -36,6 +38,14 @@ final class ModifyPlanner {
     FromBinder.Items from =
         fromBinder.bindTarget(target.getSchema(), statement.alias(), otherItems);
     scope = from.scope();
+    int firstReadColumn =
+        environment.context().collectColumns(from.tree().listExpressions()).nextSetBit(0);
+    if (firstReadColumn >= 0 && firstReadColumn < target.getSchema().getTable().columns().size()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "invalid reference to FROM-clause entry for table \"%s\""
+              .formatted(scope.relations().getFirst().name()));
+    }
     patchPlanner =
         from.tree() instanceof JoinTree.Stored stored
             ? new PatchPlanner(environment.context(), stored)

@@ -38,7 +38,9 @@ final class OutputList {
     if (!(expression instanceof Expression.Literal literal)) {
       return -1;
     }
-    if (literal.kind() != Expression.Literal.Kind.INTEGER || literal.text().length() > 9) {
+    if (literal.kind() != Expression.Literal.Kind.INTEGER
+        || literal.text().length() > 11
+        || Math.abs(Long.parseLong(literal.text())) > Integer.MAX_VALUE) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
     }
     int position = Integer.parseInt(literal.text());

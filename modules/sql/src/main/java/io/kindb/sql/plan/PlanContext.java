@@ -7,6 +7,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
+import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.execution.SequenceCall;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.expression.BindingScope;
@@ -122,6 +123,9 @@ final class PlanContext {
         name.schema() == null || name.schema().equals("public")
             ? getSchema().findTable(name.name())
             : null;
+    if (table == null && CatalogRelation.findRelation(getSchema().getCatalog(), name) != null) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
+    }
     if (table == null) {
       throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
     }

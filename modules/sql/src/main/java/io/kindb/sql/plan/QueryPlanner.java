@@ -39,22 +39,29 @@ final class QueryPlanner {
     };
   }
 
-  static Operator planLimit(Environment environment, Query query, Operator input) {
+  static Operator planLimit(Scope scope, Query query, Operator input) {
     if (query.limit() == null && query.offset() == null) {
       return input;
     }
     return new Limit(
         input,
-        bindRowCount(environment, query.limit(), "LIMIT"),
-        bindRowCount(environment, query.offset(), "OFFSET"));
+        bindRowCount(scope, query.limit(), "LIMIT"),
+        bindRowCount(scope, query.offset(), "OFFSET"));
   }
 
   private static BoundExpression bindRowCount(
-      Environment environment, @Nullable Expression expression, String clause) {
-    return expression == null
-        ? NO_BOUND
-        : new ClauseBinder(Scope.createEmpty(environment), clause)
-            .bindArgument(expression, SqlType.BIGINT, clause);
+      Scope scope, @Nullable Expression expression, String clause) {
+    if (expression == null) {
+      return NO_BOUND;
+    }
+    BoundExpression count =
+        new ClauseBinder(scope, clause).bindArgument(expression, SqlType.BIGINT, clause);
+    if (!scope.environment().context().collectColumns(List.of(count)).isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "argument of " + clause + " must not contain variables");
+    }
+    return count;
   }
 
   private static QueryPlan planTrailingClauses(
@@ -69,8 +76,12 @@ final class QueryPlanner {
             new ClauseBinder(new Scope(environment, List.of(), body.columns()), "ORDER BY"),
             body.columns());
     RowOrder order = outputs.resolveOrder(query.orderBy());
+    if (query.body() instanceof Query.SetOperation && outputs.hasHiddenColumns()) {
+      throw SqlException.createUnsupported(
+          "an expression in the ORDER BY of UNION, INTERSECT or EXCEPT");
+    }
     Operator sorted = Sort.of(Project.of(body.operator(), outputs.getValues()), order);
-    return new QueryPlan(planLimit(environment, query, sorted), body.columns());
+    return new QueryPlan(planLimit(Scope.createEmpty(environment), query, sorted), body.columns());
   }
 
   private static QueryPlan planValues(Environment environment, Query.Values values) {

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
  * LockPlanner}, and limit.
  */
 final class SelectPlanner {
-  private final Environment environment;
   private final PlanContext context;
   private final Query query;
   private final Query.Select select;
@@ -35,7 +34,6 @@ final class SelectPlanner {
   private final OutputList outputs;
 
   SelectPlanner(Environment environment, Query query, Query.Select select) {
-    this.environment = environment;
     this.query = query;
     this.select = select;
     context = environment.context();
@@ -43,6 +41,7 @@ final class SelectPlanner {
     from = fromBinder.bindClause(select.from());
     conjuncts = new ClauseBinder(from.scope(), "WHERE").bindConjuncts(select.where());
     calls = new CallCollector(fromBinder.getColumnCount() + select.groupBy().size());
+    select.items().forEach(item -> refuseConditionalSetCalls(item.expression(), false));
     var binder =
         new ClauseBinder(from.scope(), "SELECT", calls, EnumSet.allOf(CallBinder.Kind.class));
     outputs = new OutputList(binder, binder.bindItems(select.items()));
@@ -84,8 +83,22 @@ final class SelectPlanner {
                   ordered,
                   Objects.requireNonNull(query.lock()));
     }
-    operator = QueryPlanner.planLimit(environment, query, operator);
+    operator = QueryPlanner.planLimit(from.scope(), query, operator);
     return QueryPlan.of(operator, outputs.getVisibleColumns());
+  }
+
+  /** A set-returning call is evaluated before the expression around it, whatever its condition. */
+  private void refuseConditionalSetCalls(Expression expression, boolean isConditional) {
+    String functionName =
+        expression instanceof Expression.FunctionCall call ? call.name().toString() : "";
+    if (isConditional && context.getFunctions().isSetFunction(functionName)) {
+      throw SqlException.createUnsupported("a set-returning function in CASE or COALESCE");
+    }
+    boolean hasConditions =
+        expression instanceof Expression.Case || functionName.equals("coalesce");
+    for (Expression child : expression.getChildren()) {
+      refuseConditionalSetCalls(child, isConditional || hasConditions);
+    }
   }
 
   private BitSet collectReadColumns(List<BoundExpression> keys, List<BoundExpression> having) {

@@ -21,9 +21,9 @@ final class SubqueryBinder {
   private final QueryPlan plan;
   private final List<BoundExpression> arguments;
 
-  SubqueryBinder(Scope scope, Query query) {
-    context = scope.environment().context();
-    Environment nested = Environment.createNested(scope);
+  SubqueryBinder(ClauseBinder clause, Query query) {
+    context = clause.getContext();
+    Environment nested = Environment.createNested(clause);
     plan = context.planSubquery(nested, query).resolveUnknownTypes(context);
     arguments = nested.getArguments();
   }

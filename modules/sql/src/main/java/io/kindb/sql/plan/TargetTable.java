@@ -10,6 +10,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.RowConstraints;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The table that a statement writes: its defaults, its constraints and the rules of assignment. */
 final class TargetTable {
@@ -104,22 +106,57 @@ final class TargetTable {
     }
     var assignedIds = new BitSet();
     for (DmlStatement.Assignment assignment : assignments) {
-      Column column = resolveColumn(assignment.columnName());
-      if (assignedIds.get(column.id())) {
+      List<Optional<BoundExpression>> row = bindRow(assignment.values(), binder);
+      if (row.size() != assignment.columnNames().size()) {
         throw new SqlException(
-            SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
+            SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
       }
-      assignedIds.set(column.id());
-      if (assignment.value() instanceof Expression.Default) {
-        values.set(column.id(), bindDefault(column));
-      } else {
-        checkAssignable(column, "column \"%s\" can only be updated to DEFAULT");
+      for (int index = 0; index < row.size(); index++) {
+        Column column = resolveAssignedColumn(assignment.columnNames().get(index), assignedIds);
         values.set(
             column.id(),
-            context.getCoercer().coerceToColumn(binder.bindExpression(assignment.value()), column));
+            row.get(index)
+                .map(value -> assignValue(column, value))
+                .orElseGet(() -> bindDefault(column)));
       }
     }
     return values;
+  }
+
+  /** Expands each {@code table.*}. An element is empty for DEFAULT. */
+  private static List<Optional<BoundExpression>> bindRow(
+      List<Expression> values, ClauseBinder binder) {
+    var row = new ArrayList<Optional<BoundExpression>>();
+    for (Expression value : values) {
+      switch (value) {
+        case Expression.Default _ -> row.add(Optional.empty());
+        case Expression.Star star when star.table() != null ->
+            binder
+                .getScope()
+                .expandStar(star)
+                .forEach(column -> row.add(Optional.of(column.value())));
+        default -> row.add(Optional.of(binder.bindExpression(value)));
+      }
+    }
+    return row;
+  }
+
+  private Column resolveAssignedColumn(String name, BitSet assignedIds) {
+    if (table.findColumn(name) == null) {
+      throw TableColumn.createUndefinedError(table, name);
+    }
+    Column column = resolveColumn(name);
+    if (assignedIds.get(column.id())) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
+    }
+    assignedIds.set(column.id());
+    return column;
+  }
+
+  private BoundExpression assignValue(Column column, BoundExpression value) {
+    checkAssignable(column, "column \"%s\" can only be updated to DEFAULT");
+    return context.getCoercer().coerceToColumn(value, column);
   }
 
   /**

@@ -21,6 +21,11 @@ final class UsingClause {
     PlanContext context = left.environment().context();
     var columns = new ArrayList<OutputColumn>();
     for (String name : join.usingColumns()) {
+      if (columns.stream().anyMatch(column -> column.name().equals(name))) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN,
+            "column name \"%s\" appears more than once in USING clause".formatted(name));
+      }
       BoundExpression leftValue = resolveColumn(left, name, "left");
       BoundExpression rightValue = resolveColumn(right, name, "right");
       conditions.add(
@@ -35,10 +40,16 @@ final class UsingClause {
           };
       columns.add(OutputColumn.of(name, merged));
     }
+    List<Scope.Relation> relations = combined.relations();
+    if (join.usingAlias() != null) {
+      Scope aliased =
+          Scope.createForRelation(left.environment(), join.usingAlias(), List.copyOf(columns));
+      relations = combined.combine(aliased).relations();
+    }
     combined.columns().stream()
         .filter(column -> !join.usingColumns().contains(column.name()))
         .forEach(columns::add);
-    scope = new Scope(combined.environment(), combined.relations(), columns);
+    scope = new Scope(combined.environment(), relations, columns);
   }
 
   private static BoundExpression resolveColumn(Scope side, String name, String sideName) {

@@ -34,6 +34,15 @@ enum Setting {
   DEFAULT_TRANSACTION_READ_ONLY(
       "default_transaction_read_only", "off", true, SettingParsers::normalizeBoolean),
   DEFAULT_WITH_OIDS("default_with_oids", "off", false, SettingParsers.acceptOnlyBoolean("off")),
+  // The planner has no costs to change, so these are hints without effect.
+  ENABLE_BITMAPSCAN("enable_bitmapscan", "on", false, SettingParsers::normalizeBoolean),
+  ENABLE_HASHJOIN("enable_hashjoin", "on", false, SettingParsers::normalizeBoolean),
+  ENABLE_INDEXONLYSCAN("enable_indexonlyscan", "on", false, SettingParsers::normalizeBoolean),
+  ENABLE_INDEXSCAN("enable_indexscan", "on", false, SettingParsers::normalizeBoolean),
+  ENABLE_MERGEJOIN("enable_mergejoin", "on", false, SettingParsers::normalizeBoolean),
+  ENABLE_NESTLOOP("enable_nestloop", "on", false, SettingParsers::normalizeBoolean),
+  ENABLE_SEQSCAN("enable_seqscan", "on", false, SettingParsers::normalizeBoolean),
+  ENABLE_SORT("enable_sort", "on", false, SettingParsers::normalizeBoolean),
   ESCAPE_STRING_WARNING("escape_string_warning", "on", false, SettingParsers::normalizeBoolean),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", false, SettingParsers.acceptOnly("1", "2", "3")),
   IDLE_IN_TRANSACTION_SESSION_TIMEOUT(

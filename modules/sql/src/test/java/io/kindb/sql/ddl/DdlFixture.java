@@ -10,6 +10,7 @@ import io.kindb.control.ColumnRenamer;
 import io.kindb.control.SchemaChange;
 import io.kindb.control.SchemaChanger;
 import io.kindb.control.StagedChanges;
+import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlStatement;
@@ -40,7 +41,10 @@ public final class DdlFixture implements SchemaChanger {
   /** Executes the statements, and throws the first failure. */
   public DdlFixture executeStatements(String sql) {
     for (Statement statement : SqlParser.parseStatements(sql)) {
-      new DdlExecutor(this, FUNCTIONS)
+      new DdlExecutor(
+              this,
+              FUNCTIONS,
+              sequence -> Promise.of(new SequenceCounter(sequence.start(), false, 0)))
           .execute((DdlStatement) statement, getContext(), new Promise<>(), notices::add)
           .getValue();
     }

@@ -29,7 +29,7 @@ class StatementParsingTest {
       SELECT 1 OFFSET 2 ROWS LIMIT 3 == SELECT 1 LIMIT 3 OFFSET 2
       SELECT * FROM a JOIN b ON x LEFT JOIN c USING (y) == SELECT * FROM (a INNER JOIN b ON x) LEFT OUTER JOIN c USING (y)
       VALUES (1, -2, 'a', NULL, $1), (3, 4, 'b', true, f()) == VALUES ((1), - 2, 'a', NULL, $1), (3, 4, 'b', true, f())
-      UPDATE t SET (a, b) = (1, DEFAULT) == UPDATE t SET a = 1, b = DEFAULT
+      UPDATE t SET (a, b) = (1, DEFAULT) == UPDATE t SET (a, b) = ROW(1, DEFAULT)
       COPY t (a) FROM STDIN CSV HEADER DELIMITER AS ';' == COPY t (a) FROM STDIN WITH (FORMAT 'csv', HEADER, DELIMITER ';')
       COPY t TO STDOUT FORCE QUOTE a, b == COPY t TO STDOUT (FORCE_QUOTE (a, b))
       EXPLAIN ANALYSE SELECT 1 == EXPLAIN (ANALYZE) SELECT 1
