@@ -87,6 +87,53 @@ class CascadeAcknowledgementTest extends TwoClientTestBase {
     assertThat(countRows("kindb.cascades")).isZero();
   }
 
+  /**
+   * The first delete reaches task 2 directly, before it arrives there through task 1. It has then
+   * nothing to do at task 1, which is the only way from the label to the other tasks.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM projects WHERE id = 1",
+        "DELETE FROM tasks WHERE id <= 2",
+        "BEGIN; DELETE FROM tasks WHERE id = 2; COMMIT; DELETE FROM projects WHERE id = 1"
+      })
+  void rowsBelowAFinishedRowOfAnotherDeleteAreAwaited(String firstDelete) {
+    client.query("CREATE TABLE labels (id int PRIMARY KEY)");
+    client.query("ALTER TABLE tasks ADD label_id int REFERENCES labels ON DELETE CASCADE");
+    client.query("INSERT INTO labels VALUES (1)");
+    client.query("UPDATE tasks SET label_id = 1 WHERE id = 1");
+    client.query("UPDATE tasks SET project_id = 1 WHERE id = 2");
+    otherClient.query(firstDelete);
+    simulation.runFor(800);
+    assertThat(countRows("tasks")).isPositive();
+
+    awaitWholeCascade(client.execute("DELETE FROM labels"));
+  }
+
+  @Test
+  void deleteOfARowWithChangedKeysLeavesNoCascadeBelowIt() {
+    otherClient.query(
+        "BEGIN; UPDATE tasks SET parent_id = 1 WHERE id = 1; DELETE FROM tasks WHERE id = 1; COMMIT");
+
+    awaitWholeCascade(client.execute("DELETE FROM projects WHERE id = 1"));
+  }
+
+  /** The two foreign keys share their entries, so neither cascade may remove one too early. */
+  @Test
+  void entryThatTwoParentsShareLeadsBothToTheDescendants() {
+    client.query("CREATE TABLE budgets (id int PRIMARY KEY)");
+    client.query("INSERT INTO budgets VALUES (1), (2)");
+    client.query(
+        "ALTER TABLE tasks ADD FOREIGN KEY (project_id) REFERENCES budgets ON DELETE CASCADE");
+    otherClient.query("DELETE FROM tasks WHERE id = 1");
+    otherClient.query("DELETE FROM projects WHERE id = 1");
+    simulation.runFor(500);
+    assertThat(countRows("tasks")).isPositive();
+
+    awaitWholeCascade(client.execute("DELETE FROM budgets WHERE id = 1"));
+  }
+
   @Test
   void keyOfTheRootIsFreeOnlyAfterItsOverlap() {
     otherClient.query("DELETE FROM tasks WHERE id = 5");

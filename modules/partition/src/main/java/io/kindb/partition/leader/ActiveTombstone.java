@@ -1,7 +1,5 @@
 package io.kindb.partition.leader;
 
-import static io.kindb.runtime.Invariants.checkInvariant;
-
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
@@ -11,20 +9,29 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkPriority;
 import io.kindb.storage.StorageSnapshot;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A tombstone on its leader. It passes three stages: its own steps are done; its cascade is
- * complete, which for a root with overlaps is later; and it is removed.
+ * A tombstone on its leader. It passes four stages, of which the first three coincide unless it has
+ * overlaps: {@link #stepsDone}, {@link #completed}, {@link #subtreeGone} and {@link #removed}.
+ *
+ * <p>Invariant: a tombstone, and the entries that lead to it, are removed only when every
+ * descendant of its row is removed or nulled, by whichever cascade.
  */
 final class ActiveTombstone implements TombstoneHandle {
   private static final long LONG_CASCADE_MILLIS = 200;
 
+  /** Its steps are done, and so are those of the tombstones that they created. */
   final Promise<Unit> stepsDone = new Promise<>();
+
+  /** No other cascade has work below the row. A delete is acknowledged when all its roots are. */
   final Promise<Unit> completed = new Promise<>();
+
+  /** No other tombstone of its own cascade has work below the row either. */
+  final Promise<Unit> subtreeGone = new Promise<>();
+
   final Promise<Unit> removed = new Promise<>();
   int width = 1;
 
@@ -32,7 +39,7 @@ final class ActiveTombstone implements TombstoneHandle {
   private final CleanupWriter cleanup;
 
   private Tombstone tombstone;
-  private Promise<Unit> overlapsApplied = Promise.done();
+  private List<CascadeAddress> overlaps = List.of();
   private List<EntryPage> firstPages = List.of();
   private @Nullable List<Tombstone.ChildRange> unfinishedRanges;
   private long rowCount;
@@ -44,7 +51,7 @@ final class ActiveTombstone implements TombstoneHandle {
     this.tombstone = tombstone;
   }
 
-  /** Finishes {@code step}, which has created the tombstone, when the cascade below is complete. */
+  /** Finishes {@code step}, which has created the tombstone, when the steps below are done. */
   void attachCreator(RowStep step) {
     if (step.changedRow) {
       firstPages = step.firstPages;
@@ -52,26 +59,21 @@ final class ActiveTombstone implements TombstoneHandle {
     }
     width = step.run.request.width();
     rowCount += step.getChangedRowCount();
-    if (!completed.isDone()) {
+    if (!stepsDone.isDone()) {
       step.markWaiting();
     }
-    completed.onValue(_ -> step.finish(rowCount));
+    stepsDone.onValue(
+        _ -> {
+          if (!subtreeGone.isDone()) {
+            overlaps.forEach(step::addOverlap);
+          }
+          step.finish(rowCount);
+        });
   }
 
-  /** Completes when the replicated tombstone has {@code overlap}. */
-  Promise<Unit> addOverlap(CascadeAddress overlap) {
-    checkInvariant(
-        tombstone.depth() == 0 && !stepsDone.isDone(),
-        "cascadeId=%s gets an overlap at depth=%d with stepsDone=%s",
-        tombstone.cascadeId(),
-        tombstone.depth(),
-        stepsDone.isDone());
-    if (!tombstone.overlaps().contains(overlap)) {
-      var overlaps = new ArrayList<>(tombstone.overlaps());
-      overlaps.add(overlap);
-      overlapsApplied = replaceTombstone(tombstone.withOverlaps(overlaps));
-    }
-    return overlapsApplied;
+  /** Returns the cascades that may have work below the row, once {@link #stepsDone} is complete. */
+  List<CascadeAddress> getOverlaps() {
+    return overlaps;
   }
 
   /**
@@ -83,24 +85,18 @@ final class ActiveTombstone implements TombstoneHandle {
         && !stepsDone.isDone()
         && computeAgeMillis() >= LONG_CASCADE_MILLIS) {
       cleanup.flushWithNextEntry(); // No later leader would remove the entries of those ranges.
-      replaceTombstone(tombstone.withChildRanges(unfinishedRanges));
+      tombstone = tombstone.withChildRanges(unfinishedRanges);
+      leadership.propose(
+          new Effect.Mutate(
+              leadership.nextTimestamp(), new Mutation(List.of(), List.of(tombstone))),
+          () -> {});
       unfinishedRanges = null;
     }
   }
 
-  private Promise<Unit> replaceTombstone(Tombstone replacement) {
-    tombstone = replacement;
-    var applied = new Promise<Unit>();
-    leadership.propose(
-        new Effect.Mutate(
-            leadership.nextTimestamp(), new Mutation(List.of(), List.of(replacement))),
-        () -> applied.complete(Unit.VALUE));
-    return applied;
-  }
-
   /** A statement that waits for the key does not wait for other removals to join it. */
   Promise<Unit> awaitRemoval() {
-    completed.onValue(_ -> cleanup.flushNow());
+    subtreeGone.onValue(_ -> cleanup.flushNow());
     return removed;
   }
 
@@ -202,10 +198,15 @@ final class ActiveTombstone implements TombstoneHandle {
   }
 
   @Override
-  public List<CascadeAddress> finishSteps() {
+  public void finishSteps(List<CascadeAddress> newOverlaps) {
     failure = null;
+    overlaps = newOverlaps;
     stepsDone.complete(Unit.VALUE);
-    return tombstone.overlaps();
+  }
+
+  @Override
+  public void finishOtherCascades() {
+    completed.complete(Unit.VALUE);
   }
 
   @Override
@@ -215,5 +216,6 @@ final class ActiveTombstone implements TombstoneHandle {
     (tombstone.depth() == 0 ? cleanup.flushWithNextEntry() : cleanup.flushLater())
         .forwardTo(removed);
     completed.complete(Unit.VALUE);
+    subtreeGone.complete(Unit.VALUE);
   }
 }

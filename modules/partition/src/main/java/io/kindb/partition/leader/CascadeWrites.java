@@ -81,21 +81,9 @@ final class CascadeWrites {
   }
 
   void removeEntry(byte[] entryKey) {
-    if (hideEntry(entryKey)) {
-      removeHiddenEntry(entryKey);
+    if (!leadership.isLocal(entryKey) || removedKeys.add(entryKey)) {
+      writes.add(new Write.RemoveEntry(entryKey));
     }
-  }
-
-  /**
-   * Makes an entry count as removed, without a write. Returns false if it already did. The caller
-   * removes it with {@link #removeHiddenEntry}, or leaves that to a tombstone.
-   */
-  boolean hideEntry(byte[] entryKey) {
-    return !leadership.isLocal(entryKey) || removedKeys.add(entryKey);
-  }
-
-  void removeHiddenEntry(byte[] entryKey) {
-    writes.add(new Write.RemoveEntry(entryKey));
   }
 
   void addTombstone(Tombstone tombstone) {

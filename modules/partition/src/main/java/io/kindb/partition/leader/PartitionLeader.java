@@ -168,7 +168,6 @@ public final class PartitionLeader {
       case PartitionRequest.Resolve resolve -> participant.resolve(resolve);
       case PartitionRequest.RecoverVote(TransactionId id) -> participant.recoverVote(id);
       case PartitionRequest.ApplySteps apply -> steps.applySteps(apply);
-      case PartitionRequest.AddOverlap add -> tombstones.addOverlap(add);
       case PartitionRequest.AwaitSteps await -> tombstones.awaitSteps(await);
       case PartitionRequest.RemoveEntries remove -> steps.removeEntries(remove.entryKeys());
       case PartitionRequest.AwaitRows await -> tombstones.awaitRows(await);

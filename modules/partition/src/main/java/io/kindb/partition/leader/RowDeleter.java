@@ -24,8 +24,9 @@ import java.util.List;
  * co-located children that are not locked, until the budget is used up. A row becomes a tombstone
  * only if it may have other children.
  *
- * <p>Invariant: an entry is removed only if its step left no tombstone. Otherwise the parent keeps
- * that child range, and its driver repeats the step and waits, as it does after a leader change.
+ * <p>Invariant: an entry is removed only if its row is left without a tombstone. Otherwise the
+ * parent keeps that child range, and its driver repeats the step and waits, as it does after a
+ * leader change.
  */
 final class RowDeleter {
   /** The creator of a root tombstone. */
@@ -57,6 +58,17 @@ final class RowDeleter {
   private final CascadeAddress cascade;
   private final RangeAccess rangeAccess;
   private final CascadeWrites writes;
+
+  /** The tombstones of the outermost call of {@link #deleteRow}, and of its local steps. */
+  private final List<Tombstone> newTombstones = new ArrayList<>(0);
+
+  /** Their remaining entries, until {@link #leavesWork} is set. */
+  private final List<byte[]> removedRowEntryKeys = new ArrayList<>(0);
+
+  /** Whether a tombstone of the mutation may have a child that the mutation does not remove. */
+  private boolean leavesWork;
+
+  private int nestingDepth;
   private int localCost;
   private int localRowCount;
   private int rootEntryCount;
@@ -118,8 +130,25 @@ final class RowDeleter {
    * @return the first entries of each child range of the tombstone; empty if there is no tombstone
    */
   List<EntryPage> deleteRow(TableSchema table, Row row, int creatorIndexId, int depth) {
+    nestingDepth++;
+    List<EntryPage> firstPages = deleteSubtree(table, row, creatorIndexId, depth);
+    if (--nestingDepth > 0 || newTombstones.isEmpty()) {
+      return firstPages;
+    }
+    if (leavesWork) {
+      newTombstones.forEach(writes::addTombstone);
+    } else {
+      // The tombstones form cycles, and would only wait for each other.
+      newTombstones.forEach(tombstone -> tombstone.keptEntryKeys().forEach(writes::removeEntry));
+      removedRowEntryKeys.forEach(writes::removeEntry);
+    }
+    newTombstones.clear();
+    removedRowEntryKeys.clear();
+    return leavesWork ? firstPages : List.of();
+  }
+
+  private List<EntryPage> deleteSubtree(TableSchema table, Row row, int creatorIndexId, int depth) {
     writes.removeRow(row.key());
-    // The entries go first, so that a cycle of references ends at this row.
     List<byte[]> keptEntryKeys = removeEntries(table, row, creatorIndexId);
     var childRanges = new ArrayList<Tombstone.ChildRange>(0);
     var firstPages = new ArrayList<EntryPage>(0);
@@ -133,15 +162,16 @@ final class RowDeleter {
         if (page.hasMore() || !page.entryKeys().isEmpty()) {
           childRanges.add(new Tombstone.ChildRange(edge.getForeignKey().id(), prefix));
           firstPages.add(page);
+          leavesWork |= page.hasMore() || !leadsOnlyToRemovedRows(edge, page);
           mayHaveUnseenSteps |= page.hasMore() || Step.mayCreateTombstone(edge);
         }
       }
     }
     if (childRanges.isEmpty()) {
-      keptEntryKeys.forEach(writes::removeHiddenEntry);
+      keptEntryKeys.forEach(writes::removeEntry);
     } else {
       boolean isRoot = creatorIndexId == NO_CREATOR;
-      writes.addTombstone(
+      newTombstones.add(
           new Tombstone(
               row.key(),
               catalogVersion,
@@ -159,18 +189,30 @@ final class RowDeleter {
     return firstPages;
   }
 
-  /** Returns the entries that a tombstone would keep, which are only hidden so far. */
+  private boolean leadsOnlyToRemovedRows(Edge edge, EntryPage page) {
+    for (byte[] entryKey : page.entryKeys()) {
+      if (leavesWork || !writes.isRemoved(Keys.getRowKey(entryKey, edge.getChild().getId()))) {
+        return false;
+      }
+      removedRowEntryKeys.add(entryKey);
+    }
+    return true;
+  }
+
+  /**
+   * Removes the entries of {@code row}, except those that a tombstone would keep. Returns those.
+   */
   private List<byte[]> removeEntries(TableSchema table, Row row, int creatorIndexId) {
     var keptEntryKeys = new ArrayList<byte[]>(0);
     for (IndexSchema index : table.getIndexes()) {
       byte[] entryKey = index.getIndex().id() == creatorIndexId ? null : index.computeEntryKey(row);
-      if (entryKey == null || !writes.hideEntry(entryKey)) {
+      if (entryKey == null) {
         continue;
       }
       if (index.isUnique() || carriesCascade(table, index)) {
         keptEntryKeys.add(entryKey);
       } else {
-        writes.removeHiddenEntry(entryKey);
+        writes.removeEntry(entryKey);
       }
     }
     return keptEntryKeys;

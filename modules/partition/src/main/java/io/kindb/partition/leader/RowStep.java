@@ -3,6 +3,7 @@ package io.kindb.partition.leader;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Step;
@@ -53,21 +54,18 @@ final class RowStep {
    * the depth, a step waits only for a tombstone below its sender, and no wait forms a cycle.
    */
   boolean isCreatorOf(Tombstone tombstone) {
-    return isInCascadeOf(tombstone)
+    return tombstone.cascadeId().equals(run.request.cascade().id())
         && tombstone.depth() == run.request.depth()
         && isStepOf(tombstone.creatorEntryKey());
   }
 
-  /** Returns whether another cascade has deleted the row while it held this step's reference. */
-  boolean isOvertakenBy(Tombstone tombstone) {
+  /**
+   * Returns whether the row of {@code tombstone} was deleted while it held this step's reference.
+   */
+  boolean leadsTo(Tombstone tombstone) {
     return deletesRow()
-        && !isInCascadeOf(tombstone)
         && (isStepOf(tombstone.creatorEntryKey())
             || tombstone.keptEntryKeys().stream().anyMatch(this::isStepOf));
-  }
-
-  private boolean isInCascadeOf(Tombstone tombstone) {
-    return tombstone.cascadeId().equals(run.request.cascade().id());
   }
 
   private boolean isStepOf(byte[] entryKey) {
@@ -92,6 +90,12 @@ final class RowStep {
   /** Reports that the step waits for a lock, or for its row's descendants. */
   void markWaiting() {
     run.markWaiting(index);
+  }
+
+  /** Reports that {@code cascade} may still have work below the row when the step finishes. */
+  void addOverlap(CascadeAddress cascade) {
+    status = PartitionResponse.StepStatus.OVERLAPPED;
+    run.addOverlap(cascade);
   }
 
   void finish(long rowCount) {

@@ -35,7 +35,7 @@ public interface TombstoneHandle {
 
   void addRowCount(long rowCount);
 
-  /** Removes entries whose steps are done. */
+  /** Removes entries whose rows have no descendants left. */
   void removeEntries(List<byte[]> entryKeys);
 
   /**
@@ -44,18 +44,22 @@ public interface TombstoneHandle {
    */
   void removeEntryRange(byte[] startKey, byte[] endKey);
 
-  /** Reports that the steps of one child range are done, while those of another are not. */
+  /** Reports that the descendants in one child range are gone, while another has steps left. */
   void finishRange(Tombstone.ChildRange range);
 
   /** Shows the exception of one of the tombstone's steps in the list of running cascades. */
   void setFailure(String failure);
 
   /**
-   * Reports that all steps, and the tombstones that they created, are done. Returns the overlaps of
-   * a root, which must finish their steps too before {@link #finishTombstone}.
+   * Reports that all steps are done, and so are those of the tombstones that they created.
+   *
+   * @param overlaps the cascades of the other tombstones that any of those steps have met
    */
-  List<CascadeAddress> finishSteps();
+  void finishSteps(List<CascadeAddress> overlaps);
 
-  /** Reports that the cascade below the tombstone is complete, and removes the tombstone. */
+  /** Reports that only the tombstone's own cascade may still have work below it. */
+  void finishOtherCascades();
+
+  /** Reports that every descendant is removed or nulled, and removes the tombstone. */
   void finishTombstone();
 }

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands the leader's tombstones to the cascade driver, and answers the requests that wait for them.
  *
- * <p>A step waits only for the tombstone that it has created. If it finds one of another cascade,
- * that cascade is an <i>overlap</i>, which the step's sender records at a root of its own cascade.
+ * <p>A step waits only for the steps of the tombstone that it has created. If it finds any other
+ * tombstone, that one's cascade is an <i>overlap</i>, which may be the step's own cascade.
  */
 final class TombstoneTracker {
   private final Leadership leadership;
@@ -76,26 +76,12 @@ final class TombstoneTracker {
     return true;
   }
 
-  /** Tells the sender of {@code step} if another cascade is deleting its row's descendants. */
+  /** Tells the sender of {@code step} if another tombstone has its row's descendants. */
   void recordOverlap(RowStep step) {
     ActiveTombstone active = findTombstone(step.rowKey);
-    if (active != null && !active.completed.isDone() && step.isOvertakenBy(active.getTombstone())) {
-      step.run.addOverlap(active.getTombstone().getCascade());
+    if (active != null && !active.subtreeGone.isDone() && step.leadsTo(active.getTombstone())) {
+      step.addOverlap(active.getTombstone().getCascade());
     }
-  }
-
-  /** Any root with unfinished steps will do, since a cascade is awaited at all its roots. */
-  Promise<PartitionResponse> addOverlap(PartitionRequest.AddOverlap request) {
-    if (leadership.state.isPrepared(request.cascadeId())) {
-      return Promise.of(new PartitionResponse.TimedOut());
-    }
-    Promise<Unit> applied =
-        listRoots(request.cascadeId()).stream()
-            .filter(root -> !root.stepsDone.isDone())
-            .findFirst()
-            .map(root -> root.addOverlap(request.overlap()))
-            .orElse(Promise.done());
-    return confirmResponse(applied.map(_ -> PartitionResponse.DONE));
   }
 
   Promise<PartitionResponse> awaitSteps(PartitionRequest.AwaitSteps request) {
@@ -108,9 +94,7 @@ final class TombstoneTracker {
             .map(
                 _ ->
                     new PartitionResponse.Overlaps(
-                        roots.stream()
-                            .flatMap(root -> root.getTombstone().overlaps().stream())
-                            .toList()));
+                        roots.stream().flatMap(root -> root.getOverlaps().stream()).toList()));
     return limitWait(confirmResponse(overlaps), request.timeoutMillis());
   }
 
@@ -131,7 +115,7 @@ final class TombstoneTracker {
   Promise<PartitionResponse> listRunningRoots() {
     var progressByCascadeId = new TreeMap<TransactionId, PartitionResponse.CascadeProgress>();
     for (ActiveTombstone active : tombstonesByRowKey.values()) {
-      if (!active.completed.isDone()) {
+      if (!active.stepsDone.isDone()) {
         PartitionResponse.CascadeProgress progress = active.getProgress();
         progressByCascadeId.merge(
             progress.cascadeId(), progress, PartitionResponse.CascadeProgress::merge);

@@ -272,7 +272,7 @@ public sealed interface PartitionRequest {
 
   /**
    * Waits until the rows {@code keys} have no prepared write and no tombstone (or, with {@code
-   * childrenOnly}, none with unfinished steps). Yields {@code Done} or {@code TimedOut}.
+   * childrenOnly}, none that is incomplete). Yields {@code Done} or {@code TimedOut}.
    */
   @Tag(11)
   record AwaitRows(List<byte[]> keys, boolean childrenOnly, long timeoutMillis)
@@ -302,14 +302,6 @@ public sealed interface PartitionRequest {
       return longPoll ? Math.min(MAX_EXTRA_WAIT_MILLIS, WAIT_MILLIS_PER_DEPTH * depth) : 0;
     }
   }
-
-  /**
-   * Records, at a root of {@code cascadeId} whose steps are unfinished, that its cascade is
-   * complete only when {@code overlap} is. Yields {@code Done}, or {@code TimedOut} if it is to be
-   * repeated.
-   */
-  @Tag(50)
-  record AddOverlap(TransactionId cascadeId, CascadeAddress overlap) implements PartitionRequest {}
 
   /**
    * Waits until the roots of {@code cascadeId} in this partition have finished their steps. Yields

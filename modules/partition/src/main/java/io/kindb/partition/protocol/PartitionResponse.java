@@ -135,7 +135,7 @@ public sealed interface PartitionResponse {
    * The results of steps, in their order.
    *
    * @param rowCount the rows that the finished steps and their descendants changed
-   * @param overlaps the running cascades that had already deleted the row of a step
+   * @param overlaps the cascades that may have work below the rows of the {@code OVERLAPPED} steps
    * @param maxRowBytes the largest row of a step that {@code NEEDS_TRANSACTION}
    * @param failure the exception of a step that is {@code FAILED}
    */
@@ -199,6 +199,9 @@ public sealed interface PartitionResponse {
     FAILED,
     /** The step waits for its row's lock or descendants; it is to be repeated in a long poll. */
     @Tag(4)
-    WAITING
+    WAITING,
+    /** The row is gone, but its descendants are gone only when the overlaps have finished. */
+    @Tag(5)
+    OVERLAPPED
   }
 }

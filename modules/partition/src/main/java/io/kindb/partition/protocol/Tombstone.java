@@ -19,7 +19,8 @@ import java.util.function.IntPredicate;
  * @param keptEntryKeys the row's entries that last as long as the tombstone: UNIQUE ones reserve
  *     their keys, and those under CASCADE parents lead other cascades to the tombstone
  * @param rootPartitionId as in {@link CascadeAddress}
- * @param overlaps for a root, the other cascades that have deleted some of its descendants
+ * @param overlaps empty, except in a root that format version 2 has written: the other cascades
+ *     that have deleted some of its descendants
  */
 public record Tombstone(
     byte[] rowKey,
@@ -47,15 +48,7 @@ public record Tombstone(
     return new CascadeAddress(cascadeId, rootPartitionId);
   }
 
-  public Tombstone withOverlaps(List<CascadeAddress> newOverlaps) {
-    return createCopy(childRanges, newOverlaps);
-  }
-
   public Tombstone withChildRanges(List<ChildRange> newRanges) {
-    return createCopy(newRanges, overlaps);
-  }
-
-  private Tombstone createCopy(List<ChildRange> newRanges, List<CascadeAddress> newOverlaps) {
     return new Tombstone(
         rowKey,
         catalogVersion,
@@ -66,7 +59,7 @@ public record Tombstone(
         newRanges,
         keptEntryKeys,
         rootPartitionId,
-        newOverlaps);
+        overlaps);
   }
 
   /** Returns the key columns of a root, whose table is {@code table}. */

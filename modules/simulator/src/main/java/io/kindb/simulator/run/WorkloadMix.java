@@ -26,6 +26,9 @@ final class WorkloadMix {
         workloads.add(new TenantWorkload(cluster, faults, statistics));
       }
       if (choices.drawChance(35)) {
+        workloads.add(new OverlapWorkload(cluster, faults, choices, statistics));
+      }
+      if (choices.drawChance(35)) {
         workloads.add(new SubqueryWorkload(choices, statistics));
       }
       if (choices.drawChance(40)) {

@@ -16,11 +16,13 @@ import java.util.Map;
 public final class CascadeDriver implements CascadeExecutor {
 
   private final Gateway gateway;
+  private final CascadeOverlaps overlaps;
 
   private final Map<CascadeLevel.Id, CascadeLevel> levelsById = new HashMap<>();
 
   public CascadeDriver(Gateway gateway) {
     this.gateway = gateway;
+    overlaps = new CascadeOverlaps(gateway);
   }
 
   @Override
@@ -42,7 +44,8 @@ public final class CascadeDriver implements CascadeExecutor {
         new CascadeLevel.Id(
             tombstone.getCascade(), tombstone.catalogVersion(), tombstone.depth() + 1);
     levelsById
-        .computeIfAbsent(levelId, id -> new CascadeLevel(gateway, id, () -> levelsById.remove(id)))
+        .computeIfAbsent(
+            levelId, id -> new CascadeLevel(gateway, overlaps, id, () -> levelsById.remove(id)))
         .addTombstone(handle);
   }
 }

@@ -75,10 +75,10 @@ final class CascadeLevel {
   private long parentCount;
   private long stepCount;
 
-  CascadeLevel(Gateway gateway, Id id, Runnable onIdle) {
+  CascadeLevel(Gateway gateway, CascadeOverlaps overlaps, Id id, Runnable onIdle) {
     this.gateway = gateway;
     this.id = id;
-    overlaps = new CascadeOverlaps(gateway, id.cascade);
+    this.overlaps = overlaps;
     catalogVersion = id.catalogVersion;
     this.onIdle = onIdle;
     windowWeight =
@@ -155,7 +155,7 @@ final class CascadeLevel {
         scannedTask = null;
         break;
       }
-      scannedTask = new TombstoneTask(gateway, this, handle);
+      scannedTask = new TombstoneTask(gateway, this, overlaps, handle);
       parentWidth = Math.max(parentWidth, handle.getWidth());
       parentCount++;
     }
@@ -217,23 +217,6 @@ final class CascadeLevel {
     }
   }
 
-  /** Completes the tombstone of {@code handle}, whose steps are done. */
-  void finishTombstone(TombstoneHandle handle) {
-    List<CascadeAddress> rootOverlaps = handle.finishSteps();
-    if (rootOverlaps.isEmpty()) {
-      handle.finishTombstone();
-      return;
-    }
-    overlaps
-        .awaitOverlaps(rootOverlaps, handle::isActive)
-        .onValue(
-            _ -> {
-              if (handle.isActive()) {
-                handle.finishTombstone();
-              }
-            });
-  }
-
   /** Returns the catalog version that tags the level's requests. */
   long getCatalogVersion() {
     return catalogVersion;
@@ -257,21 +240,12 @@ final class CascadeLevel {
     Promise<PartitionResponse> result =
         gateway.router().send(outbox.partitionId, request, workClass);
     result
-        .then(this::recordOverlaps)
         .reportDefect(gateway.loop(), "a request for cascade steps")
         .onComplete(
             (response, failure) ->
                 handleResults(
                     outbox, steps, workClass, convertResponse(response, failure, steps.count())));
     return result;
-  }
-
-  /** A step that has met an overlap is not done before that is durable. */
-  private Promise<PartitionResponse> recordOverlaps(PartitionResponse response) {
-    return response instanceof PartitionResponse.StepResults results
-            && !results.overlaps().isEmpty()
-        ? overlaps.recordOverlaps(results.overlaps()).map(_ -> response)
-        : Promise.of(response);
   }
 
   private PartitionResponse.StepResults convertResponse(
@@ -315,6 +289,10 @@ final class CascadeLevel {
       RangeProgress.Page page = pages.get(index);
       switch (results.statuses().get(index++)) {
         case DONE -> finishStep(page);
+        case OVERLAPPED -> {
+          page.recordOverlaps(results.overlaps());
+          finishStep(page);
+        }
         case PENDING -> retryStep(partitionId, step, page);
         case WAITING -> {
           if (!abandonIfInactive(page)) {

@@ -13,97 +13,88 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /**
- * Makes a cascade's completion cover the descendants that other cascades are deleting.
+ * Waits for overlaps on behalf of the tombstones of one event loop.
  *
- * <p>A step that finds another cascade's tombstone cannot wait for it: two cascades may each hold a
- * row that the other needs. Instead the step is done once that <i>overlap</i> is replicated at a
- * root of its own cascade. The root is complete when its overlaps, and theirs, have finished their
- * steps. No step waits for a root, so that wait cannot deadlock.
+ * <p>A step cannot wait for a tombstone that it has not created: the rows may form a cycle, and the
+ * other tombstone may need the step's share of a window. Instead the step reports that tombstone's
+ * cascade as an <i>overlap</i>, which passes from each tombstone to its creator, up to a root. A
+ * tombstone stays until the roots of its overlaps, and of theirs, have finished their steps. No
+ * step waits for that, so the wait cannot deadlock.
  */
 final class CascadeOverlaps {
   private static final long POLL_MILLIS = 2_000;
   private static final long RETRY_DELAY_MILLIS = 20;
 
   private final Gateway gateway;
-  private final CascadeAddress cascade;
-  private final Map<CascadeAddress, Promise<Unit>> recordsByOverlap = new HashMap<>();
 
-  CascadeOverlaps(Gateway gateway, CascadeAddress cascade) {
+  /** The tombstones of a cascade mostly have the same overlaps, so they share one wait. */
+  private final Map<List<CascadeAddress>, Promise<Unit>> waitsByOverlaps = new HashMap<>();
+
+  CascadeOverlaps(Gateway gateway) {
     this.gateway = gateway;
-    this.cascade = cascade;
-  }
-
-  /** Completes when {@code overlaps} are replicated at a root. Never fails. */
-  Promise<Unit> recordOverlaps(List<CascadeAddress> overlaps) {
-    return Parallel.forEach(
-        overlaps,
-        overlap ->
-            recordsByOverlap.computeIfAbsent(
-                overlap,
-                _ ->
-                    sendToRoots(
-                        cascade,
-                        new PartitionRequest.AddOverlap(cascade.id(), overlap),
-                        PartitionResponse.Done.class::isInstance,
-                        () -> true)));
   }
 
   /**
-   * Completes when {@code overlaps}, and transitively their overlaps, have finished their steps, or
-   * when {@code isNeeded} turns false. Never fails.
+   * Completes when {@code overlaps}, and transitively their overlaps, have finished their steps.
+   * Never fails.
    */
-  Promise<Unit> awaitOverlaps(List<CascadeAddress> overlaps, BooleanSupplier isNeeded) {
+  Promise<Unit> awaitOverlaps(List<CascadeAddress> overlaps) {
+    if (overlaps.isEmpty()) {
+      return Promise.done();
+    }
+    Promise<Unit> wait = waitsByOverlaps.get(overlaps);
+    if (wait == null) {
+      wait = awaitTransitively(overlaps);
+      waitsByOverlaps.put(overlaps, wait);
+      wait.onValue(_ -> waitsByOverlaps.remove(overlaps));
+    }
+    return wait;
+  }
+
+  private Promise<Unit> awaitTransitively(List<CascadeAddress> overlaps) {
     var seen = new HashSet<>(overlaps);
     var unawaited = new ArrayDeque<>(overlaps);
-    Predicate<PartitionResponse> acceptResponse =
-        response -> {
-          if (!(response instanceof PartitionResponse.Overlaps(List<CascadeAddress> further))) {
-            return false;
+    Consumer<CascadeAddress> overlapConsumer =
+        overlap -> {
+          if (seen.add(overlap)) {
+            unawaited.add(overlap);
           }
-          further.stream().filter(seen::add).forEach(unawaited::add);
-          return true;
         };
+    int partitionCount = gateway.getLatestSchema().getPartitionCount();
     return Promise.repeatWhile(
         () -> {
-          CascadeAddress overlap = unawaited.remove();
-          var request = new PartitionRequest.AwaitSteps(overlap.id(), POLL_MILLIS);
-          return sendToRoots(overlap, request, acceptResponse, isNeeded)
-              .map(_ -> !unawaited.isEmpty() && isNeeded.getAsBoolean());
+          CascadeAddress cascade = unawaited.remove();
+          return Parallel.forEach(
+                  cascade.listRootPartitionIds(partitionCount),
+                  partitionId ->
+                      Promise.repeatWhile(() -> pollRoots(cascade, partitionId, overlapConsumer)))
+              .map(_ -> !unawaited.isEmpty());
         });
   }
 
-  /** Repeats {@code request} at each root partition of {@code target} until it is accepted. */
-  private Promise<Unit> sendToRoots(
-      CascadeAddress target,
-      PartitionRequest request,
-      Predicate<PartitionResponse> acceptResponse,
-      BooleanSupplier isNeeded) {
-    return Parallel.forEach(
-        target.listRootPartitionIds(gateway.getLatestSchema().getPartitionCount()),
-        partitionId ->
-            Promise.repeatWhile(
-                () ->
-                    sendRequest(target, partitionId, request)
-                        .handle(
-                            response ->
-                                acceptResponse.test(response)
-                                    ? Promise.of(false)
-                                    : delayRetry(isNeeded),
-                            _ -> delayRetry(isNeeded))));
+  /** Yields whether to ask again. Otherwise the roots' overlaps go to {@code overlapConsumer}. */
+  private Promise<Boolean> pollRoots(
+      CascadeAddress cascade, int partitionId, Consumer<CascadeAddress> overlapConsumer) {
+    var request = new PartitionRequest.AwaitSteps(cascade.id(), POLL_MILLIS);
+    Promise<PartitionResponse> result =
+        cascade.rootPartitionId() == CascadeAddress.ANY_PARTITION
+            ? gateway.router().sendInBackground(partitionId, request, WorkClass.CLEANUP, 0)
+            : gateway.router().send(partitionId, request);
+    return result.handle(
+        response -> {
+          if (!(response instanceof PartitionResponse.Overlaps(List<CascadeAddress> overlaps))) {
+            return delayRetry();
+          }
+          overlaps.forEach(overlapConsumer);
+          return Promise.of(false);
+        },
+        _ -> delayRetry());
   }
 
-  private Promise<PartitionResponse> sendRequest(
-      CascadeAddress target, int partitionId, PartitionRequest request) {
-    return target.rootPartitionId() == CascadeAddress.ANY_PARTITION
-        ? gateway.router().sendInBackground(partitionId, request, WorkClass.CLEANUP, 0)
-        : gateway.router().send(partitionId, request);
-  }
-
-  private Promise<Boolean> delayRetry(BooleanSupplier isNeeded) {
-    return gateway.loop().sleep(RETRY_DELAY_MILLIS).map(_ -> isNeeded.getAsBoolean());
+  private Promise<Boolean> delayRetry() {
+    return gateway.loop().sleep(RETRY_DELAY_MILLIS).map(_ -> true);
   }
 }

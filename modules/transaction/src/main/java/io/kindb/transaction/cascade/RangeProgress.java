@@ -3,6 +3,7 @@ package io.kindb.transaction.cascade;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.leader.EntryPage;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Bytes;
@@ -14,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The progress through one child range of a tombstone. Entries are removed in key order, behind the
- * finished pages, which is the progress that a new leader inherits.
+ * finished pages, which is the progress that a new leader inherits. A batch of entries with an
+ * overlap stays as long as the tombstone, so that a new leader, or another parent, meets the
+ * overlap again.
  */
 final class RangeProgress {
   /** Consecutive entries, whose steps finish in any order. */
@@ -29,6 +32,7 @@ final class RangeProgress {
 
     private final int entryCount;
     private int unfinishedCount;
+    private boolean hasOverlaps;
 
     private Page(RangeProgress range, int stepWeight, List<byte[]> entryKeys, int entryCount) {
       this.range = range;
@@ -36,6 +40,11 @@ final class RangeProgress {
       this.entryKeys = entryKeys;
       this.entryCount = entryCount;
       unfinishedCount = entryCount;
+    }
+
+    void recordOverlaps(List<CascadeAddress> overlaps) {
+      hasOverlaps = true;
+      range.task.addOverlaps(overlaps);
     }
 
     void finishStep() {
@@ -70,6 +79,8 @@ final class RangeProgress {
   private boolean scanned;
   private List<byte[]> finishedKeys = new ArrayList<>(0);
   private int finishedCount;
+  private boolean finishedKeysHaveOverlaps;
+  private boolean hasOverlaps;
   private byte[] removalStartKey;
 
   /** {@code edge} is null if the node lacks the catalog version. */
@@ -142,24 +153,35 @@ final class RangeProgress {
       Page page = pages.remove();
       finishedKeys.addAll(page.entryKeys);
       finishedCount += page.entryCount;
+      finishedKeysHaveOverlaps |= page.hasOverlaps;
+      hasOverlaps |= page.hasOverlaps;
       boolean finished = scanned && pages.isEmpty();
       if (finishedCount >= (finished ? 1 : REMOVAL_BATCH_SIZE)) {
         removeFinishedEntries();
       }
       if (finished) {
-        task.finishRange(childRange);
+        task.finishRange(childRange, hasOverlaps);
       }
     }
   }
 
   private void removeFinishedEntries() {
+    List<byte[]> keys = finishedKeys;
+    Runnable removal;
     if (usesRangeRemoval()) {
-      byte[] endKey = Bytes.computeSuccessor(finishedKeys.getLast());
-      task.handle.removeEntryRange(removalStartKey, endKey);
+      byte[] startKey = removalStartKey;
+      byte[] endKey = Bytes.computeSuccessor(keys.getLast());
+      removal = () -> task.handle.removeEntryRange(startKey, endKey);
       removalStartKey = endKey;
     } else {
-      task.handle.removeEntries(finishedKeys);
+      removal = () -> task.handle.removeEntries(keys);
     }
+    if (finishedKeysHaveOverlaps) {
+      task.deferRemoval(removal);
+    } else {
+      removal.run();
+    }
+    finishedKeysHaveOverlaps = false;
     finishedKeys = new ArrayList<>(0);
     finishedCount = 0;
   }

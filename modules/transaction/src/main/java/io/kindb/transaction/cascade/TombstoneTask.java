@@ -6,6 +6,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.leader.EntryPage;
 import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -14,9 +15,15 @@ import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
-/** The work of one tombstone: read its child ranges page by page, and finish their steps. */
+/**
+ * The work of one tombstone: read its child ranges page by page, finish their steps, and wait for
+ * the overlaps that those have met.
+ */
 final class TombstoneTask {
   private static final long RETRY_DELAY_MILLIS = 20;
 
@@ -24,14 +31,20 @@ final class TombstoneTask {
 
   private final Gateway gateway;
   private final CascadeLevel level;
+  private final CascadeOverlaps overlapWaits;
   private final ArrayDeque<RangeProgress> unscannedRanges = new ArrayDeque<>(2);
+  private final Set<CascadeAddress> overlaps;
+  private final List<Runnable> deferredRemovals = new ArrayList<>(0);
   private int unfinishedRangeCount;
 
-  TombstoneTask(Gateway gateway, CascadeLevel level, TombstoneHandle handle) {
+  TombstoneTask(
+      Gateway gateway, CascadeLevel level, CascadeOverlaps overlapWaits, TombstoneHandle handle) {
     this.gateway = gateway;
     this.level = level;
+    this.overlapWaits = overlapWaits;
     this.handle = handle;
     Tombstone tombstone = handle.getTombstone();
+    overlaps = new LinkedHashSet<>(tombstone.overlaps());
     Schema schema = gateway.cluster().getSchemas().findCascadeSchema(tombstone.catalogVersion());
     List<EntryPage> firstPages = handle.takeFirstPages();
     for (Tombstone.ChildRange range : tombstone.childRanges()) {
@@ -70,12 +83,46 @@ final class TombstoneTask {
     return Promise.of(addPage(range, handle.scanEntries(range.getResumeKey(), endKey, limit)));
   }
 
-  void finishRange(Tombstone.ChildRange range) {
+  void addOverlaps(List<CascadeAddress> cascades) {
+    overlaps.addAll(cascades);
+  }
+
+  /** Runs {@code removal} when the overlaps have finished. */
+  void deferRemoval(Runnable removal) {
+    deferredRemovals.add(removal);
+  }
+
+  /** Reports that the steps of {@code range} are done. */
+  void finishRange(Tombstone.ChildRange range, boolean hasOverlaps) {
     if (--unfinishedRangeCount == 0) {
-      level.finishTombstone(handle);
-    } else {
+      finishSteps();
+    } else if (!hasOverlaps) {
       handle.finishRange(range);
     }
+  }
+
+  /** The client of a delete waits for all its roots, so no root needs to wait for another. */
+  private void finishSteps() {
+    handle.finishSteps(List.copyOf(overlaps));
+    CascadeAddress ownCascade = handle.getTombstone().getCascade();
+    boolean overlapsOwnCascade = overlaps.remove(ownCascade);
+    overlapWaits
+        .awaitOverlaps(List.copyOf(overlaps))
+        .then(
+            _ -> {
+              if (!overlapsOwnCascade || !handle.isActive()) {
+                return Promise.done();
+              }
+              handle.finishOtherCascades();
+              return overlapWaits.awaitOverlaps(List.of(ownCascade));
+            })
+        .onValue(
+            _ -> {
+              if (handle.isActive()) {
+                deferredRemovals.forEach(Runnable::run);
+                handle.finishTombstone();
+              }
+            });
   }
 
   /**

@@ -7,6 +7,7 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Parallel;
+import io.kindb.partition.protocol.Step;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * here. It is <i>expanded</i> into changes of all children if the row's keys are not the committed
  * ones, if the transaction needs to see the result, or under REPEATABLE READ, where it must find
  * the children that are newer than its snapshot. ON UPDATE actions are always expanded.
+ *
+ * <p>An expanded row leaves no tombstone that could lead the delete of its parent to the cascades
+ * below it. So a statement that would leave such a cascade expands all its deletes instead.
  */
 public final class WriteApplier {
   /**
@@ -51,6 +55,7 @@ public final class WriteApplier {
   private @Nullable UpdateActions updateActions;
   private List<RowWrite> wave;
   private boolean cascading;
+  private boolean needsFullExpansion;
 
   private WriteApplier(WriteScope scope, List<RowWrite> writes, boolean expandsDeletes) {
     this.scope = scope;
@@ -62,9 +67,20 @@ public final class WriteApplier {
 
   /** Applies a statement's writes. After a failure, the caller must truncate the buffer. */
   public static Promise<Unit> applyWrites(WriteScope scope, List<RowWrite> writes) {
-    return new WriteApplier(
-            scope, writes, scope.repeatableView() != null || expandsAllDeletes(writes))
-        .applyWaves();
+    int startSize = scope.buffer().getSize();
+    var applier =
+        new WriteApplier(
+            scope, writes, scope.repeatableView() != null || expandsAllDeletes(writes));
+    return applier
+        .applyWaves()
+        .then(
+            unit -> {
+              if (!applier.needsFullExpansion) {
+                return Promise.of(unit);
+              }
+              scope.buffer().truncate(startSize);
+              return new WriteApplier(scope, writes, true).applyWaves();
+            });
   }
 
   /** A statement that deletes and puts might take a key that its own tombstone would hold. */
@@ -136,9 +152,11 @@ public final class WriteApplier {
               // duplicate.
               putRows(false, actions);
               putRows(true, actions);
-              return actions.isEmpty() ? Promise.of(false) : planNextWave(actions);
+              return actions.isEmpty() || needsFullExpansion
+                  ? Promise.of(false)
+                  : planNextWave(actions);
             })
-        .then(_ -> blockerCheck.checkReferences());
+        .then(_ -> needsFullExpansion ? Promise.done() : blockerCheck.checkReferences());
   }
 
   private void freeOldKey(RowWrite write, List<Action> actions) {
@@ -160,6 +178,7 @@ public final class WriteApplier {
     boolean hasCommittedKeys = hasCommittedKeys(buffer, row);
     if (!hasCommittedKeys) {
       blockerCheck.addUncommittedRow(table, row);
+      needsFullExpansion |= !expandsDeletes && linksParentToTombstones(table, row);
     }
     boolean expanded = expandsDeletes || !hasCommittedKeys;
     buffer.appendDelete(expanded ? Kind.REMOVE : Kind.DELETE, table.getId(), row, cascading);
@@ -171,6 +190,15 @@ public final class WriteApplier {
         }
       }
     }
+  }
+
+  /** Returns whether a stored CASCADE reference can lead through {@code row} to a tombstone. */
+  private boolean linksParentToTombstones(TableSchema table, Row row) {
+    RowChange change = buffer.findChange(row.key());
+    return change != null
+        && (change.base() != null || change.originKey() != null)
+        && table.getChildEdges().stream().anyMatch(Step::mayCreateTombstone)
+        && table.getParentEdges().stream().anyMatch(Edge::isCascadeForWriters);
   }
 
   private void putRows(boolean takesKey, List<Action> actions) {
