@@ -123,7 +123,7 @@ public sealed class Promise<T> {
       firstCallback = callback;
     } else {
       if (laterCallbacks == null) {
-        laterCallbacks = new ArrayList<>();
+        laterCallbacks = new ArrayList<>(2);
       }
       laterCallbacks.add(callback);
     }
@@ -183,7 +183,7 @@ public sealed class Promise<T> {
 
   /** Runs {@code action} on either result, before the callbacks of the returned promise. */
   public Promise<T> andFinally(Runnable action) {
-    onComplete((_, _) -> action.run());
+    onComplete(new Finalizer<>(action));
     return this;
   }
 
@@ -225,20 +225,35 @@ public sealed class Promise<T> {
     List<Callback<T>> later = laterCallbacks;
     firstCallback = null;
     laterCallbacks = null;
-    // Testing for the common classes is much cheaper than an interface call with many targets.
-    if (first instanceof Mapping<T, ?> mapping) {
-      mapping.accept(result, cause);
-    } else if (first instanceof Continuation<T, ?> continuation) {
-      continuation.accept(result, cause);
-    } else if (first instanceof Forwarding<T>(Promise<T> target)) {
-      target.settle(result, cause);
-    } else if (first instanceof Repetition repetition) {
-      repetition.accept((Boolean) result, cause);
-    } else if (first != null) {
-      first.accept(result, cause);
+    if (first != null) {
+      invokeCallback(first);
     }
-    if (later != null) {
-      later.forEach(callback -> callback.accept(result, cause));
+    for (int index = 0; later != null && index < later.size(); index++) {
+      invokeCallback(later.get(index));
+    }
+  }
+
+  /** Testing for the common classes is much cheaper than an interface call with many targets. */
+  private void invokeCallback(Callback<T> callback) {
+    if (callback instanceof Mapping<T, ?> mapping) {
+      mapping.accept(value, failure);
+    } else if (callback instanceof Continuation<T, ?> continuation) {
+      continuation.accept(value, failure);
+    } else if (callback instanceof Forwarding<T> forwarding) {
+      forwarding.accept(value, failure);
+    } else if (callback instanceof Finalizer<T> finalizer) {
+      finalizer.accept(value, failure);
+    } else if (callback instanceof Repetition repetition) {
+      repetition.accept((Boolean) value, failure);
+    } else {
+      callback.accept(value, failure);
+    }
+  }
+
+  private record Finalizer<T>(Runnable action) implements Callback<T> {
+    @Override
+    public void accept(@Nullable T result, @Nullable RuntimeException cause) {
+      action.run();
     }
   }
 

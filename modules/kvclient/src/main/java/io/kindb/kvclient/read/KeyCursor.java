@@ -21,6 +21,11 @@ public sealed interface KeyCursor
    */
   Promise<List<KeyValue>> fetchKeys(int expectedCount);
 
+  /** Returns true if the next fetch is known to yield an empty list. */
+  default boolean isExhausted() {
+    return false;
+  }
+
   /** Returns the size of what has been read, and not yet returned. */
   default long getBufferedBytes() {
     return 0;

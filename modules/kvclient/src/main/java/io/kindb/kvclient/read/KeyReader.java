@@ -278,18 +278,20 @@ public final class KeyReader {
   private Promise<?> fillRowsByPartition(
       List<byte[]> keys, @Nullable StoredRow[] rows, int maxBytes) {
     List<KeyBatch> batches = KeyBatch.groupByPartition(keys, MAX_KEYS_PER_REQUEST);
-    boolean alone = batches.size() == 1;
     int rowBytes = maxBytes / keys.size();
-    return Parallel.map(
-        batches,
-        batch ->
-            read(
-                    batch.partitionId(),
-                    alone,
-                    time ->
-                        new PartitionRequest.GetRows(
-                            tag, time, batch.keys(), rowBytes * batch.keys().size()))
-                .map(response -> storeRows(batch, response, rows)));
+    return batches.size() == 1
+        ? Promise.start(() -> fillBatchRows(batches.getFirst(), true, rowBytes, rows))
+        : Parallel.map(batches, batch -> fillBatchRows(batch, false, rowBytes, rows));
+  }
+
+  private Promise<Unit> fillBatchRows(
+      KeyBatch batch, boolean alone, int rowBytes, @Nullable StoredRow[] rows) {
+    int maxBytes = rowBytes * batch.keys().size();
+    return read(
+            batch.partitionId(),
+            alone,
+            time -> new PartitionRequest.GetRows(tag, time, batch.keys(), maxBytes))
+        .map(response -> storeRows(batch, response, rows));
   }
 
   /**

@@ -29,6 +29,11 @@ final class PartitionCursor implements KeyCursor {
     return remainder != null;
   }
 
+  @Override
+  public boolean isExhausted() {
+    return !hasMore();
+  }
+
   /** Returns the size of the projected row that the last page could not hold, or 0. */
   int getRequiredBytes() {
     return requiredBytes;

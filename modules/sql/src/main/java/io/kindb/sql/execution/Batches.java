@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Steps through lists in bounded or asynchronous pieces. */
 public final class Batches {
@@ -17,6 +19,15 @@ public final class Batches {
       chunks.add(items.subList(start, Math.min(items.size(), start + chunkSize)));
     }
     return chunks;
+  }
+
+  static List<@Nullable Object[]> mapRows(
+      List<@Nullable Object[]> batch, UnaryOperator<@Nullable Object[]> mapper) {
+    var mapped = new ArrayList<@Nullable Object[]>(batch.size());
+    for (int index = 0; index < batch.size(); index++) {
+      mapped.add(mapper.apply(batch.get(index)));
+    }
+    return mapped;
   }
 
   /** Runs {@code action} for each item once that of the previous item has completed. */

@@ -23,7 +23,7 @@ public interface RowSource {
 
   /** Returns a source of one batch. */
   static RowSource ofBatch(Promise<List<@Nullable Object[]>> batch) {
-    return EMPTY.prependBatch(batch);
+    return new SingleBatchSource(() -> batch);
   }
 
   /** Returns a source that reads from {@code source} once that is available. */
@@ -54,14 +54,7 @@ public interface RowSource {
 
   /** Replaces each row. */
   default RowSource mapRows(UnaryOperator<@Nullable Object[]> mapper) {
-    return () ->
-        readBatch()
-            .map(
-                batch -> {
-                  var mapped = new ArrayList<@Nullable Object[]>(batch.size());
-                  batch.forEach(row -> mapped.add(mapper.apply(row)));
-                  return mapped;
-                });
+    return () -> readBatch().map(batch -> Batches.mapRows(batch, mapper));
   }
 
   /** Replaces each batch with any number of rows. */

@@ -230,12 +230,16 @@ final class ClientSession implements Session {
     state.startStatement(engine.getServices().wallClockMicros().getAsLong());
     timer.restartTimeout(interruption);
     Promise<T> result = Promise.start(operation);
-    result.onComplete((_, failure) -> finishOperation(interruption, failure));
-    // Once the client knows of a rollback, its next request through any node finds the rows
-    // unlocked.
-    return result.handle(
-        value -> block.awaitReversal().map(_ -> value),
-        failure -> block.awaitReversal().then(_ -> Promise.failed(failure)));
+    var reported = new Promise<T>();
+    result.onComplete(
+        (_, failure) -> {
+          finishOperation(interruption, failure);
+          // Once the client knows of a rollback, its next request through any node finds the rows
+          // unlocked.
+          Promise<Unit> reversal = block.awaitReversal();
+          (reversal.isDone() ? result : reversal.then(_ -> result)).forwardTo(reported);
+        });
+    return reported;
   }
 
   Promise<List<Integer>> listBlockers() {

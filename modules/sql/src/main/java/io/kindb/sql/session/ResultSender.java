@@ -41,34 +41,49 @@ final class ResultSender {
     }
     SessionClient client = state.getClient();
     client.beginRows(columns);
-    return sendBatches(rowLimit == 0 ? Long.MAX_VALUE : rowLimit, client::sendRow).map(_ -> !ended);
+    return sendBatches(rowLimit == 0 ? Long.MAX_VALUE : rowLimit, client::sendRow);
   }
 
   void completeCommand() {
     state.getClient().completeCommand(result.tagFormatter().apply(sentRowCount));
   }
 
-  /** The next batch is requested only once the client has taken this one. */
-  private Promise<Unit> sendBatches(long rowLimit, Consumer<@Nullable Object[]> rowConsumer) {
-    return Promise.repeatWhile(
-        () -> {
-          while (position < batch.size() && sentRowCount < rowLimit) {
-            rowConsumer.accept(batch.get(position++));
-            sentRowCount++;
-            Promise<Unit> writable =
-                waitInterrupted || state.isClosed()
-                    ? Promise.done()
-                    : state.getClient().awaitWritable();
-            if (!writable.isDone()) {
-              return writable.handle(_ -> Promise.of(true), _ -> continueWithoutWaiting());
-            }
-          }
-          if (ended || sentRowCount == rowLimit) {
-            return Promise.of(false);
-          }
-          batch = List.of();
-          return result.rows().readBatch().map(this::acceptBatch);
-        });
+  /** Yields true if rows may remain. Most results are sent without a wait. */
+  private Promise<Boolean> sendBatches(long rowLimit, Consumer<@Nullable Object[]> rowConsumer) {
+    Promise<Boolean> wait = sendAvailableRows(rowLimit, rowConsumer);
+    if (wait.isDone()) {
+      return Promise.of(!ended);
+    }
+    return wait.then(_ -> Promise.repeatWhile(() -> sendAvailableRows(rowLimit, rowConsumer)))
+        .map(_ -> !ended);
+  }
+
+  /**
+   * Returns false at the limit or the end. Otherwise it has to wait, and then yields true. The next
+   * batch is requested only once the client has taken this one.
+   */
+  private Promise<Boolean> sendAvailableRows(
+      long rowLimit, Consumer<@Nullable Object[]> rowConsumer) {
+    while (!ended && sentRowCount < rowLimit) {
+      if (position == batch.size()) {
+        batch = List.of();
+        position = 0;
+        Promise<List<@Nullable Object[]>> nextBatch = result.rows().readBatch();
+        if (!nextBatch.isDone()) {
+          return nextBatch.map(this::acceptBatch);
+        }
+        acceptBatch(nextBatch.getValue());
+        continue;
+      }
+      rowConsumer.accept(batch.get(position++));
+      sentRowCount++;
+      Promise<Unit> writable =
+          waitInterrupted || state.isClosed() ? Promise.done() : state.getClient().awaitWritable();
+      if (!writable.isDone()) {
+        return writable.handle(_ -> Promise.of(true), _ -> continueWithoutWaiting());
+      }
+    }
+    return Promise.of(false);
   }
 
   /** A write may have committed, so only a statement that is still running fails, by itself. */
@@ -79,7 +94,6 @@ final class ResultSender {
 
   private boolean acceptBatch(List<@Nullable Object[]> rows) {
     batch = rows;
-    position = 0;
     ended = rows.isEmpty();
     return !ended;
   }

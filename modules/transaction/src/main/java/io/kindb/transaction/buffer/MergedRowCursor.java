@@ -61,6 +61,10 @@ final class MergedRowCursor implements RowCursor {
   public Promise<List<Row>> fetchRows() {
     var rows = new ArrayList<Row>();
     rowBytes = 0;
+    if (unreadItems.isEmpty() && storedKeys.isExhausted()) {
+      moveRows(ownRows, rows);
+      return Promise.of(rows);
+    }
     return Promise.repeatWhile(
             () ->
                 unreadItems.isEmpty()

@@ -21,6 +21,7 @@ import io.kindb.transaction.constraint.InsertPlan;
 import io.kindb.transaction.execution.AttemptMode.Progress;
 import io.kindb.transaction.execution.AttemptMode.Repetition;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,18 +78,41 @@ final class StatementRun<T> {
     writeAttempt = null;
     state.beginAttempt(settings.lockSettings(), mode.isLocking(), kind == StatementKind.AUTOCOMMIT);
     return Promise.start(() -> runBody(schema))
-        .then(attempt -> runWrites(schema, attempt))
-        .handle(_ -> confirmVersion(), failure -> confirmError(schema, failure))
+        .handle(value -> continueAttempt(schema, value), failure -> failAttempt(schema, failure));
+  }
+
+  /** The later steps are chained only now, since those of most reads complete at once. */
+  private Promise<Boolean> continueAttempt(Schema schema, T value) {
+    BodyAttempt attempt = requireNonNull(bodyAttempt);
+    boolean isReused = result != null;
+    result = value;
+    return Promise.start(
+            () ->
+                isReused
+                    ? runWrites(schema, attempt)
+                    : attempt.finishBody().then(_ -> runWrites(schema, attempt)))
+        .handle(
+            _ -> needsConfirmation() ? endAttempt(schema, this::confirmVersion) : finish(),
+            failure -> failAttempt(schema, failure));
+  }
+
+  private Promise<Boolean> failAttempt(Schema schema, RuntimeException failure) {
+    return endAttempt(schema, () -> confirmError(schema, failure));
+  }
+
+  private Promise<Boolean> endAttempt(Schema schema, Supplier<Promise<Unit>> confirmation) {
+    return Promise.start(confirmation)
         .handle(_ -> finish(), failure -> handleFailure(schema, failure));
   }
 
-  private Promise<BodyAttempt> runBody(Schema schema) {
+  /** Yields the body's result, which is that of an earlier attempt if its writes are reused. */
+  private Promise<T> runBody(Schema schema) {
     if (schema.getVersion() < settings.minCatalogVersion()) {
       throw new RetryException(Reason.STALE_CATALOG);
     }
     state.getTransactionSchema().adoptSchema(schema);
     if (result != null && canReuseWrites(requireNonNull(bodyAttempt), schema)) {
-      return Promise.of(bodyAttempt);
+      return Promise.of(result);
     }
     // An older snapshot may precede the backfill of an index or table that this version reads.
     if (bodyAttempt != null && bodyAttempt.getCatalogVersion() != schema.getVersion()) {
@@ -96,18 +120,10 @@ final class StatementRun<T> {
     }
     var attempt = new BodyAttempt(state, schema, snapshot, settings.cancellation(), mode.access());
     bodyAttempt = attempt;
-    Promise<Unit> ready =
-        kind == StatementKind.IN_BLOCK
-                && (isRepeatableRead() || state.getTransactionSchema().hasUnreadCopySource())
-            ? attempt.getKeyReader().requireCertainty()
-            : Promise.done();
-    return ready
-        .then(_ -> body.run(attempt))
-        .then(
-            value -> {
-              result = value;
-              return attempt.finishBody();
-            });
+    return kind == StatementKind.IN_BLOCK
+            && (isRepeatableRead() || state.getTransactionSchema().hasUnreadCopySource())
+        ? attempt.getKeyReader().requireCertainty().then(_ -> body.run(attempt))
+        : body.run(attempt);
   }
 
   /**
@@ -145,11 +161,15 @@ final class StatementRun<T> {
   }
 
   /** What was derived from the catalog alone needs a partition's confirmation (I13). */
-  private Promise<Unit> confirmVersion() {
+  private boolean needsConfirmation() {
     return bodyAttempt != null
-            && bodyAttempt.needsConfirmation()
-            && (writeAttempt == null || !writeAttempt.isVersionConfirmed())
-        ? bodyAttempt.getKeyReader().confirmVersion()
+        && bodyAttempt.needsConfirmation()
+        && (writeAttempt == null || !writeAttempt.isVersionConfirmed());
+  }
+
+  private Promise<Unit> confirmVersion() {
+    return needsConfirmation()
+        ? requireNonNull(bodyAttempt).getKeyReader().confirmVersion()
         : Promise.done();
   }
 
