@@ -45,7 +45,7 @@ class ArchitectureTest {
           "io.kindb.runtime.core",
           "io.kindb.runtime.codec",
           "io.kindb.storage",
-          "io.kindb.storage.cache",
+          "io.kindb.storage.memory",
           "io.kindb.catalog..",
           "io.kindb.replication..",
           "io.kindb.partition..",

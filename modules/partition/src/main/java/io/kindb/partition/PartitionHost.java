@@ -198,9 +198,9 @@ public final class PartitionHost implements StateMachine.Factory {
       int sourceNodeId, PartitionRequest.Envelope envelope) {
     int partitionId = envelope.partitionId();
     PartitionRequest request = envelope.request();
-    PartitionResponse pinnedResponse = answerFromPin(partitionId, request);
+    Promise<PartitionResponse> pinnedResponse = answerFromPin(partitionId, request);
     if (pinnedResponse != null) {
-      return Promise.of(pinnedResponse);
+      return pinnedResponse;
     }
     PartitionReplica replica = replicasById.get(partitionId);
     if (request instanceof PartitionRequest.GetChecksum(long checksumId)) {
@@ -248,14 +248,15 @@ public final class PartitionHost implements StateMachine.Factory {
   }
 
   /** Returns null unless {@code request} is about a pin, which needs no replica. */
-  private @Nullable PartitionResponse answerFromPin(int partitionId, PartitionRequest request) {
+  private @Nullable Promise<PartitionResponse> answerFromPin(
+      int partitionId, PartitionRequest request) {
     return switch (request) {
       case PartitionRequest.Read read when read.time() instanceof ReadTime.Pinned(long pinId) ->
           context.pins().answerRead(pinId, partitionId, read);
 
       case PartitionRequest.Unpin(long pinId) -> {
         context.pins().removePin(pinId, partitionId);
-        yield PartitionResponse.DONE;
+        yield Promise.of(PartitionResponse.DONE);
       }
       default -> null;
     };

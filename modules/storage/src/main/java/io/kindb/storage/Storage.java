@@ -10,12 +10,19 @@ import java.util.Arrays;
  * bounds lie within one prefix of {@link #FILTER_PREFIX_LENGTH} bytes uses a Bloom filter.
  */
 public interface Storage extends AutoCloseable {
+  int GROUP_ID_LENGTH = 2;
+
   /** Group id (2 bytes), relation id (4 bytes) and the first 8 bytes of the first column. */
   int FILTER_PREFIX_LENGTH = 14;
 
   /** Returns the id of the group that owns {@code key}. A missing byte counts as zero. */
   static int getGroupId(byte[] key) {
     return (key.length > 0 ? (key[0] & 0xFF) << 8 : 0) | (key.length > 1 ? key[1] & 0xFF : 0);
+  }
+
+  /** Returns the prefix of all keys of a group. */
+  static byte[] createGroupPrefix(int groupId) {
+    return new byte[] {(byte) (groupId >>> Byte.SIZE), (byte) groupId};
   }
 
   /** Returns how many leading bytes of {@code startKey} all keys of the range share. */

@@ -1,5 +1,7 @@
 package io.kindb.storage;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Read access to a store or to a snapshot of it. */
@@ -8,10 +10,36 @@ public interface StorageReader {
   interface Visitor {
     /** Returns false to end the scan. */
     boolean visit(byte[] key, byte[] value);
+
+    /** Returns at most how many more pairs the visitor will take. A load reads no further. */
+    default int getRemainingCount() {
+      return Integer.MAX_VALUE;
+    }
   }
 
   byte @Nullable [] get(byte[] key);
 
   /** Visits the keys in {@code [startKey, endKey)}, from the end if {@code descending}. */
   void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor);
+
+  /**
+   * Returns the first keys of {@code [startKey, endKey)}, at most {@code limit}, which is not 0.
+   */
+  default List<byte[]> scanKeys(byte[] startKey, byte[] endKey, int limit) {
+    var keys = new ArrayList<byte[]>();
+    var collector =
+        new Visitor() {
+          @Override
+          public boolean visit(byte[] key, byte[] value) {
+            return keys.add(key) && keys.size() < limit;
+          }
+
+          @Override
+          public int getRemainingCount() {
+            return limit - keys.size();
+          }
+        };
+    scan(startKey, endKey, /* descending= */ false, collector);
+    return keys;
+  }
 }

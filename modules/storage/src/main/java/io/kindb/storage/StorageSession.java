@@ -2,58 +2,47 @@ package io.kindb.storage;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
- * One event loop's access to the store. Not thread-safe. Each group's writes are collected in a
- * batch that may be submitted at any time; reads always see the session's earlier writes. A session
- * may cache what it reads, so it must not read a key again that another session has written.
+ * One event loop's access to the store. Not thread-safe. Reads always see the session's earlier
+ * writes. Its own {@link #get} and {@link #scan} block the loop if they need the disk.
  */
-public interface StorageSession extends StorageReader {
-  /**
-   * Gets many keys that are unlikely to be read again. It is fastest if they are adjacent. Returns
-   * the values of a prefix of {@code keys}, which ends early once they reach {@code maxBytes}.
-   */
-  default List<byte @Nullable []> getAll(List<byte[]> keys, long maxBytes) {
-    var values = new ArrayList<byte @Nullable []>(keys.size());
-    for (long byteCount = 0; values.size() < keys.size() && byteCount < maxBytes; ) {
-      byte[] value = get(keys.get(values.size()));
-      values.add(value);
-      byteCount += value == null ? 0 : value.length;
-    }
-    return values;
+public interface StorageSession extends StorageReader, StorageWriter {
+  /** Returns a reader for one evaluation and its repetitions. */
+  NonBlockingReader openReader();
+
+  /** Repeats {@code evaluation}, which has no side effects, until it has had no miss. */
+  default <T> Promise<T> readWithoutBlocking(Function<NonBlockingReader, T> evaluation) {
+    return repeatEvaluation(openReader(), evaluation);
   }
 
-  void put(byte[] key, byte[] value);
-
-  void delete(byte[] key);
-
   /**
-   * Runs {@code writes}, which puts and deletes so many keys of one group that they fill a batch.
+   * Completes when what {@code reads} reads is in memory. It precedes code that cannot be repeated,
+   * whose own reads then hardly ever block.
    */
-  default void writeBatch(int groupId, Runnable writes) {
-    writes.run();
+  default Promise<Unit> preloadReads(Consumer<NonBlockingReader> reads) {
+    return readWithoutBlocking(
+        reader -> {
+          reads.accept(reader);
+          return Unit.VALUE;
+        });
   }
 
-  /** Deletes {@code [startKey, endKey)}. Slows later reads, so it is for large ranges only. */
-  void deleteRange(byte[] startKey, byte[] endKey);
-
-  /** Hands the pending batches to the store. The writes are not durable until a flush. */
-  void submit();
-
-  /** Submits one group's batch. No later write of this session survives a crash without it. */
-  void submitGroup(int groupId);
-
   /**
-   * Completes when the store has no backlog of flushes or compactions. Bulk writes wait for it, so
-   * that {@link Storage#awaitBacklogReduction} does not have to delay all writes.
+   * Keeps the keys of {@code groupId} in the memory tier, as far as they fit. No other session may
+   * write to the group until {@link #evictGroup}.
    */
-  default Promise<Unit> awaitWriteCapacity() {
-    return Promise.done();
-  }
+  void cacheGroup(int groupId);
 
-  /** Returns an immutable view that includes this session's writes to {@code groupId} so far. */
-  StorageSnapshot createSnapshot(int groupId);
+  void evictGroup(int groupId);
+
+  private static <T> Promise<T> repeatEvaluation(
+      NonBlockingReader reader, Function<NonBlockingReader, T> evaluation) {
+    T result = evaluation.apply(reader);
+    return reader.hasMisses()
+        ? reader.loadMisses().then(_ -> repeatEvaluation(reader, evaluation))
+        : Promise.of(result);
+  }
 }

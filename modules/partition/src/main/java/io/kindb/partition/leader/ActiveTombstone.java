@@ -146,8 +146,9 @@ final class ActiveTombstone implements TombstoneHandle {
   }
 
   @Override
-  public EntryPage scanEntries(byte[] startKey, byte[] endKey, int limit) {
-    return EntryPage.read(leadership.storage, startKey, endKey, limit);
+  public Promise<EntryPage> scanEntries(byte[] startKey, byte[] endKey, int limit) {
+    return leadership.storage.readWithoutBlocking(
+        storage -> EntryPage.read(storage, startKey, endKey, limit));
   }
 
   @Override

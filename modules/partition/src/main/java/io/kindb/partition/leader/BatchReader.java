@@ -5,6 +5,7 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Promise;
+import io.kindb.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -19,6 +20,7 @@ public final class BatchReader {
   private final ReadBatch.Answers answers;
   private int pendingCount = 1;
   private long responseBytes;
+  private @Nullable NonBlockingReader storage;
 
   private BatchReader(int sourceNodeId, int loopCount, ReadBatch batch) {
     this.sourceNodeId = sourceNodeId;
@@ -35,12 +37,31 @@ public final class BatchReader {
       ReadBatch batch,
       int loopCount,
       IntFunction<@Nullable PartitionLeader> leaders) {
+    return answerBatch(sourceNodeId, batch, loopCount, leaders, null);
+  }
+
+  /**
+   * If a read needs the disk, all are repeated after its load, through the same {@code storage}.
+   */
+  private static Promise<ReadBatch.Answers> answerBatch(
+      int sourceNodeId,
+      ReadBatch batch,
+      int loopCount,
+      IntFunction<@Nullable PartitionLeader> leaders,
+      @Nullable NonBlockingReader storage) {
     var reader = new BatchReader(sourceNodeId, loopCount, batch);
+    reader.storage = storage;
     for (ReadBatch.Item item : batch.items()) {
       reader.answerItem(item, leaders.apply(item.partitionId()));
     }
     for (ReadBatch.RowRead read : batch.rowReads()) {
       reader.answerRowRead(read, leaders.apply(Keys.getPartitionId(read.key())));
+    }
+    if (reader.storage != null && reader.storage.hasMisses()) {
+      return reader
+          .storage
+          .loadMisses()
+          .then(_ -> answerBatch(sourceNodeId, batch, loopCount, leaders, reader.storage));
     }
     reader.finishStep();
     return reader.result;
@@ -50,7 +71,7 @@ public final class BatchReader {
     PartitionResponse response =
         leader == null || responseBytes >= MAX_RESPONSE_BYTES
             ? null
-            : leader.readWithoutWaiting(item.request());
+            : leader.readWithoutWaiting(getStorage(leader), item.request());
     answers.responses().add(response);
     if (leader != null && response != null) {
       responseBytes += computeSizeBytes(response);
@@ -62,7 +83,7 @@ public final class BatchReader {
     StoredRow row =
         leader == null || responseBytes >= MAX_RESPONSE_BYTES
             ? null
-            : leader.readUnchangedRow(read);
+            : leader.readUnchangedRow(getStorage(leader), read);
     int sizeBytes = row == null ? 0 : row.getSizeBytes();
     responseBytes += sizeBytes;
     answers.rows().add(sizeBytes <= read.maxBytes() ? row : null);
@@ -94,6 +115,14 @@ public final class BatchReader {
     if (--pendingCount == 0) {
       result.complete(answers);
     }
+  }
+
+  /** All leaders of an event loop share one session, so one reader serves them all. */
+  private NonBlockingReader getStorage(PartitionLeader leader) {
+    if (storage == null) {
+      storage = leader.getLeadership().storage.openReader();
+    }
+    return storage;
   }
 
   private static long computeSizeBytes(PartitionResponse response) {

@@ -55,6 +55,11 @@ final class CascadeWrites {
     return pending.readRow(rowKey);
   }
 
+  /** Returns the first entries of a range as they were before the mutation. */
+  EntryPage readEntries(byte[] startKey, byte[] endKey, int limit) {
+    return EntryPage.read(pending.getReader(), startKey, endKey, limit);
+  }
+
   /**
    * Reserves memory for a local step on the row that has just been read. Otherwise forgets the row
    * and returns false.
@@ -113,8 +118,11 @@ final class CascadeWrites {
     pending.getMutation().tombstones().clear();
   }
 
-  /** Completes the mutation, and gives it the locks of its local steps. */
+  /** Completes the mutation and gives it the locks of its local steps, unless it had misses. */
   void finishMutation() {
+    if (pending.hasMisses()) {
+      return;
+    }
     setNullWritesByRowKey.values().forEach(writes::addAll);
     // Storage and the pending writes are both faster with keys in order.
     writes.sort(Write.KEY_ORDER);

@@ -1,7 +1,6 @@
 package io.kindb.partition.leader;
 
 import io.kindb.storage.StorageReader;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -13,8 +12,7 @@ public record EntryPage(List<byte[]> entryKeys, boolean hasMore) {
   public static final EntryPage UNREAD = new EntryPage(List.of(), true);
 
   static EntryPage read(StorageReader storage, byte[] startKey, byte[] endKey, int limit) {
-    var keys = new ArrayList<byte[]>();
-    storage.scan(startKey, endKey, false, (key, _) -> keys.add(key) && keys.size() < limit);
+    List<byte[]> keys = storage.scanKeys(startKey, endKey, limit);
     return new EntryPage(keys, keys.size() == limit);
   }
 }

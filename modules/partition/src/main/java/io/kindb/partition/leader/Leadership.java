@@ -75,6 +75,7 @@ final class Leadership {
     this.replica = replica;
     this.state = state;
     storage = replica.getStorage();
+    storage.cacheGroup(getPartitionId());
     movedKeys = new MovedKeys(nextTimestamp());
     rowLocks = new RowLockTable(() -> context.loop().getRandom().nextLong() | 1);
     history = new VersionHistory(context.historyBudget(), nextTimestamp());
@@ -106,6 +107,7 @@ final class Leadership {
 
   void end() {
     active = false;
+    storage.evictGroup(getPartitionId());
     List.copyOf(reservations).forEach(this::closeReservation);
   }
 
@@ -235,11 +237,6 @@ final class Leadership {
     if (isLocal(entryKey)) {
       history.recordEntryRemoval(entryKey, timestamp);
     }
-  }
-
-  /** Returns up to {@code limit} stored keys of {@code [startKey, endKey)}. */
-  List<byte[]> scanKeys(byte[] startKey, byte[] endKey, int limit) {
-    return EntryPage.read(storage, startKey, endKey, limit).entryKeys();
   }
 
   static Promise<List<Unit>> awaitReleases(List<LockOwner> owners) {

@@ -251,6 +251,10 @@ final class Participant {
       return;
     }
     PartitionResponse.Aborted refusal = evaluatePrepare(request, attempt.pending);
+    if (attempt.pending.hasMisses()) {
+      castVoteAfter(attempt.pending.loadMisses(), attempt, request, locks);
+      return;
+    }
     if (refusal == PrepareEvaluator.NEEDS_MEMORY) {
       castVoteAfter(attempt.pending.awaitMemory(), attempt, request, locks);
       return;

@@ -4,6 +4,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.HeldLocks;
+import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -18,10 +19,14 @@ import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.NonBlockingReader;
+import io.kindb.storage.StorageReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a partition's requests for one period of leadership. */
@@ -148,12 +153,13 @@ public final class PartitionLeader {
   }
 
   /** Returns an unconfirmed response, or null if the read has to wait. */
-  @Nullable PartitionResponse readWithoutWaiting(PartitionRequest.Read request) {
-    return reads.readWithoutWaiting(request);
+  @Nullable PartitionResponse readWithoutWaiting(
+      NonBlockingReader storage, PartitionRequest.Read request) {
+    return reads.readWithoutWaiting(storage, request);
   }
 
-  @Nullable StoredRow readUnchangedRow(ReadBatch.RowRead read) {
-    return reads.readUnchangedRow(read);
+  @Nullable StoredRow readUnchangedRow(NonBlockingReader storage, ReadBatch.RowRead read) {
+    return reads.readUnchangedRow(storage, read);
   }
 
   private Promise<Unit> awaitEvaluatedAttempts() {
@@ -172,11 +178,19 @@ public final class PartitionLeader {
       case PartitionRequest.RemoveEntries remove -> steps.removeEntries(remove.entryKeys());
       case PartitionRequest.AwaitRows await -> tombstones.awaitRows(await);
       case PartitionRequest.ListTombstones _ -> tombstones.listRunningRoots();
-      case PartitionRequest.AcquireLocks acquire -> rowLocks.acquireLocks(acquire);
+      case PartitionRequest.AcquireLocks acquire ->
+          dispatchAfterLoading(
+              acquire.locks().stream().map(LockRequest::key).toList(),
+              () -> rowLocks.acquireLocks(acquire));
       case PartitionRequest.ReleaseLocks release -> rowLocks.releaseLocks(release);
       case PartitionRequest.DescribeLocks(TransactionId owner) -> rowLocks.describeLocks(owner);
-      case PartitionRequest.AllocateSequenceValues allocate -> sequences.allocateValues(allocate);
-      case PartitionRequest.SetSequenceValue set -> sequences.setValue(set);
+      case PartitionRequest.AllocateSequenceValues allocate ->
+          dispatchAfterLoading(
+              List.of(sequences.createKey(allocate.sequence())),
+              () -> sequences.allocateValues(allocate));
+      case PartitionRequest.SetSequenceValue set ->
+          dispatchAfterLoading(
+              List.of(sequences.createKey(set.sequence())), () -> sequences.setValue(set));
       case PartitionRequest.Pin pin -> reads.pin(pin);
       case PartitionRequest.AdvanceFence advance -> fence.advanceFence(advance);
       case PartitionRequest.DropRelations(int[] relationIds) ->
@@ -188,6 +202,26 @@ public final class PartitionLeader {
       case PartitionRequest.Unpin _, PartitionRequest.GetChecksum _ ->
           throw new AssertionError("request=%s needs no leader".formatted(request));
     };
+  }
+
+  /** Runs {@code handler}, which cannot be repeated, once its {@code keys} are in memory. */
+  private Promise<PartitionResponse> dispatchAfterLoading(
+      List<byte[]> keys, Supplier<Promise<PartitionResponse>> handler) {
+    NonBlockingReader storage = leadership.storage.openReader();
+    storage.getAll(keys, PendingMutation.MAX_READ_BYTES);
+    if (!storage.hasMisses()) {
+      return handler.get();
+    }
+    var response = new Promise<PartitionResponse>();
+    storage
+        .loadMisses()
+        .onValue(
+            _ -> {
+              if (leadership.isActive()) {
+                leadership.runGuarded(() -> handler.get().forwardTo(response));
+              }
+            });
+    return response;
   }
 
   /**
@@ -203,6 +237,7 @@ public final class PartitionLeader {
           range.startKey(), range.endKey(), Long.MAX_VALUE, writers);
     }
     return Leadership.awaitReleases(writers)
+        .then(_ -> leadership.storage.preloadReads(storage -> planDrop(storage, relationIds)))
         .then(_ -> leadership.storage.awaitWriteCapacity())
         .then(
             _ ->
@@ -212,18 +247,8 @@ public final class PartitionLeader {
   }
 
   private Promise<PartitionResponse> dropRelations(int[] relationIds) {
-    var drop = Effect.Cleanup.createEmpty();
-    for (int relationId : relationIds) {
-      sequences.forgetSequence(relationId);
-      Effect.KeySpan range = computeRelationRange(relationId);
-      List<byte[]> keys =
-          leadership.scanKeys(range.startKey(), range.endKey(), MAX_POINT_DELETE_COUNT);
-      if (keys.size() < MAX_POINT_DELETE_COUNT) {
-        drop.keys().addAll(keys);
-      } else {
-        drop.ranges().add(range);
-      }
-    }
+    Arrays.stream(relationIds).forEach(sequences::forgetSequence);
+    Effect.Cleanup drop = planDrop(leadership.storage, relationIds);
     if (drop.isEmpty()) {
       return leadership.confirmResponse(PartitionResponse.DONE);
     }
@@ -236,6 +261,21 @@ public final class PartitionLeader {
                     computeRelationRange(relationId), leadership.nextTimestamp());
               }
             });
+  }
+
+  private Effect.Cleanup planDrop(StorageReader storage, int[] relationIds) {
+    var drop = Effect.Cleanup.createEmpty();
+    for (int relationId : relationIds) {
+      Effect.KeySpan range = computeRelationRange(relationId);
+      List<byte[]> keys =
+          storage.scanKeys(range.startKey(), range.endKey(), MAX_POINT_DELETE_COUNT);
+      if (keys.size() < MAX_POINT_DELETE_COUNT) {
+        drop.keys().addAll(keys);
+      } else {
+        drop.ranges().add(range);
+      }
+    }
+    return drop;
   }
 
   private Effect.KeySpan computeRelationRange(int relationId) {

@@ -1,5 +1,7 @@
 package io.kindb.partition.leader;
 
+import static io.kindb.runtime.Invariants.checkInvariant;
+
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
@@ -14,6 +16,8 @@ import io.kindb.runtime.MemoryReservation;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.NonBlockingReader;
+import io.kindb.storage.StorageReader;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,7 @@ final class PendingMutation {
 
   private final Leadership leadership;
   private final LockOwner owner;
+  private final NonBlockingReader reader;
   private final Map<byte[], byte @Nullable []> rowsByKey = KeyMap.createLookupMap();
   private final MemoryClass memoryClass;
   private @Nullable MemoryReservation reservation;
@@ -45,6 +50,7 @@ final class PendingMutation {
     this.memoryClass = memoryClass;
     this.leadership = leadership;
     this.owner = owner;
+    reader = leadership.storage.openReader();
     this.mutation = mutation;
   }
 
@@ -56,11 +62,33 @@ final class PendingMutation {
     return voteTimestamp;
   }
 
+  /** Returns the reader of the evaluation, which is void if it {@link #hasMisses}. */
+  NonBlockingReader getReader() {
+    return reader;
+  }
+
+  boolean hasMisses() {
+    return reader.hasMisses();
+  }
+
+  /**
+   * Discards the evaluation, and completes when it can be repeated with the data that it missed.
+   */
+  Promise<Unit> loadMisses() {
+    mutation = Mutation.createEmpty();
+    discardRows();
+    return reader.loadMisses();
+  }
+
   /** Returns a locked row's stored value, which is kept as its before-image. */
   byte @Nullable [] readRow(byte[] key) {
+    return readRow(reader, key);
+  }
+
+  private byte @Nullable [] readRow(StorageReader source, byte[] key) {
     byte[] value = rowsByKey.get(key);
     if (value == null && !rowsByKey.containsKey(key)) {
-      value = leadership.storage.get(key);
+      value = source.get(key);
       setBeforeImage(key, value);
     }
     return value;
@@ -111,9 +139,7 @@ final class PendingMutation {
    */
   Promise<Unit> awaitMemory() {
     long byteCount = computeHeapBytes();
-    rowsByKey.clear();
-    rowBytes = 0;
-    writtenBytes = 0;
+    discardRows();
     // A waiter that holds nothing cannot be part of a deadlock.
     getReservation().forceResize(0);
     return getReservation().awaitSize(leadership.context.loop(), byteCount, null);
@@ -133,7 +159,7 @@ final class PendingMutation {
    * {@code keys} it has read, which is at least one.
    */
   int prefetchRows(List<byte[]> keys) {
-    List<byte @Nullable []> values = leadership.storage.getAll(keys, MAX_READ_BYTES);
+    List<byte @Nullable []> values = reader.getAll(keys, MAX_READ_BYTES);
     for (int index = 0; index < values.size(); index++) {
       setBeforeImage(keys.get(index), values.get(index));
     }
@@ -151,11 +177,14 @@ final class PendingMutation {
 
   /** Makes reads at or after {@code timestamp} wait for this mutation. */
   void publish(long timestamp) {
+    checkInvariant(
+        !reader.hasMisses(), "a mutation was evaluated with missCount=%d", reader.getMissCount());
     voteTimestamp = timestamp;
     if (!conditionsChecked) {
       for (Write write : mutation.writes()) {
         if (write instanceof Write.PutRow || write instanceof Write.RemoveRow) {
-          readRow(write.key());
+          // Only an inherited transaction has unread rows, and its new leader cannot wait.
+          readRow(leadership.storage, write.key());
         }
       }
     }
@@ -191,6 +220,12 @@ final class PendingMutation {
     if (reservation != null) {
       leadership.closeReservation(reservation);
     }
+  }
+
+  private void discardRows() {
+    rowsByKey.clear();
+    rowBytes = 0;
+    writtenBytes = 0;
   }
 
   private long computeHeapBytes() {

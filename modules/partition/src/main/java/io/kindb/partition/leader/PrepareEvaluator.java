@@ -17,6 +17,7 @@ import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
+import io.kindb.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,8 +33,8 @@ final class PrepareEvaluator {
   static final PartitionResponse.Aborted NEEDS_MEMORY =
       new PartitionResponse.Aborted(AbortReason.OVERLOADED, -1);
 
-  private static final int MIN_MULTI_GET_CONDITION_COUNT = 16;
-  private static final int MAX_MULTI_GET_CONDITION_COUNT = 1_024;
+  private static final int MIN_BULK_CONDITION_COUNT = 16;
+  private static final int MAX_BULK_CONDITION_COUNT = 1_024;
 
   private final Leadership leadership;
   private final FenceKeeper fence;
@@ -44,7 +45,10 @@ final class PrepareEvaluator {
     this.fence = fence;
   }
 
-  /** Returns the no vote, {@link #NEEDS_MEMORY}, or null after filling in {@code pending}. */
+  /**
+   * Returns the no vote, {@link #NEEDS_MEMORY}, or null after filling in {@code pending}. The
+   * result is void if {@code pending} has misses.
+   */
   PartitionResponse.@Nullable Aborted evaluatePrepare(
       PartitionRequest.Prepare request, PendingMutation pending) {
     PartitionResponse refusal = fence.findRefusal(request.tag());
@@ -62,13 +66,18 @@ final class PrepareEvaluator {
     List<Condition> conditions = List.copyOf(request.conditions());
     boolean commitsAlone = request.participantIds().length == 1;
     for (int index = 0; index < conditions.size(); ) {
-      for (byte[] storedValue : readConditionRows(conditions.subList(index, conditions.size()))) {
+      for (byte[] storedValue :
+          readConditionRows(conditions.subList(index, conditions.size()), pending.getReader())) {
         AbortReason reason = findViolation(conditions.get(index), storedValue, pending);
-        if (reason != null) {
+        // After a miss, the remaining conditions are read only to collect theirs.
+        if (reason != null && !pending.hasMisses()) {
           return new PartitionResponse.Aborted(reason, index);
         }
         index++;
       }
+    }
+    if (pending.hasMisses()) {
+      return null;
     }
     // The memory of a prepared transaction is the PreparedBudget's, since it may not wait.
     return commitsAlone && !tryReserveMemory(request, pending)
@@ -113,21 +122,21 @@ final class PrepareEvaluator {
   }
 
   /**
-   * Returns the rows of a prefix of {@code conditions}. Many rows are read together, which is
-   * faster and does not displace cached ones.
+   * Returns the rows of a prefix of {@code conditions}. Those of a bulk write displace nothing in
+   * the memory tier.
    */
-  private List<byte @Nullable []> readConditionRows(List<Condition> conditions) {
-    if (conditions.size() >= MIN_MULTI_GET_CONDITION_COUNT) {
-      return leadership.storage.getAll(
-          conditions.stream().limit(MAX_MULTI_GET_CONDITION_COUNT).map(Condition::key).toList(),
+  private static List<byte @Nullable []> readConditionRows(
+      List<Condition> conditions, NonBlockingReader reader) {
+    if (conditions.size() >= MIN_BULK_CONDITION_COUNT) {
+      return reader.getAll(
+          conditions.stream().limit(MAX_BULK_CONDITION_COUNT).map(Condition::key).toList(),
           PendingMutation.MAX_READ_BYTES);
     }
     var values = new ArrayList<byte @Nullable []>(conditions.size());
     for (int byteCount = 0;
         values.size() < conditions.size() && byteCount < PendingMutation.MAX_READ_BYTES; ) {
       Condition condition = conditions.get(values.size());
-      byte[] value =
-          condition instanceof Condition.NoEntries ? null : leadership.storage.get(condition.key());
+      byte[] value = condition instanceof Condition.NoEntries ? null : reader.get(condition.key());
       values.add(value);
       byteCount += value == null ? 0 : value.length;
     }
@@ -137,7 +146,7 @@ final class PrepareEvaluator {
   private @Nullable AbortReason findViolation(
       Condition condition, byte @Nullable [] storedValue, PendingMutation pending) {
     if (condition instanceof Condition.NoEntries noEntries) {
-      return findEntryViolation(noEntries);
+      return findEntryViolation(noEntries, pending.getReader());
     }
     if (leadership.state.findTombstone(condition.key()) != null) {
       return AbortReason.TOMBSTONE;
@@ -160,12 +169,13 @@ final class PrepareEvaluator {
     return unchanged ? null : AbortReason.ROW_CHANGED;
   }
 
-  private @Nullable AbortReason findEntryViolation(Condition.NoEntries condition) {
+  private @Nullable AbortReason findEntryViolation(
+      Condition.NoEntries condition, NonBlockingReader reader) {
     byte[] endKey = Bytes.computePrefixEnd(condition.key());
     var ignoredKeys = new TreeSet<byte[]>(Bytes.ORDER);
     ignoredKeys.addAll(condition.ignoredEntryKeys());
     if (!ignoredKeys.containsAll(
-        leadership.scanKeys(condition.key(), endKey, ignoredKeys.size() + 1))) {
+        reader.scanKeys(condition.key(), endKey, ignoredKeys.size() + 1))) {
       return AbortReason.ENTRIES_EXIST;
     }
     var pendingWriters = new ArrayList<LockOwner>(0);
@@ -197,6 +207,9 @@ final class PrepareEvaluator {
     }
     if (!deletedKeys.isEmpty()) {
       CascadeAdmission.Size size = addDeletes(request, deletedKeys, schema, pending);
+      if (pending.hasMisses()) {
+        return null;
+      }
       if (pending.getMutation().startsCascade() && !admitCascade(request, size, pending)) {
         return new PartitionResponse.Aborted(AbortReason.CASCADE_BACKLOG, -1);
       }

@@ -11,6 +11,7 @@ import io.kindb.partition.protocol.StoredRow;
 import io.kindb.partition.read.PinnedState;
 import io.kindb.partition.read.SnapshotView;
 import io.kindb.runtime.Promise;
+import io.kindb.storage.NonBlockingReader;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,6 +36,7 @@ final class ReadHandler {
   Promise<PartitionResponse> read(PartitionRequest.Read request) {
     ReadTime.Snapshot time = startRead(request);
     return attemptRead(
+        leadership.storage.openReader(),
         request.tag(),
         time.timestamp(),
         time.observedClock(),
@@ -42,14 +44,18 @@ final class ReadHandler {
         view -> view.answerRead(request, hasTombstone));
   }
 
-  /** Returns a response that still needs confirmation, or null if only {@link #read} has one. */
-  @Nullable PartitionResponse readWithoutWaiting(PartitionRequest.Read request) {
+  /**
+   * Returns a response that still needs confirmation, or null if only {@link #read} has one. The
+   * result is void if {@code storage} has missed.
+   */
+  @Nullable PartitionResponse readWithoutWaiting(
+      NonBlockingReader storage, PartitionRequest.Read request) {
     ReadTime.Snapshot time = startRead(request);
     PartitionResponse refusal = fence.findRefusal(request.tag());
     if (refusal != null || time.timestamp() < leadership.history.getOldestReadableTimestamp()) {
       return refusal;
     }
-    SnapshotView view = createView(time.timestamp(), time.observedClock());
+    SnapshotView view = createView(storage, time.timestamp(), time.observedClock());
     PartitionResponse response = view.answerRead(request, hasTombstone);
     if (view.isIncomplete() || view.isBlocked()) {
       return null;
@@ -62,15 +68,14 @@ final class ReadHandler {
         : new PartitionResponse.Uncertain(view.getRestartTimestamp(), time.observedClock());
   }
 
-  /** Returns a row that still needs confirmation, or null if {@code read} gets no answer. */
-  @Nullable StoredRow readUnchangedRow(ReadBatch.RowRead read) {
-
+  /** Is like {@link #readWithoutWaiting}, for a row that has not changed since the timestamp. */
+  @Nullable StoredRow readUnchangedRow(NonBlockingReader storage, ReadBatch.RowRead read) {
     leadership.context.runtime().getClock().observeTimestamp(read.timestamp());
     if (fence.findRefusal(FenceTag.forTransaction(read.catalogVersion())) != null
         || leadership.pendingWrites.hasWrite(read.key())) {
       return null;
     }
-    byte[] value = leadership.storage.get(read.key());
+    byte[] value = storage.get(read.key());
     if (value != null) {
       // An index entry has no version, and is visible at every timestamp.
       boolean visible = value.length == 0 || RowCodec.getVersion(value) <= read.timestamp();
@@ -99,6 +104,7 @@ final class ReadHandler {
   Promise<PartitionResponse> pin(PartitionRequest.Pin request) {
     leadership.context.runtime().getClock().observeTimestamp(request.timestamp());
     return attemptRead(
+        leadership.storage.openReader(),
         null,
         request.timestamp(),
         ReadTime.Snapshot.CERTAIN,
@@ -125,40 +131,49 @@ final class ReadHandler {
 
   /** With {@code mayAdvance}, the read moves to a later timestamp instead of failing. */
   private Promise<PartitionResponse> attemptRead(
+      NonBlockingReader storage,
       @Nullable FenceTag tag,
       long timestamp,
       long observedClock,
       boolean mayAdvance,
       Function<SnapshotView, PartitionResponse> reader) {
+    if (!leadership.isActive()) {
+      return Promise.of(leadership.createNotLeader());
+    }
     PartitionResponse refusal = tag == null ? null : fence.findRefusal(tag);
     if (refusal != null) {
       return Promise.of(refusal);
     }
 
-    SnapshotView view = createView(timestamp, observedClock);
+    SnapshotView view = createView(storage, timestamp, observedClock);
     boolean retained = timestamp >= leadership.history.getOldestReadableTimestamp();
     PartitionResponse response = retained ? reader.apply(view) : null;
+    if (storage.hasMisses()) {
+      return storage
+          .loadMisses()
+          .then(_ -> attemptRead(storage, tag, timestamp, observedClock, mayAdvance, reader));
+    }
     if (response == null || view.isIncomplete()) {
       return mayAdvance
-          ? attemptRead(tag, leadership.nextTimestamp(), observedClock, true, reader)
+          ? attemptRead(storage, tag, leadership.nextTimestamp(), observedClock, true, reader)
           : Promise.of(new PartitionResponse.SnapshotUnavailable());
     }
     if (view.isBlocked()) {
       return Leadership.awaitReleases(view.getBlockers())
-          .then(_ -> attemptRead(tag, timestamp, observedClock, mayAdvance, reader));
+          .then(_ -> attemptRead(storage, tag, timestamp, observedClock, mayAdvance, reader));
     }
     if (view.getRestartTimestamp() == 0) {
       return leadership.confirmResponse(response);
     }
     // The reader keeps the observed clock, and a deposed leader's may precede acknowledged commits.
     return mayAdvance
-        ? attemptRead(tag, view.getRestartTimestamp(), observedClock, true, reader)
+        ? attemptRead(storage, tag, view.getRestartTimestamp(), observedClock, true, reader)
         : leadership.confirmResponse(
             new PartitionResponse.Uncertain(view.getRestartTimestamp(), observedClock));
   }
 
-  private SnapshotView createView(long timestamp, long observedClock) {
+  private SnapshotView createView(NonBlockingReader storage, long timestamp, long observedClock) {
     return SnapshotView.createView(
-        leadership.storage, leadership.history, leadership.pendingWrites, timestamp, observedClock);
+        storage, leadership.history, leadership.pendingWrites, timestamp, observedClock);
   }
 }

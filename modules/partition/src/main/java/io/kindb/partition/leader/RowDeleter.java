@@ -240,8 +240,7 @@ final class RowDeleter {
         depth == 0
             ? Math.max(1, CascadePriority.MIN_LARGE_WIDTH - rootEntryCount)
             : FIRST_PAGE_SIZE;
-    EntryPage page =
-        EntryPage.read(leadership.storage, prefix, Bytes.computePrefixEnd(prefix), limit);
+    EntryPage page = writes.readEntries(prefix, Bytes.computePrefixEnd(prefix), limit);
     rootEntryCount += depth == 0 ? page.entryKeys().size() : 0;
     return page;
   }
@@ -250,7 +249,7 @@ final class RowDeleter {
     byte[] endKey = Bytes.computePrefixEnd(prefix);
     var remainingKeys = new ArrayList<byte[]>(0);
     for (byte[] startKey = prefix; ; ) {
-      EntryPage page = EntryPage.read(leadership.storage, startKey, endKey, LOCAL_PAGE_SIZE);
+      EntryPage page = writes.readEntries(startKey, endKey, LOCAL_PAGE_SIZE);
       for (byte[] entryKey : page.entryKeys()) {
         if (writes.isRemoved(entryKey) || (hasBudget() && runLocalStep(edge, entryKey, depth))) {
           writes.removeEntry(entryKey);

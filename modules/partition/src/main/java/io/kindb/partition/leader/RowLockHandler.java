@@ -258,7 +258,7 @@ final class RowLockHandler {
     boolean isRowKey = schema != null && schema.findTable(Keys.getRelationId(key)) != null;
     return isRowKey
         ? leadership.state.findTombstone(key) == null
-        : leadership.scanKeys(key, Bytes.computePrefixEnd(key), 1).isEmpty();
+        : leadership.storage.scanKeys(key, Bytes.computePrefixEnd(key), 1).isEmpty();
   }
 
   private Promise<PartitionResponse> confirmResponse(PartitionResponse response) {

@@ -97,6 +97,11 @@ final class SequenceAllocator {
     return active.counterApplied.then(_ -> leadership.confirmResponse(PartitionResponse.DONE));
   }
 
+  /** Returns the key of the stored counter. */
+  byte[] createKey(Sequence sequence) {
+    return Keys.createRelationPrefix(leadership.getPartitionId(), sequence.id());
+  }
+
   /** Keeps the counter of a dropped relation from being stored again. */
   void forgetSequence(int relationId) {
     sequencesById.remove(relationId);
@@ -116,7 +121,7 @@ final class SequenceAllocator {
   private ActiveSequence activateSequence(Sequence sequence) {
     ActiveSequence active = sequencesById.get(sequence.id());
     if (active == null) {
-      byte[] key = Keys.createRelationPrefix(leadership.getPartitionId(), sequence.id());
+      byte[] key = createKey(sequence);
       active = new ActiveSequence(key, readCounter(sequence, key));
       sequencesById.put(sequence.id(), active);
       schedulePeriodEnd(sequence.id(), active);

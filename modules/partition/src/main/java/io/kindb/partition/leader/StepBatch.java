@@ -118,6 +118,10 @@ final class StepBatch {
       return;
     }
     int rowCount = pending.prefetchRows(rowKeys);
+    if (pending.hasMisses()) {
+      evaluateAfter(pending.loadMisses(), owner, pending);
+      return;
+    }
     int stepCount = 0;
     for (RowStep step : steps) {
       if (rowCount < rowKeys.size() && Arrays.equals(step.rowKey, rowKeys.get(rowCount))) {
@@ -147,6 +151,11 @@ final class StepBatch {
         failure.step.status = PartitionResponse.StepStatus.FAILED;
         failure.step.run.setFailure(failure.exception);
       }
+    }
+    if (pending.hasMisses()) {
+      steps.forEach(RowStep::resetResult);
+      evaluateAfter(pending.loadMisses(), owner, pending);
+      return;
     }
     replicateMutation(owner, pending);
   }

@@ -10,6 +10,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkPriority;
 import io.kindb.runtime.WorkScheduler;
+import io.kindb.storage.StorageReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -77,18 +78,24 @@ final class SubtreeRemover {
     var result = new Promise<Integer>();
     WorkScheduler.Task scan =
         () -> {
-          int rowCount = 0;
-          for (byte[] prefix : rowPrefixes) {
-            if (leadership.isActive() && rowCount < minRowCount) {
-              byte[] endKey = Bytes.computePrefixEnd(prefix);
-              rowCount += leadership.scanKeys(prefix, endKey, minRowCount - rowCount).size();
-            }
-          }
-          result.complete(rowCount);
-          return rowCount / SCANNED_ROWS_PER_COST;
+          Promise<Integer> rowCount =
+              leadership.storage.readWithoutBlocking(storage -> countRows(storage, rowPrefixes));
+          rowCount.forwardTo(result);
+          return rowCount.isDone() ? rowCount.getValue() / SCANNED_ROWS_PER_COST : 1;
         };
     leadership.submitTask(WorkPriority.FOREGROUND, scan);
     return result;
+  }
+
+  private int countRows(StorageReader storage, List<byte[]> rowPrefixes) {
+    int rowCount = 0;
+    for (byte[] prefix : rowPrefixes) {
+      if (leadership.isActive() && rowCount < minRowCount) {
+        byte[] endKey = Bytes.computePrefixEnd(prefix);
+        rowCount += storage.scanKeys(prefix, endKey, minRowCount - rowCount).size();
+      }
+    }
+    return rowCount;
   }
 
   private Promise<Unit> removePrefixes(List<byte[]> prefixes, long catalogVersion) {

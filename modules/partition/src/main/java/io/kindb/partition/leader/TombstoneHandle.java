@@ -25,7 +25,7 @@ public interface TombstoneHandle {
   List<EntryPage> takeFirstPages();
 
   /** Returns up to {@code limit} entries of {@code [startKey, endKey)} in this partition. */
-  EntryPage scanEntries(byte[] startKey, byte[] endKey, int limit);
+  Promise<EntryPage> scanEntries(byte[] startKey, byte[] endKey, int limit);
 
   /** Reads as {@link #scanEntries} does, on a worker thread. */
   Promise<EntryPage> scanEntriesInBackground(byte[] startKey, byte[] endKey, int limit);

@@ -3,12 +3,17 @@ package io.kindb.partition.read;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** The pinned states of one event loop. A pin that is not used for a minute is released. */
+/**
+ * The pinned states of one event loop. A pin that is not used for a minute is released. Their
+ * reads, which bypass the memory tier, run one at a time on a worker thread.
+ */
 public final class PinRegistry {
   private static final long IDLE_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_PIN_COUNT = 1024;
@@ -20,6 +25,9 @@ public final class PinRegistry {
 
   private final EventLoop loop;
   private final Map<Long, Pin> pinsById = new HashMap<>();
+
+  /** Completes, without a failure, when all reads so far have ended. */
+  private Promise<Unit> readsEnded = Promise.done();
 
   public PinRegistry(EventLoop loop) {
     this.loop = loop;
@@ -42,7 +50,7 @@ public final class PinRegistry {
     Pin pin = pinsById.get(pinId);
     PinnedState state = pin == null ? null : pin.statesByPartitionId.remove(partitionId);
     if (pin != null && state != null) {
-      state.close();
+      closeAfterReads(state);
       if (pin.statesByPartitionId.isEmpty()) {
         pinsById.remove(pinId);
       }
@@ -53,19 +61,29 @@ public final class PinRegistry {
     for (Iterator<Pin> pins = pinsById.values().iterator(); pins.hasNext(); ) {
       Pin pin = pins.next();
       if (loop.getMonotonicMillis() - pin.lastUseMillis > IDLE_TIMEOUT_MILLIS) {
-        pin.statesByPartitionId.values().forEach(PinnedState::close);
+        pin.statesByPartitionId.values().forEach(this::closeAfterReads);
         pins.remove();
       }
     }
   }
 
-  public PartitionResponse answerRead(long pinId, int partitionId, PartitionRequest.Read request) {
+  public Promise<PartitionResponse> answerRead(
+      long pinId, int partitionId, PartitionRequest.Read request) {
     Pin pin = pinsById.get(pinId);
     PinnedState state = pin == null ? null : pin.statesByPartitionId.get(partitionId);
     if (pin == null || state == null) {
-      return new PartitionResponse.SnapshotUnavailable();
+      return Promise.of(new PartitionResponse.SnapshotUnavailable());
     }
     pin.lastUseMillis = loop.getMonotonicMillis();
-    return state.answerRead(request);
+    Promise<Unit> earlierReadsEnded = readsEnded;
+    var ended = new Promise<Unit>();
+    readsEnded = ended;
+    return earlierReadsEnded
+        .then(_ -> loop.executeBlocking(() -> state.answerRead(request)))
+        .andFinally(() -> ended.complete(Unit.VALUE));
+  }
+
+  private void closeAfterReads(PinnedState state) {
+    readsEnded.onValue(_ -> state.close());
   }
 }

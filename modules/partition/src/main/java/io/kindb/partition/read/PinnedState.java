@@ -32,6 +32,7 @@ public final class PinnedState {
     unreadableRanges = history.findUnreadableRanges(timestamp);
   }
 
+  /** Blocks. It may be called from any thread. */
   PartitionResponse answerRead(PartitionRequest.Read request) {
     var view =
         new SnapshotView(

@@ -37,7 +37,7 @@ public final class SnapshotView {
    * Keys with their values, in scan order. It ends with the value that reaches {@code maxBytes}. If
    * the first one exceeds that, only the keys are of use, and it ends at {@link #MAX_PAGE_BYTES}.
    */
-  private static final class Batch {
+  private static final class Batch implements StorageReader.Visitor {
     final List<byte[]> keys = new ArrayList<>();
     final List<byte @Nullable []> values = new ArrayList<>();
     final int limit;
@@ -51,7 +51,13 @@ public final class SnapshotView {
       this.maxBytes = maxBytes;
     }
 
-    boolean add(byte[] key, byte[] value) {
+    @Override
+    public int getRemainingCount() {
+      return limit - keys.size();
+    }
+
+    @Override
+    public boolean visit(byte[] key, byte[] value) {
       sizeBytes += key.length + value.length;
       isFirstValueTooLarge |= keys.isEmpty() && value.length > maxBytes;
       keys.add(key);
@@ -259,7 +265,7 @@ public final class SnapshotView {
     byte[] end = endKey;
     while (Bytes.ORDER.compare(start, end) < 0) {
       var stored = new Batch(limit, maxBytes);
-      storage.scan(start, end, descending, stored::add);
+      storage.scan(start, end, descending, stored);
       byte[] coveredStart = stored.hasMore && descending ? stored.keys.getLast() : start;
       byte[] coveredEnd =
           stored.hasMore && !descending ? Bytes.computeSuccessor(stored.keys.getLast()) : end;
@@ -296,7 +302,7 @@ public final class SnapshotView {
     var visible = new Batch(stored.limit, stored.maxBytes);
     for (var entry : merged.entrySet()) {
       byte[] value = entry.getValue();
-      if (value != null && !isInsertedLater(value) && !visible.add(entry.getKey(), value)) {
+      if (value != null && !isInsertedLater(value) && !visible.visit(entry.getKey(), value)) {
         break;
       }
     }

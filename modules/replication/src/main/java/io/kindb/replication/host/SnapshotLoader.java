@@ -35,6 +35,7 @@ final class SnapshotLoader {
     pendingCount++;
     lastLoad =
         lastLoad
+            .then(_ -> GroupRange.of(groupId).preloadKeys(session))
             .then(
                 _ -> {
                   GroupRange.of(groupId).deleteAll(session);

@@ -1,7 +1,11 @@
 package io.kindb.replication.snapshot;
 
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.storage.NonBlockingReader;
+import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
-import java.util.ArrayList;
+import java.util.List;
 
 /** The storage keys of one group. */
 public record GroupRange(byte[] startKey, byte[] endKey) {
@@ -9,24 +13,27 @@ public record GroupRange(byte[] startKey, byte[] endKey) {
   private static final int MAX_POINT_DELETIONS = 1_000;
 
   public static GroupRange of(int groupId) {
-    return new GroupRange(encodeGroupId(groupId), encodeGroupId(groupId + 1));
+    return new GroupRange(
+        Storage.createGroupPrefix(groupId), Storage.createGroupPrefix(groupId + 1));
   }
 
+  /** Completes when {@link #deleteAll} can tell from memory whether the group has few keys. */
+  public Promise<Unit> preloadKeys(StorageSession session) {
+    return session.preloadReads(this::scanFirstKeys);
+  }
+
+  /** Does not wait for the disk. */
   public void deleteAll(StorageSession session) {
-    var keys = new ArrayList<byte[]>();
-    session.scan(
-        startKey,
-        endKey,
-        /* descending= */ false,
-        (key, _) -> keys.add(key) && keys.size() <= MAX_POINT_DELETIONS);
-    if (keys.size() > MAX_POINT_DELETIONS) {
+    NonBlockingReader reader = session.openReader();
+    List<byte[]> keys = scanFirstKeys(reader);
+    if (reader.hasMisses() || keys.size() > MAX_POINT_DELETIONS) {
       session.deleteRange(startKey, endKey);
     } else {
       keys.forEach(session::delete);
     }
   }
 
-  private static byte[] encodeGroupId(int groupId) {
-    return new byte[] {(byte) (groupId >>> 8), (byte) groupId};
+  private List<byte[]> scanFirstKeys(NonBlockingReader reader) {
+    return reader.scanKeys(startKey, endKey, MAX_POINT_DELETIONS + 1);
   }
 }

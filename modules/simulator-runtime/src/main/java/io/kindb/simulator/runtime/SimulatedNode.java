@@ -30,13 +30,13 @@ public final class SimulatedNode {
   private static final long START_EPOCH_MICROS = 1_800_000_000_000_000L;
 
   /** Such a cache evicts after a few dozen rows. The largest has 256 kB. */
-  private static final long MIN_SESSION_CACHE_BYTES = 2 << 10;
+  private static final long MIN_SESSION_TIER_BYTES = 2 << 10;
 
   private final Simulation simulation;
   private final int index;
   private final NodeAddress address;
   private final SplittableRandom random;
-  private final long sessionCacheBytes;
+  private final long sessionTierBytes;
   private int loopCount;
   private SimulatedDisk disk;
   private ImmutableTree storageContent = ImmutableTree.EMPTY;
@@ -44,6 +44,7 @@ public final class SimulatedNode {
   private long memoryBudgetBytes = 64 << 20;
   private long clockOffsetMicros;
   private long maxBlockingLatencyMicros = 1_000;
+  private int storageMissPercent;
   private @Nullable SimulatedProcess process;
 
   SimulatedNode(Simulation simulation, int index, int loopCount, SplittableRandom random) {
@@ -53,9 +54,8 @@ public final class SimulatedNode {
     this.loopCount = loopCount;
     this.random = random;
     this.disk = new SimulatedDisk(random);
-    // A cache affects no event, so its size is drawn from a source that the trace does not share.
-    sessionCacheBytes =
-        MIN_SESSION_CACHE_BYTES << new SplittableRandom(simulation.getSeed() + index).nextInt(8);
+    sessionTierBytes =
+        MIN_SESSION_TIER_BYTES << new SplittableRandom(simulation.getSeed() + index).nextInt(8);
   }
 
   /** Returns the index in {@link Simulation#getNodes}, which is not a node id. */
@@ -84,7 +84,7 @@ public final class SimulatedNode {
             this,
             loopCount,
             disk,
-            new SimulatedStorage(storageContent, sessionCacheBytes),
+            new SimulatedStorage(storageContent, sessionTierBytes, () -> storageMissPercent),
             random.split());
     return process;
   }
@@ -150,6 +150,11 @@ public final class SimulatedNode {
   /** Sets the upper limit of the duration of blocking work, such as a sync. */
   public void setMaxBlockingLatencyMicros(long latencyMicros) {
     maxBlockingLatencyMicros = latencyMicros;
+  }
+
+  /** Sets the share of keys that must be loaded from the disk unless the memory tier has them. */
+  public void setStorageMissPercent(int percent) {
+    storageMissPercent = percent;
   }
 
   /** Sets the number of event loops of the next process. */

@@ -2,12 +2,16 @@ package io.kindb.simulator.runtime;
 
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
+import io.kindb.storage.DiskSession;
 import io.kindb.storage.Storage;
+import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
-import io.kindb.storage.cache.CachingSession;
-import java.lang.foreign.MemorySegment;
+import io.kindb.storage.memory.TieredSession;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,33 +20,42 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A store in memory. A crash keeps the content as of the last flush, plus a random prefix of each
- * session's later submitted writes. Each session has the cache that it has on a real node.
+ * session's later submitted writes. Each session has the memory tier that it has on a real node.
+ * Below it, a changing part of the keys is on the disk only.
  */
 public final class SimulatedStorage implements Storage {
   private record Write(long sequence, UnaryOperator<ImmutableTree> change) {}
 
+  /** After this time, other keys are on the disk only. */
+  private static final long RESIDENCY_MILLIS = 200;
+
+  private static final int MAX_LOAD_COUNT = 8;
+
   private final SortedMap<Integer, Session> sessionsByLoopIndex = new TreeMap<>();
-  private final Map<Integer, StorageSession> cachedSessionsByLoopIndex = new HashMap<>();
-  private final long sessionCacheBytes;
+  private final Map<Integer, StorageSession> tieredSessionsByLoopIndex = new HashMap<>();
+  private final long sessionTierBytes;
+  private final IntSupplier missPercent;
   private ImmutableTree content;
   private ImmutableTree durableContent;
   private long writeCount;
 
-  SimulatedStorage(ImmutableTree content, long sessionCacheBytes) {
-    this.sessionCacheBytes = sessionCacheBytes;
+  SimulatedStorage(ImmutableTree content, long sessionTierBytes, IntSupplier missPercent) {
+    this.sessionTierBytes = sessionTierBytes;
+    this.missPercent = missPercent;
     this.content = content;
     this.durableContent = content;
   }
 
   @Override
   public StorageSession getSession(EventLoop loop) {
-    return cachedSessionsByLoopIndex.computeIfAbsent(loop.getIndex(), this::createSession);
+    return tieredSessionsByLoopIndex.computeIfAbsent(loop.getIndex(), _ -> createSession(loop));
   }
 
   @Override
@@ -67,14 +80,11 @@ public final class SimulatedStorage implements Storage {
         session -> random.nextInt(4) == 0 ? 0 : random.nextInt(session.submittedWrites.size() + 1));
   }
 
-  /** The cache's memory is on the heap, because a crashed process releases nothing. */
-  private StorageSession createSession(int loopIndex) {
-    var session = new Session();
-    sessionsByLoopIndex.put(loopIndex, session);
-    return new CachingSession(
-        session,
-        sessionCacheBytes,
-        (sizeBytes, _) -> MemorySegment.ofArray(new long[(int) (sizeBytes / Long.BYTES)]));
+  /** The tier's memory is on the heap, because a crashed process releases nothing. */
+  private StorageSession createSession(EventLoop loop) {
+    var session = new Session(loop);
+    sessionsByLoopIndex.put(loop.getIndex(), session);
+    return new TieredSession(loop, session, sessionTierBytes, ByteBuffer::allocate, MAX_LOAD_COUNT);
   }
 
   private ImmutableTree applyPrefixes(Function<Session, Integer> prefixLength) {
@@ -90,18 +100,45 @@ public final class SimulatedStorage implements Storage {
     return result;
   }
 
-  private final class Session implements StorageSession {
+  private final class Session implements DiskSession {
+    private final EventLoop loop;
     private final List<Write> submittedWrites = new ArrayList<>();
     private final SortedMap<Integer, List<Write>> batchesByGroupId = new TreeMap<>();
 
-    @Override
-    public byte @Nullable [] get(byte[] key) {
-      return content.get(key);
+    Session(EventLoop loop) {
+      this.loop = loop;
     }
 
     @Override
-    public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
-      content.scan(startKey, endKey, descending, visitor);
+    public byte @Nullable [] get(byte[] key, boolean mayBlock) {
+      return mayBlock || isResident(key) ? content.get(key) : MISS;
+    }
+
+    @Override
+    public boolean scan(
+        byte[] startKey,
+        byte[] endKey,
+        boolean descending,
+        boolean mayBlock,
+        StorageReader.Visitor visitor) {
+      boolean[] isComplete = {mayBlock || isResident(descending ? endKey : startKey)};
+      if (isComplete[0]) {
+        content.scan(
+            startKey,
+            endKey,
+            descending,
+            (key, value) -> {
+              isComplete[0] = mayBlock || isResident(key);
+              return isComplete[0] && visitor.visit(key, value);
+            });
+      }
+      return isComplete[0];
+    }
+
+    /** A load changes nothing here: a reader may block on what it has loaded. */
+    @Override
+    public StorageReader getLoader() {
+      return ImmutableTree.EMPTY;
     }
 
     @Override
@@ -147,6 +184,15 @@ public final class SimulatedStorage implements Storage {
     @Override
     public StorageSnapshot createSnapshot(int groupId) {
       return content;
+    }
+
+    private boolean isResident(byte[] key) {
+      int percent = missPercent.getAsInt();
+      long period = loop.getMonotonicMillis() / RESIDENCY_MILLIS;
+      return percent == 0
+          || Math.floorMod(
+                  HashCommon.murmurHash3((period << Integer.SIZE) ^ Arrays.hashCode(key)), 100)
+              >= percent;
     }
 
     /** A third of the writes submit their batch, so some batches are early and some are late. */

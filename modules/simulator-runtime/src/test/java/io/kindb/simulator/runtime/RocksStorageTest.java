@@ -1,8 +1,27 @@
 package io.kindb.simulator.runtime;
 
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.CorruptDataException;
+import io.kindb.storage.NonBlockingReader;
 import io.kindb.storage.Storage;
 import io.kindb.storage.rocksdb.RocksStorage;
+import java.io.IOError;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksStorageTest extends StorageContractTest {
@@ -11,5 +30,89 @@ class RocksStorageTest extends StorageContractTest {
   @Override
   protected Storage openStorage(SimulatedProcess process) {
     return RocksStorage.open(directory, 32 << 20, 2);
+  }
+
+  /** Each restart empties the block cache. */
+  @Test
+  void readOfDataOnDiskMissesInsteadOfReturningAWrongResult() {
+    var random = new SplittableRandom(1);
+    var expected = new TreeMap<byte[], byte[]>(Bytes.ORDER);
+    for (int count = 1; count <= 60_000; count++) {
+      byte[] key = drawChildKey(random);
+      byte[] value = new byte[random.nextInt(800)];
+      random.nextBytes(value);
+      session.put(key, value);
+      expected.put(key, value);
+      byte[] deletedKey = expected.ceilingKey(drawChildKey(random));
+      if (count % 5 == 0 && deletedKey != null) {
+        session.delete(deletedKey);
+        expected.remove(deletedKey);
+      }
+    }
+    session.submit();
+    storage.flush();
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      stopNode();
+      startNode();
+      NonBlockingReader coldReader = session.openReader();
+      coldReader.get(expected.firstKey());
+      coldReader.scanKeys(expected.lastKey(), Bytes.computeSuccessor(expected.lastKey()), 1);
+      assertThat(coldReader.getMissCount()).isEqualTo(2);
+      for (int count = 0; count < 500; count++) {
+        assertLoadedReadsMatch(random, expected);
+      }
+    }
+  }
+
+  private void assertLoadedReadsMatch(
+      RandomGenerator random, NavigableMap<byte[], byte[]> expected) {
+    List<byte[]> keys =
+        Stream.generate(() -> drawChildKey(random))
+            .flatMap(key -> Stream.of(key, requireNonNullElse(expected.ceilingKey(key), key)))
+            .limit(6)
+            .toList();
+    assertThat(loadValues(keys))
+        .containsExactlyElementsOf(keys.stream().map(expected::get).toList());
+    byte[] startKey =
+        Arrays.copyOf(drawChildKey(random), Storage.FILTER_PREFIX_LENGTH - random.nextInt(2));
+    byte[] endKey = Bytes.computePrefixEnd(startKey);
+    boolean descending = random.nextBoolean();
+    NavigableMap<byte[], byte[]> range = expected.subMap(startKey, true, endKey, false);
+    assertThat(scan(createLoadingReader(), startKey, endKey, descending, 20))
+        .containsExactlyElementsOf(
+            (descending ? range.reversed() : range)
+                .entrySet().stream()
+                    .limit(20)
+                    .map(pair -> formatPair(pair.getKey(), pair.getValue()))
+                    .toList());
+  }
+
+  private static byte[] drawChildKey(RandomGenerator random) {
+    return ByteBuffer.allocate(18)
+        .putShort((short) 1)
+        .putInt(7)
+        .putLong(random.nextInt(4_000))
+        .putInt(random.nextInt())
+        .array();
+  }
+
+  @Test
+  void damagedBlockIsReportedByTheLoad() throws IOException {
+    byte[] key = {0, 1, 2};
+    session.put(key, new byte[100]);
+    session.submit();
+    storage.flush();
+    stopNode();
+    try (Stream<Path> files = Files.list(directory)) {
+      Path table = files.filter(file -> file.toString().endsWith(".sst")).findFirst().orElseThrow();
+      byte[] content = Files.readAllBytes(table);
+      content[0] ^= 1;
+      Files.write(table, content);
+    }
+    startNode();
+
+    assertThatThrownBy(() -> createLoadingReader().get(key))
+        .isInstanceOf(IOError.class)
+        .hasCauseInstanceOf(CorruptDataException.class);
   }
 }

@@ -3,6 +3,7 @@ package io.kindb.simulator.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Promise;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSession;
@@ -12,7 +13,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -26,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The behavior that the simulated store shares with the real one. */
 abstract class StorageContractTest {
+  private static final int MAX_SCAN_COUNT = 20;
   private static final byte[] FIRST_KEY = {};
   private static final byte[] LAST_KEY = {-1, -1, -1};
 
@@ -111,9 +115,15 @@ abstract class StorageContractTest {
   void randomOperationsMatchASortedMap(long seed) {
     var random = new SplittableRandom(seed);
     var expected = new TreeMap<byte[], byte[]>(Bytes.ORDER);
+    node.setStorageMissPercent(30);
+    session.cacheGroup(0);
+    session.cacheGroup(1);
     for (int step = 1; step <= 20_000; step++) {
       applyRandomWrite(random, expected);
       assertRandomRead(random, session, expected);
+      if (step % 5 == 0) {
+        assertRandomRead(random, createLoadingReader(), expected);
+      }
       if (step % 50 == 0) {
         session.submitGroup(1);
         session.submitGroup(2);
@@ -127,13 +137,50 @@ abstract class StorageContractTest {
             random.nextInt(3),
             () -> IntStream.range(0, 50).forEach(_ -> applyRandomWrite(random, expected)));
         List<byte[]> keys = Stream.generate(() -> drawKey(random)).limit(50).toList();
-        assertThat(session.getAll(keys, Long.MAX_VALUE))
+        assertThat(loadValues(keys))
             .containsExactlyElementsOf(keys.stream().map(expected::get).toList());
       }
       if (step % 1_500 == 0) {
         storage.flush();
       }
     }
+  }
+
+  protected List<byte[]> loadValues(List<byte[]> keys) {
+    return simulation.await(session.readWithoutBlocking(reader -> reader.getAll(keys, 1 << 20)));
+  }
+
+  /** Returns a reader that repeats each of its reads until it has no miss. */
+  protected StorageReader createLoadingReader() {
+    return new StorageReader() {
+      @Override
+      public byte[] get(byte[] key) {
+        return simulation
+            .await(session.readWithoutBlocking(reader -> Optional.ofNullable(reader.get(key))))
+            .orElse(null);
+      }
+
+      @Override
+      public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+        Promise<List<Map.Entry<byte[], byte[]>>> pairs =
+            session.readWithoutBlocking(
+                reader -> {
+                  var visited = new ArrayList<Map.Entry<byte[], byte[]>>();
+                  reader.scan(
+                      startKey,
+                      endKey,
+                      descending,
+                      (key, value) ->
+                          visited.add(Map.entry(key, value)) && visited.size() < MAX_SCAN_COUNT);
+                  return visited;
+                });
+        for (Map.Entry<byte[], byte[]> pair : simulation.await(pairs)) {
+          if (!visitor.visit(pair.getKey(), pair.getValue())) {
+            return;
+          }
+        }
+      }
+    };
   }
 
   private void applyRandomWrite(RandomGenerator random, NavigableMap<byte[], byte[]> expected) {
@@ -173,10 +220,10 @@ abstract class StorageContractTest {
     List<String> expectedPairs =
         (descending ? range.reversed() : range)
             .entrySet().stream()
-                .limit(20)
+                .limit(MAX_SCAN_COUNT)
                 .map(entry -> formatPair(entry.getKey(), entry.getValue()))
                 .toList();
-    assertThat(scan(reader, startKey, endKey, descending, 20)).isEqualTo(expectedPairs);
+    assertThat(scan(reader, startKey, endKey, descending, MAX_SCAN_COUNT)).isEqualTo(expectedPairs);
   }
 
   /** Draws from few distinct keys, whose lengths lie on both sides of the filter prefix length. */
@@ -202,7 +249,7 @@ abstract class StorageContractTest {
     return pairs;
   }
 
-  private static String formatPair(byte[] key, byte[] value) {
+  protected static String formatPair(byte[] key, byte[] value) {
     return Bytes.formatHex(key) + "=" + Bytes.formatHex(value);
   }
 

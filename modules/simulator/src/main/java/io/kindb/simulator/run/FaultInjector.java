@@ -77,10 +77,13 @@ final class FaultInjector {
 
   /**
    * Applies only the delays, losses and duplicates that the network has between faults. Some runs
-   * also delay cascade steps, so that clients meet doomed rows.
+   * also delay cascade steps, so that clients meet doomed rows, and most have data that is on the
+   * disk only.
    */
   void startBaseConditions() {
     simulation.getNetwork().setConditions(baseConditions);
+    int missPercent = new Choices(random).drawNumber(0, 10, 50, 100);
+    simulation.getNodes().forEach(machine -> machine.setStorageMissPercent(missPercent));
     int maxStepDelayMillis = new Choices(random).drawNumber(0, 0, 20, 120);
     simulation.setCallDelay(
         request ->

@@ -6,13 +6,15 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.DirectSlice;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
 /**
- * Scans within one filter prefix, reusing one iterator whose bounds are overwritten in place. An
- * iterator keeps flushed memtables and compacted files alive, so it is closed after a short time.
+ * Scans within one filter prefix without reading from the disk, reusing one iterator whose bounds
+ * are overwritten in place. An iterator keeps flushed memtables and compacted files alive, so it is
+ * closed after a short time.
  */
 final class PrefixScanner implements AutoCloseable {
   static final int MAX_BOUND_LENGTH = 256;
@@ -25,25 +27,37 @@ final class PrefixScanner implements AutoCloseable {
   private final Bound upperBound = new Bound();
   private final ReadOptions options =
       new ReadOptions()
+          .setReadTier(ReadTier.BLOCK_CACHE_TIER)
           .setPrefixSameAsStart(true)
           .setIterateLowerBound(lowerBound.slice)
           .setIterateUpperBound(upperBound.slice);
   private @Nullable RocksIterator iterator;
+  private EventLoop.Timer closeTimer = () -> {};
 
   PrefixScanner(EventLoop loop, RocksDB database) {
     this.loop = loop;
     this.database = database;
   }
 
-  void scan(byte[] startKey, byte[] endKey, boolean descending, StorageReader.Visitor visitor) {
+  /** Returns false if the next pair is not in memory. */
+  boolean scan(byte[] startKey, byte[] endKey, boolean descending, StorageReader.Visitor visitor) {
     lowerBound.setKey(startKey);
     upperBound.setKey(endKey);
-    Scans.visitRange(getCurrentIterator(), startKey, endKey, descending, visitor);
+    boolean isComplete =
+        Scans.visitRange(getCurrentIterator(), startKey, endKey, descending, visitor);
+    if (!isComplete) {
+      // An iterator that has missed an index block keeps that status.
+      closeIterator();
+    }
+    return isComplete;
   }
 
   @Override
   public void close() {
-    closeIterator();
+    if (iterator != null) {
+      iterator.close();
+      iterator = null;
+    }
     options.close();
     lowerBound.slice.close();
     upperBound.slice.close();
@@ -51,7 +65,7 @@ final class PrefixScanner implements AutoCloseable {
 
   private RocksIterator getCurrentIterator() {
     if (iterator == null) {
-      loop.schedule(ITERATOR_LIFETIME_MILLIS, this::closeIterator);
+      closeTimer = loop.schedule(ITERATOR_LIFETIME_MILLIS, this::closeIterator);
       iterator = database.newIterator(options);
       return iterator;
     }
@@ -65,6 +79,7 @@ final class PrefixScanner implements AutoCloseable {
 
   private void closeIterator() {
     if (iterator != null) {
+      closeTimer.cancel();
       iterator.close();
       iterator = null;
     }

@@ -3,26 +3,26 @@ package io.kindb.storage.rocksdb;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.DiskSession;
 import io.kindb.storage.Storage;
-import io.kindb.storage.StorageSession;
+import io.kindb.storage.StorageReader;
 import io.kindb.storage.StorageSnapshot;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /** One loop's session. A read that may depend on a pending batch submits that batch first. */
-final class RocksSession implements StorageSession {
-  private static final int MIN_MULTI_GET_KEY_COUNT = 4;
+final class RocksSession implements DiskSession {
   private static final long BACKLOG_POLL_MILLIS = 10;
 
   private final EventLoop loop;
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
   private final PrefixScanner prefixScanner;
-  private final MultiGet multiGet;
+  private final CacheOnlyGet cacheOnlyGet;
+  private final BlockingReader blockingReader;
   private final GroupBatches batches;
 
   RocksSession(EventLoop loop, RocksDB database, PrefixLimit prefixLimit, long batchBytes) {
@@ -31,47 +31,44 @@ final class RocksSession implements StorageSession {
     this.database = database;
     this.prefixLimit = prefixLimit;
     this.prefixScanner = new PrefixScanner(loop, database);
-    this.multiGet = new MultiGet(database);
+    this.cacheOnlyGet = new CacheOnlyGet(database);
+    this.blockingReader = new BlockingReader(database, prefixLimit);
   }
 
   @Override
-  public List<byte @Nullable []> getAll(List<byte[]> keys, long maxBytes) {
-    if (keys.size() < MIN_MULTI_GET_KEY_COUNT) {
-      return StorageSession.super.getAll(keys, maxBytes);
-    }
-    keys.forEach(key -> batches.submitPrefix(key, key.length));
-    return multiGet.getAll(keys, maxBytes);
-  }
-
-  @Override
-  public byte @Nullable [] get(byte[] key) {
+  public byte @Nullable [] get(byte[] key, boolean mayBlock) {
     batches.submitPrefix(key, key.length);
-    try {
-      return database.get(key);
-    } catch (RocksDBException exception) {
-      throw RocksStorage.createError(exception);
-    }
+    return mayBlock ? blockingReader.get(key) : cacheOnlyGet.get(key);
   }
 
   @Override
-  public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
-    if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
-      return;
-    }
+  public boolean scan(
+      byte[] startKey,
+      byte[] endKey,
+      boolean descending,
+      boolean mayBlock,
+      StorageReader.Visitor visitor) {
     byte[] limit = prefixLimit.findEndWithinPrefix(startKey, endKey);
-    if (limit == null || Math.max(startKey.length, limit.length) > PrefixScanner.MAX_BOUND_LENGTH) {
+    if (limit == null) {
       batches.submitRange(startKey, endKey);
-      Scans.scanOnce(
-          database,
-          new ReadOptions().setTotalOrderSeek(true),
-          PrefixLimit.excludeMarker(startKey),
-          endKey,
-          descending,
-          visitor);
-      return;
+    } else {
+      batches.submitPrefix(startKey, Storage.computeSharedLength(startKey, endKey));
     }
-    batches.submitPrefix(startKey, Storage.computeSharedLength(startKey, endKey));
-    prefixScanner.scan(startKey, limit, descending, visitor);
+    if (mayBlock) {
+      blockingReader.scan(startKey, endKey, descending, visitor);
+      return true;
+    }
+    if (limit != null
+        && Math.max(startKey.length, limit.length) <= PrefixScanner.MAX_BOUND_LENGTH) {
+      return prefixScanner.scan(startKey, limit, descending, visitor);
+    }
+    ReadOptions options = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
+    return Scans.scanOnce(database, options, startKey, endKey, limit, descending, visitor);
+  }
+
+  @Override
+  public StorageReader getLoader() {
+    return blockingReader;
   }
 
   @Override
@@ -125,6 +122,6 @@ final class RocksSession implements StorageSession {
   void close() {
     prefixScanner.close();
     batches.close();
-    multiGet.close();
+    cacheOnlyGet.close();
   }
 }

@@ -44,16 +44,9 @@ final class RocksSnapshot implements StorageSnapshot {
       return;
     }
     byte[] limit = prefixLimit.findEndWithinPrefix(startKey, endKey);
-    ReadOptions options = new ReadOptions().setSnapshot(snapshot);
-    if (limit == null) {
-      // A long scan would evict the blocks that point reads use.
-      options.setTotalOrderSeek(true).setFillCache(false);
-      Scans.scanOnce(
-          database, options, PrefixLimit.excludeMarker(startKey), endKey, descending, visitor);
-    } else {
-      Scans.scanOnce(
-          database, options.setPrefixSameAsStart(true), startKey, limit, descending, visitor);
-    }
+    // A long scan would evict the blocks that point reads use.
+    ReadOptions options = new ReadOptions().setSnapshot(snapshot).setFillCache(limit != null);
+    Scans.scanOnce(database, options, startKey, endKey, limit, descending, visitor);
   }
 
   @Override

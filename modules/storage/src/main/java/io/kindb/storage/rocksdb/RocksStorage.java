@@ -5,7 +5,7 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.UnknownFormatException;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
-import io.kindb.storage.cache.CachingSession;
+import io.kindb.storage.memory.TieredSession;
 import java.io.IOError;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,10 +26,15 @@ import org.rocksdb.Status;
  * promise absorbs, so the node stops instead of continuing with an incomplete state.
  */
 public final class RocksStorage implements Storage {
-  private record LoopSession(RocksSession store, CachingSession cached) {}
+  private record LoopSession(RocksSession store, TieredSession tiered) {}
 
   /** Bounds the time for which an event loop submits all of its batches. */
   private static final long MAX_SESSION_BATCH_BYTES = 4 << 20;
+
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The reads from the disk that all loops together run at once. */
+  private static final int MAX_LOAD_COUNT = 24;
 
   /** RocksDB gives the formats of its later versions the same status code as damaged files. */
   private static final Pattern UNKNOWN_FORMAT_MESSAGE =
@@ -38,13 +43,16 @@ public final class RocksStorage implements Storage {
   private final RocksConfiguration configuration;
   private final RocksDB database;
   private final PrefixLimit prefixLimit;
-  private final long sessionCacheBytes;
-  private final Arena cacheArena = Arena.ofShared();
+  private final long sessionTierBytes;
+  private final int loopCount;
+  private final Arena tierArena = Arena.ofShared();
   private final Map<Integer, LoopSession> sessionsByLoopIndex = new ConcurrentHashMap<>();
 
-  private RocksStorage(RocksConfiguration configuration, RocksDB database, long sessionCacheBytes)
+  private RocksStorage(
+      RocksConfiguration configuration, RocksDB database, long tierBytes, int loopCount)
       throws RocksDBException {
-    this.sessionCacheBytes = sessionCacheBytes;
+    this.sessionTierBytes = tierBytes / loopCount;
+    this.loopCount = loopCount;
     this.configuration = configuration;
     this.database = database;
     this.prefixLimit = new PrefixLimit(database);
@@ -53,20 +61,21 @@ public final class RocksStorage implements Storage {
   /**
    * Opens the store in {@code directory}, creating it if it is absent.
    *
-   * @param memoryBudgetBytes the total size of the memtables and the caches
+   * @param memoryBudgetBytes the total size of the memory tier, the memtables and the block cache
    * @throws CorruptDataException if the files are damaged
    * @throws UnknownFormatException if a later version of RocksDB wrote them
    */
   public static RocksStorage open(Path directory, long memoryBudgetBytes, int loopCount) {
     loadNativeLibrary(directory);
-    long valueCacheBytes = memoryBudgetBytes / 3;
+    long tierBytes = memoryBudgetBytes / 3;
     var configuration =
-        new RocksConfiguration(memoryBudgetBytes - valueCacheBytes, Math.max(2, loopCount));
+        new RocksConfiguration(memoryBudgetBytes - tierBytes, Math.max(2, loopCount));
     try {
       return new RocksStorage(
           configuration,
           RocksDB.open(configuration.getOptions(), directory.toString()),
-          valueCacheBytes / loopCount);
+          tierBytes,
+          loopCount);
     } catch (RocksDBException exception) {
       configuration.close();
       String message = "cannot open the store in " + directory + ": " + exception.getMessage();
@@ -82,15 +91,7 @@ public final class RocksStorage implements Storage {
 
   @Override
   public StorageSession getSession(EventLoop loop) {
-    return sessionsByLoopIndex.computeIfAbsent(
-            loop.getIndex(),
-            _ -> {
-              long batchBytes = Math.min(MAX_SESSION_BATCH_BYTES, sessionCacheBytes / 32);
-              var store = new RocksSession(loop, database, prefixLimit, batchBytes);
-              return new LoopSession(
-                  store, new CachingSession(store, sessionCacheBytes, cacheArena));
-            })
-        .cached;
+    return sessionsByLoopIndex.computeIfAbsent(loop.getIndex(), _ -> createSession(loop)).tiered;
   }
 
   @Override
@@ -111,7 +112,7 @@ public final class RocksStorage implements Storage {
   @Override
   public void close() {
     sessionsByLoopIndex.values().forEach(session -> session.store.close());
-    cacheArena.close();
+    tierArena.close();
     database.close();
     configuration.close();
   }
@@ -122,6 +123,19 @@ public final class RocksStorage implements Storage {
           new UnknownFormatException("the store", String.valueOf(cause.getMessage())));
     }
     return new IOError(isCorruption(cause) ? new CorruptDataException(cause.toString()) : cause);
+  }
+
+  private LoopSession createSession(EventLoop loop) {
+    long batchBytes = Math.min(MAX_SESSION_BATCH_BYTES, sessionTierBytes / 32);
+    var store = new RocksSession(loop, database, prefixLimit, batchBytes);
+    return new LoopSession(
+        store,
+        new TieredSession(
+            loop,
+            store,
+            sessionTierBytes,
+            sizeBytes -> tierArena.allocate(sizeBytes, CACHE_LINE_BYTES).asByteBuffer(),
+            Math.max(1, MAX_LOAD_COUNT / loopCount)));
   }
 
   private static boolean isUnknownFormat(RocksDBException exception) {

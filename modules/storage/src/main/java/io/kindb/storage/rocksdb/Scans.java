@@ -1,11 +1,13 @@
 package io.kindb.storage.rocksdb;
 
 import io.kindb.storage.StorageReader;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
 
 /**
  * Runs scans. Every iterator has both bounds, because an unbounded one walks over all deleted keys
@@ -14,26 +16,36 @@ import org.rocksdb.Slice;
 final class Scans {
   private Scans() {}
 
-  /** Scans with a new iterator. Takes ownership of {@code options}. */
-  static void scanOnce(
+  /**
+   * Scans with a new iterator, and returns what {@link #visitRange} does. Takes ownership of {@code
+   * options}. {@code prefixEndKey} is the result of {@link PrefixLimit#findEndWithinPrefix}.
+   */
+  static boolean scanOnce(
       RocksDB database,
       ReadOptions options,
       byte[] startKey,
       byte[] endKey,
+      byte @Nullable [] prefixEndKey,
       boolean descending,
       StorageReader.Visitor visitor) {
+    byte[] lowerKey = PrefixLimit.excludeMarker(startKey);
+    byte[] upperKey = prefixEndKey == null ? endKey : prefixEndKey;
+    options.setTotalOrderSeek(prefixEndKey == null).setPrefixSameAsStart(prefixEndKey != null);
     try (options;
-        var lowerBound = new Slice(startKey);
-        var upperBound = new Slice(endKey);
+        var lowerBound = new Slice(lowerKey);
+        var upperBound = new Slice(upperKey);
         RocksIterator iterator =
             database.newIterator(
                 options.setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound))) {
-      visitRange(iterator, startKey, endKey, descending, visitor);
+      return visitRange(iterator, lowerKey, upperKey, descending, visitor);
     }
   }
 
-  /** Visits the keys of {@code iterator}, whose bounds are {@code startKey} and {@code endKey}. */
-  static void visitRange(
+  /**
+   * Visits the keys of {@code iterator}, whose bounds are {@code startKey} and {@code endKey}.
+   * Returns false if the iterator may not read from the disk, and would have to.
+   */
+  static boolean visitRange(
       RocksIterator iterator,
       byte[] startKey,
       byte[] endKey,
@@ -46,7 +58,7 @@ final class Scans {
     }
     while (iterator.isValid()) {
       if (!visitor.visit(iterator.key(), iterator.value())) {
-        return;
+        return true;
       }
       if (descending) {
         iterator.prev();
@@ -56,7 +68,12 @@ final class Scans {
     }
     try {
       iterator.status();
+      return true;
     } catch (RocksDBException exception) {
+      if (exception.getStatus() != null
+          && exception.getStatus().getCode() == Status.Code.Incomplete) {
+        return false;
+      }
       throw RocksStorage.createError(exception);
     }
   }

@@ -80,7 +80,10 @@ final class TombstoneTask {
     if (!range.isLocal()) {
       return scanRemotePage(range, endKey, limit);
     }
-    return Promise.of(addPage(range, handle.scanEntries(range.getResumeKey(), endKey, limit)));
+    // After a leader change during a load, the range may belong to a new row with the same key.
+    return handle
+        .scanEntries(range.getResumeKey(), endKey, limit)
+        .map(page -> handle.isActive() ? addPage(range, page) : 0);
   }
 
   void addOverlaps(List<CascadeAddress> cascades) {

@@ -1,0 +1,199 @@
+package io.kindb.storage.memory;
+
+import static io.kindb.storage.DiskSession.MISS;
+
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.storage.DiskSession;
+import io.kindb.storage.NonBlockingReader;
+import io.kindb.storage.Storage;
+import io.kindb.storage.StorageSession;
+import io.kindb.storage.StorageSnapshot;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session whose reads ask the memory tier first. Every write goes to both the tier and the store,
+ * so snapshots, checkpoints and crashes involve only the store.
+ */
+public final class TieredSession implements StorageSession {
+  private final DiskSession store;
+  private final PagePool pool;
+  private final AdmissionFilter admissionFilter;
+  private final LoadQueue loadQueue;
+  private final GroupPreloader preloader;
+  private @Nullable GroupCache[] cachesByGroupId = {};
+  private boolean isWritingBatch;
+
+  /**
+   * @param capacityBytes the size of the tier, which it takes from {@code allocator} as it fills
+   * @param maxLoadCount how many worker threads may read from the disk at once
+   */
+  public TieredSession(
+      EventLoop loop,
+      DiskSession store,
+      long capacityBytes,
+      IntFunction<ByteBuffer> allocator,
+      int maxLoadCount) {
+    this.store = store;
+    pool = new PagePool(capacityBytes, allocator);
+    admissionFilter = new AdmissionFilter(capacityBytes);
+    loadQueue = new LoadQueue(loop, store.getLoader(), maxLoadCount);
+    preloader = new GroupPreloader(loop, pool, this::openReader);
+  }
+
+  @Override
+  public void cacheGroup(int groupId) {
+    evictGroup(groupId);
+    if (groupId >= cachesByGroupId.length) {
+      cachesByGroupId = Arrays.copyOf(cachesByGroupId, 2 * groupId + 1);
+    }
+    cachesByGroupId[groupId] =
+        new GroupCache(pool, admissionFilter, Storage.createGroupPrefix(groupId));
+    preloader.addGroup(groupId);
+  }
+
+  @Override
+  public void evictGroup(int groupId) {
+    GroupCache cache = findCache(groupId);
+    if (cache != null) {
+      cachesByGroupId[groupId] = null;
+      cache.tree.releasePages();
+      preloader.removeGroup(groupId);
+    }
+  }
+
+  @Override
+  public NonBlockingReader openReader() {
+    return new MissCollector(this, loadQueue);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return findValue(key, /* mayBlock= */ true, /* mayCache= */ true);
+  }
+
+  @Override
+  public void scan(byte[] startKey, byte[] endKey, boolean descending, Visitor visitor) {
+    tryScan(new RangeScan(startKey, endKey, descending, visitor), /* mayBlock= */ true);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    GroupCache cache = findCache(key);
+    if (cache != null) {
+      cache.applyPut(key, value, isWritingBatch);
+    }
+    store.put(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    GroupCache cache = findCache(key);
+    if (cache != null) {
+      cache.applyDelete(key);
+    }
+    store.delete(key);
+  }
+
+  @Override
+  public void writeBatch(int groupId, Runnable writes) {
+    isWritingBatch = true;
+    store.writeBatch(groupId, writes);
+    isWritingBatch = false;
+  }
+
+  @Override
+  public void deleteRange(byte[] startKey, byte[] endKey) {
+    int lastGroupId = Storage.getGroupId(endKey);
+    for (int groupId = Storage.getGroupId(startKey); groupId <= lastGroupId; groupId++) {
+      GroupCache cache = findCache(groupId);
+      byte[] prefix = Storage.createGroupPrefix(groupId);
+      byte[] groupStartKey = Bytes.ORDER.compare(startKey, prefix) < 0 ? prefix : startKey;
+      if (cache != null && Bytes.ORDER.compare(groupStartKey, endKey) < 0) {
+        cache.applyRangeDeletion(groupStartKey, groupId == lastGroupId ? endKey : null);
+      }
+    }
+    store.deleteRange(startKey, endKey);
+  }
+
+  @Override
+  public void submit() {
+    store.submit();
+  }
+
+  @Override
+  public void submitGroup(int groupId) {
+    store.submitGroup(groupId);
+  }
+
+  @Override
+  public Promise<Unit> awaitWriteCapacity() {
+    return store.awaitWriteCapacity();
+  }
+
+  @Override
+  public StorageSnapshot createSnapshot(int groupId) {
+    return store.createSnapshot(groupId);
+  }
+
+  /**
+   * Returns the value, null, or {@link DiskSession#MISS}. With {@code mayCache}, a value from the
+   * store is offered to the tier.
+   */
+  byte @Nullable [] findValue(byte[] key, boolean mayBlock, boolean mayCache) {
+    GroupCache cache = findCache(key);
+    byte[] value = cache == null ? MISS : cache.findValue(key);
+    if (DiskSession.isMiss(value)) {
+      value = store.get(key, mayBlock);
+      if (mayCache
+          && cache != null
+          && value != null
+          && !DiskSession.isMiss(value)
+          && pool.canHoldRecord(key, value)) {
+        cache.offerPair(key, value);
+      }
+    }
+    return value;
+  }
+
+  /** Returns false if the rest of {@code scan} is not in memory. */
+  boolean tryScan(RangeScan scan, boolean mayBlock) {
+    byte[] startKey = scan.getStartKey();
+    byte[] endKey = scan.getEndKey();
+    if (Bytes.ORDER.compare(startKey, endKey) >= 0) {
+      return true;
+    }
+    GroupCache cache =
+        Storage.getGroupId(startKey) == Storage.getGroupId(endKey) ? findCache(startKey) : null;
+    if (cache == null) {
+      return store.scan(startKey, endKey, scan.descending, mayBlock, scan);
+    }
+    if (scan.visitTier(cache.tree)) {
+      return true;
+    }
+    startKey = scan.getStartKey();
+    endKey = scan.getEndKey();
+    if (Bytes.ORDER.compare(startKey, endKey) >= 0) {
+      return true;
+    }
+    var recorder = new ScanRecorder(cache, scan);
+    boolean isComplete = store.scan(startKey, endKey, scan.descending, mayBlock, recorder);
+    if (isComplete && !scan.isStopped()) {
+      recorder.finishRange();
+    }
+    return isComplete;
+  }
+
+  private @Nullable GroupCache findCache(byte[] key) {
+    return key.length < Storage.GROUP_ID_LENGTH ? null : findCache(Storage.getGroupId(key));
+  }
+
+  private @Nullable GroupCache findCache(int groupId) {
+    return groupId < cachesByGroupId.length ? cachesByGroupId[groupId] : null;
+  }
+}
