@@ -47,6 +47,14 @@ public record Catalog(
     return new Catalog(newVersion, nextId, tables, foreignKeys, sequences, objects);
   }
 
+  public Catalog withObjects(List<CatalogObject> newObjects) {
+    return new Catalog(version, nextId, tables, foreignKeys, sequences, transitional, newObjects);
+  }
+
+  public List<EnumType> listEnumTypes() {
+    return streamObjects(EnumType.class).toList();
+  }
+
   public <T extends CatalogObject> Stream<T> streamObjects(Class<T> type) {
     return objects.stream().filter(type::isInstance).map(type::cast);
   }

@@ -1,6 +1,8 @@
 package io.kindb.catalog;
 
 import io.kindb.runtime.Tag;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,14 @@ public record Column(
         false);
   }
 
+  /** Returns the enum types of those of {@code columns} that are not dropped. */
+  public static List<EnumType> listEnumTypes(List<Column> columns) {
+    return columns.stream()
+        .filter(column -> column.state != ElementState.DROPPED)
+        .flatMap(column -> Stream.ofNullable(column.type.enumType()))
+        .toList();
+  }
+
   /** Returns the column while SET NOT NULL validates its rows. */
   public Column withUnvalidatedNotNull() {
     return new Column(
@@ -75,6 +85,21 @@ public record Column(
         hidden,
         state,
         true);
+  }
+
+  public Column withType(ColumnType newType) {
+    return new Column(
+        id,
+        name,
+        newType,
+        notNull,
+        defaultExpression,
+        missingValue,
+        identity,
+        sequenceId,
+        hidden,
+        state,
+        validatingNotNull);
   }
 
   public boolean mayHoldNull() {

@@ -1,10 +1,16 @@
 package io.kindb.catalog;
 
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The storable types, each with its PostgreSQL name and OID and the Java class of its values. SQL
- * NULL is Java null. Constants are stored by ordinal, so new ones are appended.
+ * NULL is Java null.
  */
 public enum DataType {
   /** {@link Boolean}. */
@@ -51,21 +57,114 @@ public enum DataType {
   TIMESTAMPTZ("timestamp with time zone", 1184),
   /** {@link String} in PostgreSQL's normalized output form. */
   @Tag(15)
-  JSONB("jsonb", 3802);
+  JSONB("jsonb", 3802),
+  /** {@link String}, as it was written. It has no SQL equality, so DDL allows no key on it. */
+  @Tag(16)
+  @Since(3)
+  JSON("json", 114),
+  /**
+   * {@link Long}: a {@link EnumType.Label#position}. The name and OID are those of its {@link
+   * EnumType}.
+   */
+  @Tag(17)
+  @Since(3)
+  ENUM("anyenum", 3500),
+  /** A {@link java.util.List} that may contain nulls, like the other array types. */
+  @Tag(18)
+  @Since(3)
+  BOOLEAN_ARRAY(BOOLEAN),
+  @Tag(19)
+  @Since(3)
+  SMALLINT_ARRAY(SMALLINT),
+  @Tag(20)
+  @Since(3)
+  INTEGER_ARRAY(INTEGER),
+  @Tag(21)
+  @Since(3)
+  BIGINT_ARRAY(BIGINT),
+  @Tag(22)
+  @Since(3)
+  NUMERIC_ARRAY(NUMERIC),
+  @Tag(23)
+  @Since(3)
+  REAL_ARRAY(REAL),
+  @Tag(24)
+  @Since(3)
+  DOUBLE_ARRAY(DOUBLE),
+  @Tag(25)
+  @Since(3)
+  TEXT_ARRAY(TEXT),
+  @Tag(26)
+  @Since(3)
+  VARCHAR_ARRAY(VARCHAR),
+  @Tag(27)
+  @Since(3)
+  CHAR_ARRAY(CHAR),
+  @Tag(28)
+  @Since(3)
+  BYTEA_ARRAY(BYTEA),
+  @Tag(29)
+  @Since(3)
+  UUID_ARRAY(UUID),
+  @Tag(30)
+  @Since(3)
+  DATE_ARRAY(DATE),
+  @Tag(31)
+  @Since(3)
+  TIMESTAMP_ARRAY(TIMESTAMP),
+  @Tag(32)
+  @Since(3)
+  TIMESTAMPTZ_ARRAY(TIMESTAMPTZ),
+  @Tag(33)
+  @Since(3)
+  JSONB_ARRAY(JSONB),
+  @Tag(34)
+  @Since(3)
+  JSON_ARRAY(JSON),
+  @Tag(35)
+  @Since(3)
+  ENUM_ARRAY(ENUM);
 
   private final String sqlName;
   private final int oid;
+  private final @Nullable DataType elementType;
 
   DataType(String sqlName, int oid) {
     this.sqlName = sqlName;
     this.oid = oid;
+    elementType = null;
+  }
+
+  DataType(DataType elementType) {
+    sqlName = elementType.sqlName + "[]";
+    oid = 0;
+    this.elementType = elementType;
   }
 
   public String getSqlName() {
     return sqlName;
   }
 
+  /** Returns 0 for an array type. */
   public int getOid() {
     return oid;
+  }
+
+  public DataType getElementType() {
+    return requireNonNull(elementType, "not an array type");
+  }
+
+  /** Returns the element type of an array type, and otherwise this type. */
+  public DataType getScalarType() {
+    return elementType == null ? this : elementType;
+  }
+
+  public @Nullable DataType findArrayType() {
+    return Stream.of(values()).filter(type -> type.elementType == this).findFirst().orElse(null);
+  }
+
+  /** Returns whether the type has so few values that a hash of them would overload partitions. */
+  public boolean hasFewValues() {
+    return this == BOOLEAN || this == ENUM;
   }
 }

@@ -14,7 +14,7 @@ public final class IndexSchema {
     boolean local =
         index.kind() == Index.Kind.LOCAL
             || (index.kind() == Index.Kind.SECONDARY
-                && columns.getFirst().type().dataType() == DataType.BOOLEAN);
+                && columns.getFirst().type().dataType().hasFewValues());
     keyCodec =
         new KeyCodec(
             index.id(), columns, index.kind() != Index.Kind.REVERSE, local, partitionCount);

@@ -5,8 +5,11 @@ import io.kindb.runtime.ByteWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one non-null value of a {@link DataType}, for a key or for a row. The formats are part of
@@ -22,6 +25,9 @@ import java.util.regex.Pattern;
  * and by {@code text} and {@code varchar}, so widening a column rewrites no row.
  */
 public final class ValueCodec {
+  private static final int ARRAY_END_MARKER = 0;
+  private static final int ELEMENT_MARKER = 1;
+  private static final int NULL_ELEMENT_MARKER = 2;
   private static final int NEGATIVE_MARKER = 1;
   private static final int ZERO_MARKER = 2;
   private static final int POSITIVE_MARKER = 3;
@@ -36,15 +42,17 @@ public final class ValueCodec {
   public static void writeKey(ByteWriter writer, DataType type, Object value) {
     switch (type) {
       case BOOLEAN -> writer.writeBoolean((Boolean) value);
-      case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ ->
+      case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, ENUM ->
           writer.writeLong((Long) value ^ Long.MIN_VALUE);
       case NUMERIC -> writeNumericKey(writer, (BigDecimal) value);
       case REAL, DOUBLE -> writeFloatKey(writer, (Double) value);
-      case TEXT, VARCHAR -> writeStringKey(writer, (String) value);
+      case TEXT, VARCHAR, JSON -> writeStringKey(writer, (String) value);
       case JSONB -> writeStringKey(writer, stripFractionZeros((String) value));
       case CHAR -> writeStringKey(writer, stripPadding((String) value));
       case BYTEA -> writeBytesKey(writer, (byte[]) value);
       case UUID -> writeUuid(writer, (UUID) value);
+
+      default -> writeArrayKey(writer, type.getElementType(), (List<?>) value);
     }
   }
 
@@ -52,13 +60,14 @@ public final class ValueCodec {
   public static void writeValue(ByteWriter writer, DataType type, Object value) {
     switch (type) {
       case BOOLEAN -> writer.writeBoolean((Boolean) value);
-      case SMALLINT, INTEGER, BIGINT, DATE -> writeZigZag(writer, (Long) value);
+      case SMALLINT, INTEGER, BIGINT, DATE, ENUM -> writeZigZag(writer, (Long) value);
       case TIMESTAMP, TIMESTAMPTZ -> writer.writeLong((Long) value);
       case NUMERIC -> writeNumericValue(writer, (BigDecimal) value);
       case REAL, DOUBLE -> writer.writeLong(Double.doubleToLongBits((Double) value));
-      case TEXT, VARCHAR, CHAR, JSONB -> writer.writeString((String) value);
+      case TEXT, VARCHAR, CHAR, JSONB, JSON -> writer.writeString((String) value);
       case BYTEA -> writer.writeBytes((byte[]) value);
       case UUID -> writeUuid(writer, (UUID) value);
+      default -> writeArrayValue(writer, type.getElementType(), (List<?>) value);
     }
   }
 
@@ -66,13 +75,14 @@ public final class ValueCodec {
   public static Object readValue(ByteReader reader, DataType type) {
     return switch (type) {
       case BOOLEAN -> reader.readBoolean();
-      case SMALLINT, INTEGER, BIGINT, DATE -> readZigZag(reader);
+      case SMALLINT, INTEGER, BIGINT, DATE, ENUM -> readZigZag(reader);
       case TIMESTAMP, TIMESTAMPTZ -> reader.readLong();
       case NUMERIC -> new BigDecimal(new BigInteger(reader.readBytes()), (int) readZigZag(reader));
       case REAL, DOUBLE -> Double.longBitsToDouble(reader.readLong());
-      case TEXT, VARCHAR, CHAR, JSONB -> reader.readString();
+      case TEXT, VARCHAR, CHAR, JSONB, JSON -> reader.readString();
       case BYTEA -> reader.readBytes();
       case UUID -> new UUID(reader.readLong(), reader.readLong());
+      default -> readArrayValue(reader, type.getElementType());
     };
   }
 
@@ -83,6 +93,35 @@ public final class ValueCodec {
       end--;
     }
     return text.substring(0, end);
+  }
+
+  /** A shorter array sorts before its extensions, and a NULL element after all others. */
+  private static void writeArrayKey(ByteWriter writer, DataType elementType, List<?> elements) {
+    for (Object element : elements) {
+      writer.writeByte(element == null ? NULL_ELEMENT_MARKER : ELEMENT_MARKER);
+      if (element != null) {
+        writeKey(writer, elementType, element);
+      }
+    }
+    writer.writeByte(ARRAY_END_MARKER);
+  }
+
+  private static void writeArrayValue(ByteWriter writer, DataType elementType, List<?> elements) {
+    writer.writeVarInt(elements.size());
+    for (Object element : elements) {
+      writer.writeBoolean(element != null);
+      if (element != null) {
+        writeValue(writer, elementType, element);
+      }
+    }
+  }
+
+  private static List<@Nullable Object> readArrayValue(ByteReader reader, DataType elementType) {
+    @Nullable Object[] elements = new Object[reader.readVarInt()];
+    for (int index = 0; index < elements.length; index++) {
+      elements[index] = reader.readBoolean() ? readValue(reader, elementType) : null;
+    }
+    return Arrays.asList(elements);
   }
 
   /** Gives each number in normalized JSON text its minimal scale, so that 1.0 and 1 are one key. */

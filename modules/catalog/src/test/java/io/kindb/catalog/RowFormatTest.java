@@ -7,6 +7,7 @@ import io.kindb.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -36,7 +37,7 @@ class RowFormatTest {
           RowCodec.createStoredValue(version, table.getRowCodec().encodePayload(row));
       Row decoded = table.getRowCodec().decodeRow(row.key(), storedValue);
 
-      assertThat(decoded.values()).isEqualTo(row.values());
+      assertSameValues(decoded.values(), row.values());
       assertThat(decoded.version()).isEqualTo(RowCodec.getVersion(storedValue)).isEqualTo(version);
       assertThat(decoded.keyStamp())
           .isEqualTo(RowCodec.getKeyStamp(storedValue))
@@ -59,9 +60,9 @@ class RowFormatTest {
         new TableSchema(TestTables.createTable(TABLE_ID, columns, List.of()), PARTITION_COUNT);
 
     @Nullable Object[] wideValues = Arrays.copyOf(getValues(cells), columns.size());
-    assertThat(transcodeValues(wideValues, wide, narrow)).isEqualTo(getValues(cells));
+    assertSameValues(transcodeValues(wideValues, wide, narrow), getValues(cells));
     wideValues[cells.size()] = "default";
-    assertThat(transcodeValues(getValues(cells), narrow, wide)).isEqualTo(wideValues);
+    assertSameValues(transcodeValues(getValues(cells), narrow, wide), wideValues);
   }
 
   @Property(seed = "3", tries = 300)
@@ -178,5 +179,13 @@ class RowFormatTest {
     @Nullable Object[] values = cells.stream().map(Cell::newValue).toArray();
     values[0] = cells.getFirst().value;
     return values;
+  }
+
+  /** A list compares its {@code byte[]} elements by identity, so it is converted to an array. */
+  private static void assertSameValues(@Nullable Object[] actual, @Nullable Object[] expected) {
+    Function<Object, Object> convert =
+        value -> value instanceof List<?> elements ? elements.toArray() : value;
+    assertThat(Arrays.stream(actual).map(convert).toArray())
+        .isEqualTo(Arrays.stream(expected).map(convert).toArray());
   }
 }

@@ -7,6 +7,8 @@ import io.kindb.runtime.ByteWriter;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.UUID;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -38,8 +40,11 @@ class ValueCodecTest {
     ValueCodec.writeValue(writer, pair.type, pair.left);
     ValueCodec.writeValue(writer, pair.type, pair.right);
     var reader = new ByteReader(writer.toByteArray());
-    assertThat(ValueCodec.readValue(reader, pair.type)).isEqualTo(pair.left);
-    assertThat(ValueCodec.readValue(reader, pair.type)).isEqualTo(pair.right);
+    for (Object expected : List.of(pair.left, pair.right)) {
+      Object actual = ValueCodec.readValue(reader, pair.type);
+      assertThat(actual instanceof List<?> elements ? elements.toArray() : actual)
+          .isEqualTo(expected instanceof List<?> elements ? elements.toArray() : expected);
+    }
     assertThat(reader.getRemaining()).isZero();
   }
 
@@ -69,7 +74,7 @@ class ValueCodecTest {
   static Arbitrary<?> generateValues(DataType type) {
     return switch (type) {
       case BOOLEAN -> Arbitraries.of(true, false);
-      case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> Arbitraries.longs();
+      case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, ENUM -> Arbitraries.longs();
       case NUMERIC ->
           Combinators.combine(
                   Arbitraries.of("", "-"),
@@ -77,7 +82,7 @@ class ValueCodecTest {
                   Arbitraries.integers().between(0, 6))
               .as((sign, digits, scale) -> new BigDecimal(new BigInteger(sign + digits), scale));
       case REAL, DOUBLE -> Arbitraries.doubles().withStandardSpecialValues().withSpecialValue(-0.0);
-      case TEXT, VARCHAR, CHAR, JSONB ->
+      case TEXT, VARCHAR, CHAR, JSONB, JSON ->
           Arbitraries.of("a", " ", "\1", "é", "Ａ", "😀")
               .list()
               .ofMaxSize(4)
@@ -86,6 +91,7 @@ class ValueCodecTest {
           Arbitraries.bytes().between((byte) -1, (byte) 2).array(byte[].class).ofMaxSize(4);
       case UUID ->
           Arbitraries.longs().tuple2().map(halves -> new UUID(halves.get1(), halves.get2()));
+      default -> generateValues(type.getElementType()).injectNull(0.2).list().ofMaxSize(3);
     };
   }
 
@@ -97,6 +103,13 @@ class ValueCodecTest {
       case Double left ->
           left.doubleValue() == (Double) pair.right ? 0 : left.compareTo((Double) pair.right);
       case byte[] left -> Arrays.compareUnsigned(left, (byte[]) pair.right);
+      case List<?> left ->
+          Arrays.compare(
+              left.toArray(),
+              ((List<?>) pair.right).toArray(),
+              Comparator.nullsLast(
+                  (first, second) ->
+                      compareValues(new ValuePair(pair.type.getElementType(), first, second))));
       default ->
           Arrays.compare(getCodePoints(pair.type, pair.left), getCodePoints(pair.type, pair.right));
     };

@@ -32,6 +32,10 @@ class BackupTest {
         "order" text DEFAULT E'it''s;\\n--\\r' CHECK ("order" <> ''),
         amount numeric(8, 2) UNIQUE,
         code char(3), data bytea, document jsonb, ratio double precision, created timestamptz);
+      CREATE TYPE "Mood" AS ENUM ('it''s', E'b\\\\c');
+      ALTER TYPE "Mood" ADD VALUE 'first' BEFORE 'it''s';
+      CREATE TABLE moods (mood "Mood" PRIMARY KEY DEFAULT 'first', history "Mood"[], tags varchar(4)[], note json);
+      INSERT INTO moods SELECT m, ARRAY[m, NULL], '{"a b",""}', '{ "a" :1}' FROM unnest(enum_range(NULL::"Mood")) m;
       CREATE TABLE notes (a integer, b integer, ticket integer DEFAULT nextval('tickets'));
       CREATE UNIQUE INDEX pairs ON notes (a, b);
       CREATE TABLE replies (a integer, b integer,
@@ -52,6 +56,7 @@ class BackupTest {
       """
       SET TimeZone = 'UTC';
       SELECT * FROM "Odd; ""name" ORDER BY 1; SELECT * FROM notes ORDER BY 1; SELECT * FROM replies ORDER BY 1;
+      SELECT * FROM moods ORDER BY 1;
       SELECT conname, convalidated, confdelsetcols FROM pg_constraint
         WHERE connamespace = 'public'::regnamespace ORDER BY 1;
       SELECT nextval('tickets');
@@ -108,7 +113,8 @@ class BackupTest {
           address,
           """
           DROP TABLE IF EXISTS replies, notes, "Odd; ""name", watchers, leaves, links, numbers,
-            events, columnless, limits, altered;
+            events, columnless, limits, altered, moods;
+          DROP TYPE IF EXISTS "Mood";
           DROP SEQUENCE IF EXISTS tickets, extremes;
           """);
     }

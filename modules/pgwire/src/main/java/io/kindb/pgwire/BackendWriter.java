@@ -7,7 +7,6 @@ import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.session.SessionClient;
 import io.kindb.sql.session.TransactionStatus;
-import io.kindb.sql.type.SqlType;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
@@ -111,9 +110,7 @@ record BackendWriter(OutputBuffer output) {
           .writeInt(column.tableId())
           .writeShort(column.columnNumber())
           .writeInt(column.typeOid());
-      message
-          .writeShort(SqlType.fromOid(column.typeOid()).getLength())
-          .writeInt(column.typeModifier());
+      message.writeShort(column.type().getLength()).writeInt(column.typeModifier());
       message.writeShort(FormatCodes.isBinary(formats, index) ? 1 : 0);
     }
     output.endMessage(message);

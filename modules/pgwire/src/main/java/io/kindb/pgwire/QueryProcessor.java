@@ -173,22 +173,22 @@ final class QueryProcessor {
   /** Validates the whole message, so that no error in it surfaces after its write commits. */
   private @Nullable Object[] decodeParameters(FrontendMessage.Bind bind) {
     StatementDescription statement = session.describeStatement(bind.statementName());
-    List<Integer> typeOids = statement.parameterTypeOids();
-    if (bind.parameters().size() != typeOids.size()) {
+    List<SqlType> types = statement.parameterTypes();
+    if (bind.parameters().size() != types.size()) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION,
           "bind message supplies %d parameters, but prepared statement \"%s\" requires %d"
-              .formatted(bind.parameters().size(), bind.statementName(), typeOids.size()));
+              .formatted(bind.parameters().size(), bind.statementName(), types.size()));
     }
-    FormatCodes.checkCount(bind.parameterFormats(), typeOids.size());
+    FormatCodes.checkCount(bind.parameterFormats(), types.size());
     if (statement.columns() != null) {
       FormatCodes.checkCount(bind.resultFormats(), statement.columns().size());
     }
-    @Nullable Object[] values = new Object[typeOids.size()];
+    @Nullable Object[] values = new Object[types.size()];
     for (int index = 0; index < values.length; index++) {
       byte[] bytes = bind.parameters().get(index);
       if (bytes != null) {
-        TypeCodec codec = TypeCodec.of(SqlType.fromOid(typeOids.get(index)));
+        TypeCodec codec = TypeCodec.ofParameter(types.get(index));
         values[index] =
             FormatCodes.isBinary(bind.parameterFormats(), index)
                 ? codec.parseBinary(bytes)

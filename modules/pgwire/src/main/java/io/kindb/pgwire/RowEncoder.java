@@ -3,7 +3,6 @@ package io.kindb.pgwire;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.sql.session.ResultColumn;
-import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
@@ -24,7 +23,7 @@ final class RowEncoder {
 
   RowEncoder(List<ResultColumn> columns, short[] formats, ZoneId zone) {
     codecs = new TypeCodec[columns.size()];
-    Arrays.setAll(codecs, index -> TypeCodec.of(SqlType.fromOid(columns.get(index).typeOid())));
+    Arrays.setAll(codecs, index -> TypeCodec.of(columns.get(index).type()));
     this.formats = formats;
     this.zone = zone;
   }

@@ -61,7 +61,7 @@ final class ScriptedSession implements Session {
 
   @Override
   public StatementDescription describeStatement(String statementName) {
-    return new StatementDescription(typeOids, getColumns());
+    return new StatementDescription(typeOids.stream().map(SqlType::fromOid).toList(), getColumns());
   }
 
   @Override
@@ -147,7 +147,9 @@ final class ScriptedSession implements Session {
   private List<ResultColumn> getColumns() {
     return typeOids.isEmpty()
         ? null
-        : typeOids.stream().map(oid -> new ResultColumn("value", oid, -1, 0, 0)).toList();
+        : typeOids.stream()
+            .map(oid -> new ResultColumn("value", SqlType.fromOid(oid), -1, 0, 0))
+            .toList();
   }
 
   private Promise<Unit> runStatement() {
@@ -178,7 +180,7 @@ final class ScriptedSession implements Session {
   }
 
   private Promise<Unit> streamRows() {
-    client.beginRows(List.of(new ResultColumn("value", SqlType.TEXT.getOid(), -1, 0, 0)));
+    client.beginRows(List.of(new ResultColumn("value", SqlType.TEXT, -1, 0, 0)));
     return Promise.repeatWhile(
         () -> {
           streamedRowCount++;

@@ -7,6 +7,7 @@ import io.kindb.bench.comparison.ComparisonSettings;
 import io.kindb.bench.comparison.Finding;
 import io.kindb.bench.comparison.Outcome;
 import io.kindb.bench.comparison.TestConnection;
+import io.kindb.bench.jdbc.Database;
 import io.kindb.bench.jdbc.ParallelTasks;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -50,6 +51,8 @@ public final class DifferentialTester {
   }
 
   public Summary runCases() throws SQLException, InterruptedException {
+    createEnum(settings.reference());
+    createEnum(settings.subject());
     ParallelTasks.runTasks(
         settings.workerCount(), settings.caseCount(), (_, caseIndex) -> runCase(caseIndex));
     return summarizeResults();
@@ -65,6 +68,14 @@ public final class DifferentialTester {
         refusedStatementCount,
         new TreeMap<>(explainedCounts),
         sorted);
+  }
+
+  private static void createEnum(Database database) throws SQLException {
+    try (var connection = new TestConnection(database, 0)) {
+      if (connection.queryRows("SELECT 1 FROM pg_type WHERE typname = 'case_enum'").isEmpty()) {
+        connection.executeSql(ValueType.CREATE_ENUM);
+      }
+    }
   }
 
   private void runCase(int caseIndex) throws SQLException {

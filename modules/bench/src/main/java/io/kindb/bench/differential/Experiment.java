@@ -37,7 +37,7 @@ final class Experiment implements AutoCloseable {
     var script = new StringJoiner("; ");
     // An index scan would visit rows in key order, whatever their physical order.
     script.add(
-        "SET search_path = pg_temp; SET enable_indexscan = off; SET enable_bitmapscan = off");
+        "SET search_path = pg_temp, public; SET enable_indexscan = off; SET enable_bitmapscan = off");
     for (TableSpec table : schema.tables()) {
       script.add(table.formatCreate());
       List<ResultRow> rows = shuffleList(difference.contentsBefore().getRows(table.name()), random);

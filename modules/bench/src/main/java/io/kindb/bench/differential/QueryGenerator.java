@@ -23,6 +23,7 @@ record QueryGenerator(Choices choices, SchemaSpec schema, ValueGenerator values)
         choices.drawText(
             "*",
             "*",
+            "to_jsonb(%1$s)::text, row_to_json(%1$s)::text".formatted(table.name()),
             "*, coalesce(amount, 0) * 2 AS doubled, upper(label) || '-' AS tag",
             "*, CASE WHEN amount > 20 THEN length(label) END AS size, nullif(amount, 7)::text AS other");
     String condition =
@@ -55,7 +56,9 @@ record QueryGenerator(Choices choices, SchemaSpec schema, ValueGenerator values)
                     "sum(amount)",
                     "avg(amount)",
                     "min(amount)",
-                    "max(label)"));
+                    "max(label)",
+                    "json_agg(amount ORDER BY amount)::text",
+                    "jsonb_agg(DISTINCT label ORDER BY label)::text"));
     String source =
         " FROM "
             + table.name()

@@ -74,7 +74,13 @@ final class SchemaGenerator {
       columns.add(
           new ColumnSpec(
               "extra",
-              choices.drawElement(List.of(ValueType.BOOLEAN, ValueType.NUMERIC)),
+              choices.drawElement(
+                  List.of(
+                      ValueType.BOOLEAN,
+                      ValueType.NUMERIC,
+                      ValueType.INTEGER_ARRAY,
+                      ValueType.JSONB,
+                      ValueType.CASE_ENUM)),
               false,
               ""));
     }
@@ -84,7 +90,13 @@ final class SchemaGenerator {
   private ValueType drawKeyType() {
     return choices.drawPercent(75)
         ? choices.drawElement(INTEGER_TYPES)
-        : choices.drawElement(List.of(ValueType.TEXT, ValueType.UUID));
+        : choices.drawElement(
+            List.of(
+                ValueType.TEXT,
+                ValueType.TEXT,
+                ValueType.UUID,
+                ValueType.CASE_ENUM,
+                ValueType.INTEGER_ARRAY));
   }
 
   private void addForeignKey(int tableIndex) {

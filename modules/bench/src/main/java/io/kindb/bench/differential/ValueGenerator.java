@@ -103,7 +103,10 @@ record ValueGenerator(Choices choices, SchemaSpec schema, Contents contents) {
                   + ")";
           case 3 -> " BETWEEN " + literal.get() + " AND " + literal.get();
           case 4 ->
-              " = ANY (ARRAY[%s]::%s[])".formatted(choices.drawList(1, 3, literal), column.type());
+              column.type() == ValueType.INTEGER_ARRAY
+                  ? choices.drawText(" && ", " @> ", " <@ ") + literal.get()
+                  : " = ANY (ARRAY[%s]::%s[])"
+                      .formatted(choices.drawList(1, 3, literal), column.type());
           default ->
               choices.drawText(" = ", " < ", " >= ", " <> ", " IS DISTINCT FROM ") + literal.get();
         };

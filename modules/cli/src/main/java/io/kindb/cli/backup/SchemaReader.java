@@ -44,6 +44,13 @@ final class SchemaReader {
       WHERE a.attnum > 0 ORDER BY a.attnum"""
           .formatted(SEQUENCE_OPTIONS);
 
+  private static final String ENUMS_QUERY =
+      """
+      SELECT 'CREATE TYPE public.' || quote_ident(t.typname) || ' AS ENUM ('
+        || coalesce(string_agg(quote_literal(e.enumlabel), ', ' ORDER BY e.enumsortorder), '') || ')'
+      FROM pg_catalog.pg_type t LEFT JOIN pg_catalog.pg_enum e ON e.enumtypid = t.oid
+      WHERE t.typtype = 'e' GROUP BY t.typname ORDER BY t.typname""";
+
   private static final String SEQUENCES_QUERY =
       """
       SELECT 'CREATE SEQUENCE public.' || quote_ident(q.relname)
@@ -124,7 +131,8 @@ final class SchemaReader {
 
   /** Includes the primary keys, because they decide where KinDB stores a row. */
   List<String> listStatementsBeforeRows() throws SQLException {
-    var statements = new ArrayList<>(snapshot.queryStrings(SEQUENCES_QUERY));
+    var statements = new ArrayList<>(snapshot.queryStrings(ENUMS_QUERY));
+    statements.addAll(snapshot.queryStrings(SEQUENCES_QUERY));
     List<TableConstraint> constraints =
         listConstraints("contype = 'p' OR (contype = 'c' AND convalidated)");
     tablesByOid.values().forEach(table -> statements.add(formatTable(table, constraints)));

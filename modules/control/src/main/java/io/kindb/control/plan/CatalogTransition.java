@@ -75,13 +75,15 @@ final class CatalogTransition {
     if (published && hasSurvivingParent(keysOfDroppedTables)) {
       droppedTables.forEach(table -> tables.put(table.id(), hideTable(table)));
     }
-    return new Catalog(
-        base.version(),
-        target.nextId(),
-        List.copyOf(tables.values()),
-        List.copyOf(keys.values()),
-        computeSequences(published),
-        (published ? target : base).objects());
+    var catalog =
+        new Catalog(
+            base.version(),
+            target.nextId(),
+            List.copyOf(tables.values()),
+            List.copyOf(keys.values()),
+            computeSequences(published),
+            (published ? target : base).objects());
+    return published ? catalog : PendingLabels.addLabels(catalog, target);
   }
 
   /** Returns the base, but with the ids that the change has used still reserved. */

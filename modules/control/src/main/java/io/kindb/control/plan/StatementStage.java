@@ -298,7 +298,9 @@ public final class StatementStage {
   }
 
   private Catalog createShared(Collection<Table> tables, Collection<ForeignKey> keys) {
-    return Elements.withContents(previous.shared(), change.view().nextId(), tables, keys);
+    return PendingLabels.addLabels(
+        Elements.withContents(previous.shared(), change.view().nextId(), tables, keys),
+        change.view());
   }
 
   private boolean isNew(int id) {

@@ -38,6 +38,9 @@ final class WorkloadMix {
         workloads.add(new CheckThenActWorkload(choices, statistics));
       }
       if (choices.drawChance(25)) {
+        workloads.add(new DocumentWorkload(choices, statistics));
+      }
+      if (choices.drawChance(25)) {
         workloads.add(new SequenceWorkload(choices, statistics));
       }
       if (choices.drawChance(30)) {

@@ -8,7 +8,6 @@ import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.session.Session;
 import io.kindb.sql.session.SessionClient;
 import io.kindb.sql.session.SessionFactory;
-import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -98,7 +97,7 @@ final class RecordingClient implements SessionClient {
   private String formatValue(ResultColumn column, Object value) {
     return value == null
         ? null
-        : TypeCodec.of(SqlType.fromOid(column.typeOid())).formatText(value, session.getTimeZone());
+        : TypeCodec.of(column.type()).formatText(value, session.getTimeZone());
   }
 
   @Override

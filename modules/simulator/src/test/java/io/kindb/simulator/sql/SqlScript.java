@@ -1,6 +1,7 @@
 package io.kindb.simulator.sql;
 
 import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -80,7 +81,8 @@ final class SqlScript {
   }
 
   private static String formatType(int typeOid) {
-    return switch (SqlType.fromOid(typeOid)) {
+    SqlType type = SqlType.findByOid(typeOid, List::of);
+    return switch (type == null ? TypeKind.ENUM : type.getKind()) {
       case SMALLINT, INTEGER, BIGINT -> "I";
       case NUMERIC, REAL, DOUBLE -> "R";
       case BOOLEAN -> "B";

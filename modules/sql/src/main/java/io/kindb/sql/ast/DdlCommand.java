@@ -113,6 +113,30 @@ public sealed interface DdlCommand {
     }
   }
 
+  /** CREATE, ALTER or DROP of an enum type. */
+  sealed interface TypeCommand extends DdlCommand {
+    record Create(QualifiedName name, List<String> labels) implements TypeCommand {}
+
+    /** {@code ADD VALUE label [BEFORE | AFTER neighbor]}. */
+    record AddLabel(
+        QualifiedName name,
+        boolean ifNotExists,
+        String label,
+        boolean before,
+        @Nullable String neighbor)
+        implements TypeCommand {}
+
+    record RenameLabel(QualifiedName name, String label, String newLabel) implements TypeCommand {}
+
+    record RenameType(QualifiedName name, String newName) implements TypeCommand {}
+
+    /** {@code owner} is null for CURRENT_USER. */
+    record SetTypeOwner(QualifiedName name, @Nullable String owner) implements TypeCommand {}
+
+    record DropTypes(List<QualifiedName> names, boolean ifExists, boolean cascade)
+        implements TypeCommand {}
+  }
+
   /** The objects that share the namespace of relations. */
   enum RelationKind {
     TABLE,

@@ -7,8 +7,9 @@ import java.util.List;
  *
  * @param name PostgreSQL's {@code pg_type.typname} for the types that have SQL keywords ({@code
  *     int2, int4, int8, bool, numeric, float4, float8, varchar, bpchar, timestamp, timestamptz,
- *     time, timetz, interval}), otherwise the identifier without {@code pg_catalog.}, such as
- *     {@code text}, {@code regclass}, {@code serial}, or {@code char} for the quoted "char"
+ *     time, timetz, interval}), otherwise the identifier without {@code pg_catalog.} or {@code
+ *     public.}, such as {@code text}, {@code regclass}, {@code serial}, or {@code char} for the
+ *     quoted "char"
  * @param modifiers the numbers in parentheses; CHARACTER without a length has the modifier 1
  */
 public record TypeName(String name, List<Integer> modifiers, boolean array) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CatalogObject;
+import io.kindb.catalog.EnumType;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Sequence;
@@ -146,6 +147,30 @@ final class CatalogDraft {
 
   void removeObject(int objectId) {
     objects.remove(objectId);
+  }
+
+  List<EnumType> getEnumTypes() {
+    return getCatalog().listEnumTypes();
+  }
+
+  @Nullable EnumType findEnumType(QualifiedName name) {
+    return findSchemaError(name) == null
+        ? getCatalog().findObject(EnumType.class, name.name()).orElse(null)
+        : null;
+  }
+
+  /**
+   * Throws 42710 if a type has {@code name}. As in PostgreSQL, each table has a type of its name.
+   */
+  void claimTypeName(QualifiedName name) {
+    SqlException schemaError = findSchemaError(name);
+    if (schemaError != null) {
+      throw schemaError;
+    }
+    if (findEnumType(name) != null || findRelation(name) instanceof CatalogRelation.OfTable) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT, "type \"%s\" already exists".formatted(name.name()));
+    }
   }
 
   @Nullable CatalogRelation findRelation(QualifiedName name) {

@@ -55,6 +55,14 @@ final class ColumnCommands {
     return List.copyOf(columnIds);
   }
 
+  /** As {@link #resolveColumnIds}, for the columns of a key or an index. */
+  static List<Integer> resolveKeyColumnIds(
+      Table table, List<String> columnNames, String errorFormat) {
+    List<Integer> columnIds = resolveColumnIds(table, columnNames, errorFormat);
+    columnIds.forEach(id -> ColumnTypes.checkKeyType(table.columns().get(id).type()));
+    return columnIds;
+  }
+
   /** Appends a column to a table that is being created. */
   void defineColumn(ColumnDefinition definition) {
     TableColumn.refuseSystemName(definition.name());
@@ -65,7 +73,9 @@ final class ColumnCommands {
     }
     DataType serialType = ColumnTypes.findSerialType(definition.type());
     ColumnType type =
-        serialType == null ? ColumnTypes.resolveType(definition.type()) : ColumnType.of(serialType);
+        serialType == null
+            ? ColumnTypes.resolveType(draft, definition.type())
+            : ColumnType.of(serialType);
     var column =
         new Column(
             getNextColumnId(),

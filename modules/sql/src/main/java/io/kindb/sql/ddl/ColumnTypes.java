@@ -17,13 +17,18 @@ import org.jspecify.annotations.Nullable;
 final class ColumnTypes {
   private ColumnTypes() {}
 
-  static ColumnType resolveType(TypeName name) {
-    ModifiedType type = ModifiedType.resolve(name);
-    DataType dataType = type.type().findDataType();
-    if (dataType == null) {
-      throw SqlException.createUnsupported("a column of type " + type.formatName());
+  static ColumnType resolveType(CatalogDraft draft, TypeName name) {
+    return ModifiedType.resolve(name, draft::getEnumTypes).toColumnType();
+  }
+
+  /** Throws 42704 unless a key or an index can have a column of {@code type}. */
+  static void checkKeyType(ColumnType type) {
+    if (!SqlType.of(type).isComparable()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "data type %s has no default operator class for access method \"btree\""
+              .formatted(SqlType.of(type).getSqlName()));
     }
-    return new ColumnType(dataType, type.modifier());
   }
 
   /** Returns the integer type that a serial type stands for, or null for any other type. */
@@ -46,11 +51,11 @@ final class ColumnTypes {
   }
 
   static boolean isAssignable(SqlType source, ColumnType target) {
-    return TypeCoercer.isAssignable(source, SqlType.of(target.dataType()));
+    return TypeCoercer.isAssignable(source, SqlType.of(target));
   }
 
   static void checkIdentityType(ColumnType type) {
-    if (!SqlType.of(type.dataType()).isInteger()) {
+    if (!SqlType.of(type).isInteger()) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "identity column type must be smallint, integer, or bigint");
@@ -69,8 +74,8 @@ final class ColumnTypes {
 
   /** Throws unless equal values of the two columns have equal keys. */
   static void checkReference(String constraintName, Column child, Column parent) {
-    SqlType childType = SqlType.of(child.type().dataType());
-    SqlType parentType = SqlType.of(parent.type().dataType());
+    SqlType childType = SqlType.of(child.type());
+    SqlType parentType = SqlType.of(parent.type());
     if (sharesEncoding(childType, parentType)) {
       return;
     }
@@ -89,7 +94,8 @@ final class ColumnTypes {
   }
 
   private static boolean isWidening(ModifiedType source, ModifiedType target) {
-    if (!sharesEncoding(source.type(), target.type()) || source.type() == SqlType.CHAR) {
+    if (!sharesEncoding(source.type(), target.type())
+        || source.type().getScalarType() == SqlType.CHAR) {
       return false;
     }
     if (source.type().isInteger()) {
@@ -99,7 +105,8 @@ final class ColumnTypes {
       return target.modifier() < 0;
     }
     return target.modifier() >= source.modifier()
-        && (source.type() != SqlType.NUMERIC || source.getScale() == target.getScale());
+        && (source.type().getScalarType() != SqlType.NUMERIC
+            || source.getScale() == target.getScale());
   }
 
   private static boolean sharesEncoding(SqlType first, SqlType second) {

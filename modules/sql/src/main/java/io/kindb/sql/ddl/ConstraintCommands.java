@@ -154,7 +154,7 @@ final class ConstraintCommands {
             "column \"%s\" appears twice in %s constraint".formatted(columnName, keyKind));
       }
     }
-    return ColumnCommands.resolveColumnIds(
+    return ColumnCommands.resolveKeyColumnIds(
         getTable(), columnNames, "column \"%s\" named in key does not exist");
   }
 

@@ -1,12 +1,14 @@
 package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.ColumnReference;
 import io.kindb.sql.ast.Expression.FunctionCall;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.ExpressionBinder;
@@ -15,6 +17,7 @@ import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * call of {@code nextval} becomes a slot.
  */
 final class ConversionBinder {
-  private final ExpressionBinder binder;
+  private final FunctionRegistry functions;
   private final String tableName;
   private final List<Column> sourceColumns;
   private final List<QualifiedName> sequenceNames = new ArrayList<>();
@@ -30,16 +33,26 @@ final class ConversionBinder {
   ConversionBinder(FunctionRegistry functions, String tableName, List<Column> sourceColumns) {
     this.tableName = tableName;
     this.sourceColumns = sourceColumns;
-    binder = new ExpressionBinder(functions, ParameterTypes.createEmpty(), this::bindNode);
+    this.functions = functions;
   }
 
   /** Returns the value that {@code column} stores for {@code expression}. */
   BoundExpression bindAssignment(Column column, Expression expression) {
+    BindingScope scope = this::bindNode;
+    List<EnumType> enumTypes = Column.listEnumTypes(listTypedColumns(column));
+    var binder =
+        new ExpressionBinder(
+            functions, ParameterTypes.createEmpty(), scope.withEnumTypes(() -> enumTypes));
     BoundExpression bound = binder.bind(expression);
     if (!ColumnTypes.isAssignable(bound.type(), column.type())) {
       throw createCastError(column, expression);
     }
     return binder.getCoercer().coerceToColumn(bound, column);
+  }
+
+  /** Returns the columns whose enum types an assignment to {@code column} can name. */
+  List<Column> listTypedColumns(Column column) {
+    return Stream.concat(Stream.of(column), sourceColumns.stream()).toList();
   }
 
   /** Returns the sequence of each slot. */
@@ -63,7 +76,7 @@ final class ConversionBinder {
   }
 
   private static SqlException createCastError(Column column, Expression expression) {
-    String typeName = column.type().dataType().getSqlName();
+    String typeName = SqlType.of(column.type()).getSqlName();
     boolean hasUsing = !expression.equals(new ColumnReference(null, column.name()));
     String message =
         "%scolumn \"%s\" cannot be cast automatically to type %s"

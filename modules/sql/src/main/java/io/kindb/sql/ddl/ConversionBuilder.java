@@ -16,6 +16,7 @@ import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.parser.SqlParser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Collects the new column values for which one ALTER TABLE must rewrite its table. */
 final class ConversionBuilder {
@@ -41,6 +42,7 @@ final class ConversionBuilder {
   /** Gives {@code column} the value of {@code expression}, in place of any earlier assignment. */
   void assignColumn(Column column, Expression expression) {
     var binder = new ConversionBinder(functions, source.name(), source.columns());
+    StoredExpressions.checkEnumTypes(draft, expression, binder.listTypedColumns(column));
     BoundExpression bound = binder.bindAssignment(column, expression);
     List<Sequence> sequences =
         binder.getSequenceNames().stream().map(draft::resolveSequence).toList();
@@ -72,8 +74,15 @@ final class ConversionBuilder {
     Table table = draft.getTable(source.id());
     for (CheckConstraint check : table.checks()) {
       // A widened column has no assignment, but its operators may not exist for the new type.
-      StoredExpressions.bindCheck(functions, table, SqlParser.parseExpression(check.expression()));
+      Expression condition = SqlParser.parseExpression(check.expression());
+      StoredExpressions.checkEnumTypes(
+          draft, condition, StoredExpressions.listColumns(table, condition));
+      StoredExpressions.bindCheck(functions, table, condition);
     }
+    Stream.concat(
+            table.primaryKeyColumnIds().stream(),
+            table.indexes().stream().flatMap(index -> index.columnIds().stream()))
+        .forEach(id -> ColumnTypes.checkKeyType(table.columns().get(id).type()));
     if (assignments.isEmpty()) {
       return;
     }

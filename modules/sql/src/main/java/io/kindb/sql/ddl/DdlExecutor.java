@@ -26,6 +26,7 @@ import io.kindb.sql.ast.DdlCommand.SetSchemaOwner;
 import io.kindb.sql.ast.DdlCommand.SetSequenceCache;
 import io.kindb.sql.ast.DdlCommand.SetSequenceOwner;
 import io.kindb.sql.ast.DdlCommand.Truncate;
+import io.kindb.sql.ast.DdlCommand.TypeCommand;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.expression.EvaluationContext;
@@ -103,6 +104,7 @@ public final class DdlExecutor {
     Catalog base = changes.findBaseCatalog();
     if (base != null) {
       SetNullRules.checkChange(base, change.target());
+      EnumCommands.checkSharedConstraints(base, change.target());
     }
     return change;
   }
@@ -137,6 +139,9 @@ public final class DdlExecutor {
       case SetOwner setOwner -> "ALTER " + setOwner.kind();
       case SetSchemaOwner _ -> "ALTER SCHEMA";
       case Comment _ -> "COMMENT";
+      case TypeCommand.Create _ -> "CREATE TYPE";
+      case TypeCommand.DropTypes _ -> "DROP TYPE";
+      case TypeCommand _ -> "ALTER TYPE";
       case Drop drop -> "DROP " + drop.kind();
       case DdlCommand.DropFunctions _ -> "DROP FUNCTION";
       case Truncate _ -> "TRUNCATE TABLE";
@@ -172,6 +177,7 @@ public final class DdlExecutor {
       case Drop drop -> new DropCommands(draft, drop.cascade()).dropRelations(drop);
       case DdlCommand.DropFunctions drop ->
           drop.names().forEach(name -> checkFunctionDrop(name, drop.ifExists(), draft));
+      case TypeCommand type -> new EnumCommands(draft, expressions).applyCommand(type, roles);
       case Truncate truncate -> new TruncateCommand(draft).truncateTables(truncate);
       case DdlCommand.LockTable lock ->
           lock.tables().forEach(name -> draft.lockTable(draft.resolveTable(name).id()));

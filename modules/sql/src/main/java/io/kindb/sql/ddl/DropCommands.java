@@ -112,6 +112,14 @@ final class DropCommands {
     }
   }
 
+  /**
+   * Fails unless CASCADE was given or there are no {@code columns}, which the caller then drops.
+   */
+  void reportDependentColumns(String droppedObject, List<TableColumn> columns) {
+    columns.forEach(column -> dependents.add(new Dependent(describeColumn(column), droppedObject)));
+    reportDependents(droppedObject);
+  }
+
   private @Nullable CatalogRelation resolveTarget(Drop command, QualifiedName name) {
     CatalogRelation relation = draft.findRelation(name);
     if (relation == null) {

@@ -10,7 +10,6 @@ import io.kindb.sql.ast.Expression.InList;
 import io.kindb.sql.ast.Expression.IsDistinct;
 import io.kindb.sql.ast.Expression.Literal;
 import io.kindb.sql.ast.Expression.RowConstructor;
-import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundCast;
 import io.kindb.sql.expression.BoundExpression;
@@ -18,6 +17,7 @@ import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.ExpressionBinder;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 import java.util.ArrayList;
@@ -97,8 +97,7 @@ final class ImplicitCasts {
     if (type == null) {
       return node;
     }
-    String name = (type.isArray() ? type.getElementType() : type).getInternalName();
-    return new Cast(node, new TypeName(name, List.of(), type.isArray()));
+    return new Cast(node, ModifiedType.createTypeName(type));
   }
 
   /** Omits NULL, which has every type, and replaces a row with its fields. */

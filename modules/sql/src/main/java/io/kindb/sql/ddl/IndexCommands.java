@@ -33,7 +33,7 @@ final class IndexCommands {
     checkColumnCount(command.columnNames());
     Index.Kind kind = chooseKind(command);
     List<Integer> columnIds =
-        ColumnCommands.resolveColumnIds(
+        ColumnCommands.resolveKeyColumnIds(
             table, command.columnNames(), "column \"%s\" does not exist");
     String name =
         command.name() != null

@@ -39,8 +39,10 @@ final class RenameCommands {
     String newName = command.newName();
     draft.claimRelationName(QualifiedName.of(newName), false);
     switch (relation) {
-      case CatalogRelation.OfTable(Table table) ->
-          draft.editTable(table.id(), builder -> builder.name = newName);
+      case CatalogRelation.OfTable(Table table) -> {
+        draft.claimTypeName(QualifiedName.of(newName));
+        draft.editTable(table.id(), builder -> builder.name = newName);
+      }
       case CatalogRelation.OfIndex index -> renameIndex(index, newName);
       case CatalogRelation.OfSequence(Sequence sequence) -> renameSequence(sequence, newName);
     }

@@ -45,7 +45,7 @@ final class SequenceCommands {
       TypeName type = command.options().type();
       addSequence(
           command.name().name(),
-          type == null ? DataType.BIGINT : ColumnTypes.resolveType(type).dataType(),
+          type == null ? DataType.BIGINT : ColumnTypes.resolveType(draft, type).dataType(),
           command.options());
     }
   }
@@ -113,7 +113,7 @@ final class SequenceCommands {
   void setType(DdlCommand.SetSequenceType command) {
     Sequence sequence = resolveSequence(command.name(), command.ifExists());
     if (sequence != null) {
-      changeSequenceType(sequence.id(), ColumnTypes.resolveType(command.type()).dataType());
+      changeSequenceType(sequence.id(), ColumnTypes.resolveType(draft, command.type()).dataType());
     }
   }
 

@@ -61,6 +61,6 @@ public final class SqlRowEvaluator implements RowEvaluator {
 
   @Override
   public String formatValue(ColumnType type, Object value) {
-    return TypeCodec.of(SqlType.of(type.dataType())).formatText(value, ZoneOffset.UTC);
+    return TypeCodec.of(SqlType.of(type)).formatText(value, ZoneOffset.UTC);
   }
 }

@@ -1,6 +1,7 @@
 package io.kindb.sql.ddl;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -62,36 +63,59 @@ final class StoredExpressions {
 
   /** Binds a condition over a row's values, indexed by column id. */
   static BoundExpression bindCheck(FunctionRegistry functions, Table table, Expression condition) {
-    return bindCheck(functions, table, condition, ParameterTypes.createEmpty());
-  }
-
-  private static BoundExpression bindCheck(
-      FunctionRegistry functions, Table table, Expression condition, ParameterTypes parameters) {
-    return new ExpressionBinder(functions, parameters, createRowScope(table))
+    return new ExpressionBinder(
+            functions, ParameterTypes.createEmpty(), createRowScope(table, condition))
         .bindCondition(condition, "CHECK");
   }
 
-  private static BindingScope createRowScope(Table table) {
-    return node ->
-        node instanceof ColumnReference reference
-            ? bindColumn(table.name(), table.columns(), reference)
-            : null;
+  /** A stored expression can name only the enum types of the columns that it reads or fills. */
+  static BindingScope createRowScope(Table table, Expression expression) {
+    BindingScope scope =
+        node ->
+            node instanceof ColumnReference reference
+                ? bindColumn(table.name(), table.columns(), reference)
+                : null;
+    return scope.withEnumTypes(() -> Column.listEnumTypes(listColumns(table, expression)));
+  }
+
+  static List<Column> listColumns(Table table, Expression expression) {
+    return listColumnNames(expression).stream()
+        .map(
+            name ->
+                table
+                    .columns()
+                    .get(
+                        bindColumn(table.name(), table.columns(), new ColumnReference(null, name))
+                            .index()))
+        .toList();
+  }
+
+  StringLiterals.Probe createRowProbe(Table table) {
+    return (variant, parameters) ->
+        new ExpressionBinder(functions, parameters, createRowScope(table, variant)).bind(variant);
+  }
+
+  StringLiterals.Probe createDefaultProbe(Column column) {
+    return (variant, parameters) -> bindDefault(column, variant, parameters);
   }
 
   /** Returns the text of {@code condition} with the casts that it has under {@code table}. */
   String formatCheckWithCasts(Table table, Expression condition) {
-    return ImplicitCasts.formatWithCasts(functions, createRowScope(table), condition);
+    return ImplicitCasts.formatWithCasts(functions, createRowScope(table, condition), condition);
   }
 
   String formatCheck(Table table, Expression condition) {
+    checkEnumTypes(draft, condition, listColumns(table, condition));
     if (bindCheck(functions, table, condition).isVolatile()) {
       throw SqlException.createUnsupported("a volatile function in a CHECK constraint");
     }
+    return formatRowExpression(table, condition);
+  }
+
+  /** Returns the stored form of a valid {@code expression} over the columns of {@code table}. */
+  String formatRowExpression(Table table, Expression expression) {
     return formatText(
-        TimeLiterals.convertToUtc(
-            condition,
-            context.getTimeZone(),
-            (probe, parameters) -> bindCheck(functions, table, probe, parameters)),
+        StringLiterals.convertToUtc(expression, context.getTimeZone(), createRowProbe(table)),
         node ->
             node instanceof ColumnReference column
                 ? new ColumnReference(null, column.name())
@@ -99,13 +123,25 @@ final class StoredExpressions {
   }
 
   String formatDefault(Column column, Expression expression) {
+    checkEnumTypes(draft, expression, List.of(column));
     bindDefault(column, expression, ParameterTypes.createEmpty());
     return formatText(
-        TimeLiterals.convertToUtc(
-            expression,
-            context.getTimeZone(),
-            (probe, parameters) -> bindDefault(column, probe, parameters)),
+        StringLiterals.convertToUtc(expression, context.getTimeZone(), createDefaultProbe(column)),
         SequenceReferences::normalizeCall);
+  }
+
+  /** Throws 0A000 if {@code expression} names an enum type that none of {@code columns} has. */
+  static void checkEnumTypes(CatalogDraft draft, Expression expression, List<Column> columns) {
+    for (Expression node : streamNodes(expression).toList()) {
+      EnumType type =
+          node instanceof Expression.Cast cast
+              ? draft.findEnumType(QualifiedName.of(cast.type().name()))
+              : null;
+      if (type != null && columns.stream().noneMatch(column -> column.type().usesEnum(type.id()))) {
+        throw SqlException.createUnsupported(
+            "a stored cast to the enum %s without a column of that type".formatted(type.name()));
+      }
+    }
   }
 
   ConversionBuilder createConversionBuilder(Table source) {
@@ -113,10 +149,8 @@ final class StoredExpressions {
   }
 
   /** Returns the type that a default has before it is converted to that of its column. */
-  SqlType resolveDefaultType(Expression expression) {
-    return new ExpressionBinder(functions, ParameterTypes.createEmpty(), this::bindDefaultNode)
-        .bind(expression)
-        .type();
+  SqlType resolveDefaultType(Column column, Expression expression) {
+    return createDefaultBinder(column, ParameterTypes.createEmpty()).bind(expression).type();
   }
 
   /** Returns whether the column's default may give each row another value. */
@@ -146,8 +180,14 @@ final class StoredExpressions {
 
   private BoundExpression bindDefault(
       Column column, Expression expression, ParameterTypes parameters) {
-    var binder = new ExpressionBinder(functions, parameters, this::bindDefaultNode);
+    ExpressionBinder binder = createDefaultBinder(column, parameters);
     return binder.getCoercer().coerceToColumn(binder.bind(expression), column);
+  }
+
+  private ExpressionBinder createDefaultBinder(Column column, ParameterTypes parameters) {
+    BindingScope scope = this::bindDefaultNode;
+    return new ExpressionBinder(
+        functions, parameters, scope.withEnumTypes(() -> Column.listEnumTypes(List.of(column))));
   }
 
   private @Nullable BoundExpression bindDefaultNode(Expression node) {
@@ -164,8 +204,7 @@ final class StoredExpressions {
   }
 
   /** Also finds a column that is not public yet, because its CHECK is validated before it is. */
-  static BoundExpression bindColumn(
-      String tableName, List<Column> columns, ColumnReference reference) {
+  static BoundColumn bindColumn(String tableName, List<Column> columns, ColumnReference reference) {
     QualifiedName qualifier = reference.table();
     if (qualifier != null && !qualifier.name().equals(tableName)) {
       throw new SqlException(
@@ -185,8 +224,7 @@ final class StoredExpressions {
                     new SqlException(
                         SqlState.UNDEFINED_COLUMN,
                         "column \"%s\" does not exist".formatted(reference.name())));
-    return new BoundColumn(
-        column.id(), SqlType.of(column.type().dataType()), column.type().modifier());
+    return new BoundColumn(column.id(), SqlType.of(column.type()), column.type().modifier());
   }
 
   /** Parses the text once, because its parentheses can exceed a limit that the original did not. */

@@ -56,6 +56,7 @@ final class TableCommands {
     if (!draft.claimRelationName(command.name(), command.ifNotExists())) {
       return;
     }
+    draft.claimTypeName(command.name());
     StorageParameters.checkTableParameters(command.storageParameters());
     int tableId = draft.allocateId();
     draft.putTable(

@@ -11,8 +11,8 @@ import io.kindb.sql.ast.Expression.BinaryOperation;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.ColumnReference;
 import io.kindb.sql.ast.Expression.FunctionCall;
-import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.Objects;
@@ -45,7 +45,7 @@ final class TypeChangeCommand {
           SqlState.FEATURE_NOT_SUPPORTED,
           "cannot alter type of column \"%s\" twice".formatted(column.name()));
     }
-    ColumnType newType = ColumnTypes.resolveType(action.type());
+    ColumnType newType = ColumnTypes.resolveType(draft, action.type());
     if (column.identity() != Column.Identity.NONE) {
       ColumnTypes.checkIdentityType(newType);
       new SequenceCommands(draft).changeSequenceType(column.sequenceId(), newType.dataType());
@@ -55,7 +55,7 @@ final class TypeChangeCommand {
         draft.getTable(tableId).checks().stream()
             .filter(
                 check ->
-                    newType.dataType() != column.type().dataType()
+                    SqlType.of(newType) != SqlType.of(column.type())
                         && check.columnIds().contains(column.id()))
             .toList();
     checks.forEach(this::addImplicitCasts);
@@ -101,18 +101,23 @@ final class TypeChangeCommand {
       return null;
     }
     Expression expression = SqlParser.parseExpression(text);
-    SqlType type = expressions.resolveDefaultType(expression);
+    SqlType type = expressions.resolveDefaultType(column, expression);
     if (type == SqlType.UNKNOWN) {
-      type = SqlType.of(column.type().dataType());
+      type = SqlType.of(column.type());
       text =
           StoredExpressions.formatText(
-              new Cast(expression, TypeName.of(type.getInternalName())), node -> node);
+              new Cast(expression, ModifiedType.createTypeName(type)), node -> node);
     }
     if (!ColumnTypes.isAssignable(type, newType)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "default for column \"%s\" cannot be cast automatically to type %s"
-              .formatted(column.name(), newType.dataType().getSqlName()));
+              .formatted(column.name(), SqlType.of(newType).getSqlName()));
+    }
+    if (column.type().enumType() != null && !newType.usesEnum(column.type().enumType().id())) {
+      // The column no longer has the enum, so its label becomes a plain string.
+      Expression label = expression instanceof Cast cast ? cast.operand() : expression;
+      return expressions.formatDefault(column.withType(newType), label);
     }
     return text;
   }

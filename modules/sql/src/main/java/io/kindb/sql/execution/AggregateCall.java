@@ -4,6 +4,7 @@ import io.kindb.sql.expression.Accumulator;
 import io.kindb.sql.expression.BoundAggregate;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +43,7 @@ public record AggregateCall(
     SqlType type = aggregate.type();
     String name = aggregate.function().signature().name();
     boolean retainsInputs = type.getLength() < 0 && name.endsWith("_agg");
-    Accumulator accumulator = aggregate.createAccumulator();
+    Accumulator accumulator = aggregate.createAccumulator(frame.getTimeZone());
     return retainsInputs ? new ReservingAccumulator(frame, accumulator) : accumulator;
   }
 
@@ -78,10 +79,11 @@ public record AggregateCall(
   }
 
   /** Sorts the inputs first. Its result is read once, since a window call has no ORDER BY. */
-  private record OrderedAccumulator(BoundAggregate aggregate, RowSorter sorter)
+  private record OrderedAccumulator(BoundAggregate aggregate, ZoneId zone, RowSorter sorter)
       implements Accumulator {
     OrderedAccumulator(AggregateCall call, Frame frame) {
-      this(call.aggregate, new RowSorter(frame, call.order, Operator.NO_LIMIT));
+      this(
+          call.aggregate, frame.getTimeZone(), new RowSorter(frame, call.order, Operator.NO_LIMIT));
     }
 
     @Override
@@ -91,7 +93,7 @@ public record AggregateCall(
 
     @Override
     public @Nullable Object getResult() {
-      Accumulator accumulator = aggregate.createAccumulator();
+      Accumulator accumulator = aggregate.createAccumulator(zone);
       int argumentCount = aggregate.arguments().size();
       sorter
           .finish()

@@ -53,7 +53,7 @@ public record KeyPrefix(List<Column> columns, List<KeyValues> values) {
 
   private List<@Nullable Object[]> expandPrefixes(
       List<@Nullable Object[]> prefixes, int index, List<?> candidates) {
-    SqlType type = SqlType.of(columns.get(index).type().dataType());
+    SqlType type = SqlType.of(columns.get(index).type());
     var seenKeys = new HashSet<Object>();
     var expanded = new ArrayList<@Nullable Object[]>();
     for (Object candidate : candidates) {

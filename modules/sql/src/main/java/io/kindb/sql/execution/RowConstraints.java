@@ -45,7 +45,6 @@ public record RowConstraints(TableSchema table, List<Check> checks) {
     return new RowErrors(
         table.getTable(),
         values,
-        (type, value) ->
-            TypeCodec.of(SqlType.of(type.dataType())).formatText(value, frame.getTimeZone()));
+        (type, value) -> TypeCodec.of(SqlType.of(type)).formatText(value, frame.getTimeZone()));
   }
 }

@@ -41,6 +41,7 @@ final class Aggregates {
           SqlType.TIMESTAMPTZ,
           INTERVAL,
           SqlType.OID,
+          SqlType.ANY_ENUM,
           ANY_ARRAY);
 
   private Aggregates() {}

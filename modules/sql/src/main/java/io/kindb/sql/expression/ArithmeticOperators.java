@@ -75,7 +75,7 @@ final class ArithmeticOperators {
     registry.addImmutable(
         Signature.of("<<", type, type, INTEGER),
         arguments ->
-            switch (type) {
+            switch (type.getKind()) {
               case SMALLINT -> (long) (short) (arguments.getInt(0) << arguments.getInt(1));
               case INTEGER -> (long) (arguments.getInt(0) << arguments.getInt(1));
               default -> arguments.getLong(0) << arguments.getInt(1);

@@ -37,15 +37,22 @@ final class ArrayFunctions {
     registerBounds(registry);
     registerConcatenation(registry);
     registerSearch(registry);
+    registerReplacement(registry);
     registerSeries(registry);
+    registry.addNullAccepting(
+        Signature.of("array_to_string", TEXT, ANY_ARRAY, TEXT, TEXT),
+        arguments ->
+            arguments.findValue(0) == null || arguments.findValue(1) == null
+                ? null
+                : joinElements(arguments));
     registry.addStable(
         Signature.of("array_to_string", TEXT, ANY_ARRAY, TEXT), ArrayFunctions::joinElements);
-    registry.addNullAccepting(
+    registry.addImmutableNullAccepting(
         Signature.of("string_to_array", TEXT_ARRAY, TEXT, TEXT), ArrayFunctions::splitText);
-    registry.addNullAccepting(
+    registry.addImmutableNullAccepting(
         Signature.ofVariadic("greatest", ANY_ELEMENT, ANY_ELEMENT),
         arguments -> findExtremum(arguments, ComparisonOperator.GREATER));
-    registry.addNullAccepting(
+    registry.addImmutableNullAccepting(
         Signature.ofVariadic("least", ANY_ELEMENT, ANY_ELEMENT),
         arguments -> findExtremum(arguments, ComparisonOperator.LESS));
   }
@@ -54,6 +61,9 @@ final class ArrayFunctions {
     registry.addImmutable(
         Signature.of("cardinality", INTEGER, ANY_ARRAY),
         arguments -> (long) arguments.getArray(0).size());
+    registry.addImmutable(
+        Signature.of("array_ndims", INTEGER, ANY_ARRAY),
+        arguments -> arguments.getArray(0).isEmpty() ? null : (Object) 1L);
     addDimensionFunction(
         registry, "array_length", arguments -> (long) arguments.getArray(0).size());
     addDimensionFunction(
@@ -78,7 +88,7 @@ final class ArrayFunctions {
     BiConsumer<String, List<SqlType>> addOverloads =
         (functionName, parameterTypes) -> {
           for (String name : List.of("||", functionName)) {
-            registry.addNullAccepting(
+            registry.addImmutableNullAccepting(
                 new Signature(name, ANY_ARRAY, parameterTypes, false), ArrayFunctions::concatenate);
           }
         };
@@ -97,7 +107,7 @@ final class ArrayFunctions {
     registry.addImmutable(
         Signature.of("&&", BOOLEAN, ANY_ARRAY, ANY_ARRAY),
         arguments -> testMembership(arguments, 0, 1).anyMatch(isMember -> isMember));
-    registry.addNullAccepting(
+    registry.addImmutableNullAccepting(
         Signature.of("array_position", INTEGER, ANY_ARRAY, ANY_ELEMENT),
         arguments -> {
           int index =
@@ -109,12 +119,27 @@ final class ArrayFunctions {
                   : -1;
           return index < 0 ? null : (Object) ((long) index + arguments.getType(0).getLowerBound());
         });
-    registry.addNullAccepting(
+    registry.addImmutableNullAccepting(
         Signature.of("array_remove", ANY_ARRAY, ANY_ARRAY, ANY_ELEMENT),
         arguments ->
             arguments.findValue(0) instanceof List<?> elements
                 ? elements.stream()
                     .filter(element -> !equalsSecondArgument(arguments, element))
+                    .toList()
+                : null);
+  }
+
+  private static void registerReplacement(FunctionRegistry registry) {
+    registry.addImmutableNullAccepting(
+        Signature.of("array_replace", ANY_ARRAY, ANY_ARRAY, ANY_ELEMENT, ANY_ELEMENT),
+        arguments ->
+            arguments.findValue(0) instanceof List<?> elements
+                ? elements.stream()
+                    .<@Nullable Object>map(
+                        element ->
+                            equalsSecondArgument(arguments, element)
+                                ? arguments.findValue(2)
+                                : element)
                     .toList()
                 : null);
   }
@@ -202,11 +227,14 @@ final class ArrayFunctions {
 
   private static String joinElements(Arguments arguments) {
     TypeCodec codec = TypeCodec.of(arguments.getType(0).getElementType());
+    String nullText = arguments.getCount() > 2 ? (String) arguments.findValue(2) : null;
     return Strings.join(
         arguments.getText(1),
         arguments.getArray(0).stream()
+            .map(
+                element ->
+                    element == null ? nullText : codec.formatText(element, arguments.getTimeZone()))
             .filter(Objects::nonNull)
-            .map(element -> codec.formatText(element, arguments.getTimeZone()))
             .toList());
   }
 

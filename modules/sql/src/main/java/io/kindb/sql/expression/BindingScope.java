@@ -1,6 +1,9 @@
 package io.kindb.sql.expression;
 
+import io.kindb.catalog.EnumType;
 import io.kindb.sql.ast.Expression;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the nodes whose meaning depends on the enclosing statement. */
@@ -14,4 +17,24 @@ public interface BindingScope {
    * set-returning calls.
    */
   @Nullable BoundExpression intercept(Expression node);
+
+  /** Returns the enum types that an expression can name. */
+  default List<EnumType> getEnumTypes() {
+    return List.of();
+  }
+
+  /** Returns this scope with the types of {@code enumTypes}, which is called only when needed. */
+  default BindingScope withEnumTypes(Supplier<List<EnumType>> enumTypes) {
+    return new BindingScope() {
+      @Override
+      public @Nullable BoundExpression intercept(Expression node) {
+        return BindingScope.this.intercept(node);
+      }
+
+      @Override
+      public List<EnumType> getEnumTypes() {
+        return enumTypes.get();
+      }
+    };
+  }
 }

@@ -16,6 +16,9 @@ public final class BuiltinFunctions {
     DateTimeFunctions.register(registry);
     DateTimeFields.register(registry);
     ArrayFunctions.register(registry);
+    EnumFunctions.register(registry);
+    JsonAccessors.register(registry);
+    JsonConstructors.register(registry);
     JsonFunctions.register(registry);
     SessionFunctions.register(registry);
     Aggregates.register(registry);

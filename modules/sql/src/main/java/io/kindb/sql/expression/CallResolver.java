@@ -97,6 +97,9 @@ public final class CallResolver {
     if (parameterType == SqlType.ANY || parameterType == SqlType.ANY_NON_ARRAY) {
       return argument instanceof BoundConstant ? argument : coercer.resolveUnknown(argument);
     }
+    if (parameterType == SqlType.RECORD && argument.type().isRow()) {
+      return argument;
+    }
     if (parameterType == SqlType.ANY_ARRAY
         && argument.type().isVector()
         && argument.type().getElementType() == elementType) {
@@ -107,8 +110,8 @@ public final class CallResolver {
   }
 
   private static SqlType substituteElementType(SqlType type, SqlType elementType) {
-    return switch (type) {
-      case ANY_ELEMENT -> elementType;
+    return switch (type.getKind()) {
+      case ANY_ELEMENT, ANY_ENUM -> elementType;
       case ANY_ARRAY -> elementType.getArrayType();
       default -> type;
     };

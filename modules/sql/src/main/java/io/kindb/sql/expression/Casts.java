@@ -45,7 +45,8 @@ final class Casts {
    * Returns the cast, or null if there is none. Casts to {@code reg} types are functions instead.
    */
   static @Nullable Cast findCast(SqlType source, SqlType target) {
-    if (source == target) {
+    // Two definitions of one enum meet while a change of it is rolled out.
+    if (source == target || (source.findEnumType() != null && source.getOid() == target.getOid())) {
       return new Cast(CastContext.IMPLICIT, IDENTITY);
     }
     if (source == SqlType.UNKNOWN) {
@@ -84,7 +85,7 @@ final class Casts {
 
   /** Returns the text that a cast of {@code value} to {@code text} yields. */
   static String convertToText(SqlType type, Object value, EvaluationContext context) {
-    return switch (type) {
+    return switch (type.getKind()) {
       case BOOLEAN -> value.toString();
       case CHAR -> ValueCodec.stripPadding((String) value);
       default -> TypeCodec.of(type).formatText(value, getZone(type, context));
@@ -130,7 +131,9 @@ final class Casts {
   /** Converts through the local timestamp. Date, timestamp and timestamptz widen in this order. */
   private static Cast createDateTimeCast(SqlType source, SqlType target) {
     return new Cast(
-        source.compareTo(target) < 0 ? CastContext.IMPLICIT : CastContext.ASSIGNMENT,
+        source.getKind().compareTo(target.getKind()) < 0
+            ? CastContext.IMPLICIT
+            : CastContext.ASSIGNMENT,
         (value, context) -> {
           long local =
               source == SqlType.DATE
@@ -164,7 +167,8 @@ final class Casts {
   }
 
   private static boolean isZoned(SqlType type) {
-    return type == SqlType.TIMESTAMPTZ || type == SqlType.TIMESTAMPTZ_ARRAY;
+    SqlType scalarType = type.getScalarType();
+    return scalarType == SqlType.TIMESTAMPTZ || scalarType.isRow();
   }
 
   /**

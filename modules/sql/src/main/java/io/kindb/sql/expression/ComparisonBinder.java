@@ -6,9 +6,7 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 import io.kindb.sql.type.ValueOrder;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Binds comparisons. It converts an operand only if its values differ in class or order from the
@@ -136,13 +134,13 @@ public final class ComparisonBinder {
         TypeCoercer.findCommonType(
             List.of(replaceObjectReference(left), replaceObjectReference(right)));
     if (left.getCategory() == TypeCategory.STRING && right.getCategory() == TypeCategory.STRING) {
-      Set<SqlType> types = EnumSet.of(left, right);
+      List<SqlType> types = List.of(left, right);
       return types.contains(SqlType.CHAR)
-              && EnumSet.of(SqlType.CHAR, SqlType.VARCHAR).containsAll(types)
+              && List.of(SqlType.CHAR, SqlType.VARCHAR).containsAll(types)
           ? SqlType.CHAR
           : SqlType.TEXT;
     }
-    if (type == null || type == SqlType.JSON || type == SqlType.VOID) {
+    if (type == null || !type.isComparable()) {
       throw CallResolver.createUndefinedError(operator.getSymbol(), List.of(left, right));
     }
     if (type == SqlType.REAL

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Turns parsed expressions into {@link BoundExpression}s within one {@link BindingScope}. The depth
@@ -139,9 +140,10 @@ public final class ExpressionBinder {
           Expression.ArraySubquery _,
           Expression.SubqueryComparison _ ->
           throw SqlException.createUnsupported("a subquery in this context");
-      case Expression.FieldSelection selection -> bindField(selection);
-      case Expression.Star _, Expression.RowConstructor _ ->
-          throw SqlException.createUnsupported("a value of a composite type");
+      case Expression.FieldSelection(Expression row, String field) ->
+          RowValues.selectField(bind(row), field);
+      case Expression.RowConstructor(List<Expression> fields) -> bindRow(fields);
+      case Expression.Star _ -> throw SqlException.createUnsupported("\"*\" in this context");
       case Expression.Between _ ->
           throw new IllegalStateException("BETWEEN is rewritten before it is bound");
     };
@@ -188,7 +190,12 @@ public final class ExpressionBinder {
   private BoundExpression bindTest(Expression.Is test) {
     String construct = (test.negated() ? "IS NOT " : "IS ") + test.test();
     return switch (test.test()) {
-      case NULL -> ConstantFolder.fold(new BoundNullTest(bind(test.operand()), test.negated()));
+      case NULL -> {
+        BoundExpression operand = bind(test.operand());
+        yield operand.type().isRow()
+            ? RowValues.testNull(operand, test.negated())
+            : ConstantFolder.fold(new BoundNullTest(operand, test.negated()));
+      }
       case UNKNOWN -> new BoundNullTest(bindCondition(test.operand(), construct), test.negated());
       case TRUE, FALSE -> {
         BoundConstant expected =
@@ -201,7 +208,7 @@ public final class ExpressionBinder {
   }
 
   private BoundExpression bindCast(Expression.Cast cast) {
-    ModifiedType target = ModifiedType.resolve(cast.type());
+    ModifiedType target = ModifiedType.resolve(cast.type(), scope::getEnumTypes);
     BoundExpression operand =
         target.type().isArray()
                 && cast.operand() instanceof Expression.ArrayConstructor(List<Expression> elements)
@@ -210,15 +217,13 @@ public final class ExpressionBinder {
     return coercer.coerce(operand, target, CastContext.EXPLICIT);
   }
 
-  private BoundExpression bindField(Expression.FieldSelection selection) {
-    BoundExpression row = bind(selection.row());
-    if (row.type() != SqlType.RECORD) {
-      throw new SqlException(
-          SqlState.WRONG_OBJECT_TYPE,
-          "column notation .%s applied to type %s, which is not a composite type"
-              .formatted(selection.field(), row.type().getSqlName()));
+  private BoundExpression bindRow(List<Expression> fields) {
+    if (fields.stream().anyMatch(Expression.Star.class::isInstance)) {
+      throw SqlException.createUnsupported("expanding \"table.*\" in a row constructor");
     }
-    return calls.resolveCall("." + selection.field(), List.of(row));
+    return RowValues.createRow(
+        IntStream.rangeClosed(1, fields.size()).mapToObj(number -> "f" + number).toList(),
+        bindAll(fields).stream().map(coercer::resolveUnknown).toList());
   }
 
   private BoundExpression bindCollate(Expression.Collate collate) {
@@ -226,7 +231,8 @@ public final class ExpressionBinder {
       throw SqlException.createUnsupported("the collation \"" + collate.collation() + "\"");
     }
     BoundExpression operand = bind(collate.operand());
-    if (operand.type() != SqlType.UNKNOWN && operand.type().getCategory() != TypeCategory.STRING) {
+    if (operand.type() != SqlType.UNKNOWN
+        && operand.type().getScalarType().getCategory() != TypeCategory.STRING) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "collations are not supported by type " + operand.type().getSqlName());

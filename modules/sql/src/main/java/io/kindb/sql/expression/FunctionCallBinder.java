@@ -32,7 +32,7 @@ record FunctionCallBinder(
       return comparisons.bindNullIf(arguments.get(0), arguments.get(1));
     }
     if (arguments.size() == 1 && ModifiedType.isTypeName(name)) {
-      SqlType target = ModifiedType.resolve(TypeName.of(name)).type();
+      SqlType target = ModifiedType.resolve(TypeName.of(name), List::of).type();
       return coercer.coerce(arguments.getFirst(), target, CastContext.EXPLICIT);
     }
     return calls.resolveCall(name, arguments);

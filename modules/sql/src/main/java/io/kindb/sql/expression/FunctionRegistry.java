@@ -1,11 +1,13 @@
 package io.kindb.sql.expression;
 
 import io.kindb.sql.type.SqlType;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -44,7 +46,18 @@ public final class FunctionRegistry {
     add(new ScalarFunction(signature, Volatility.STABLE, false, body));
   }
 
+  /** Adds an immutable function that receives null arguments. */
+  void addImmutableNullAccepting(Signature signature, ScalarFunction.Body body) {
+    add(new ScalarFunction(signature, Volatility.IMMUTABLE, false, body));
+  }
+
   public void addAggregate(Signature signature, Function<List<SqlType>, Accumulator> factory) {
+    addZonedAggregate(signature, (types, _) -> factory.apply(types));
+  }
+
+  /** Adds an aggregate that reads the session's time zone. */
+  void addZonedAggregate(
+      Signature signature, BiFunction<List<SqlType>, ZoneId, Accumulator> factory) {
     addOverload(aggregates, signature, new AggregateFunction(signature, factory));
   }
 

@@ -21,7 +21,7 @@ final class JsonDocuments {
   private JsonDocuments() {}
 
   /** Returns an array's element. A negative {@code index} counts from the end. */
-  static @Nullable JsonValue findElement(JsonValue document, long index) {
+  private static @Nullable JsonValue findElement(JsonValue document, long index) {
     if (!(document instanceof JsonArray(List<JsonValue> elements))) {
       return null;
     }
@@ -29,23 +29,21 @@ final class JsonDocuments {
     return position >= 0 && position < elements.size() ? elements.get((int) position) : null;
   }
 
-  static @Nullable JsonValue findMember(JsonValue document, String key) {
+  private static @Nullable JsonValue findMember(JsonValue document, String key) {
     return document instanceof JsonObject object ? object.members().get(key) : null;
   }
 
-  static @Nullable JsonValue findAtPath(JsonValue document, List<?> path) {
-    JsonValue current = document;
-    for (Object element : path) {
-      if (current == null || !(element instanceof String step)) {
-        return null;
-      }
-      Integer index = tryParseIndex(step);
-      current =
-          (current instanceof JsonArray && index != null)
-              ? findElement(current, index)
-              : findMember(current, step);
+  /** Removes the members whose value is the JSON null, at every level. */
+  static JsonValue stripNulls(JsonValue document) {
+    if (document instanceof JsonObject object) {
+      JsonObject copy = object.createCopy();
+      copy.members().values().removeIf(JsonValue.NULL::equals);
+      copy.members().replaceAll((_, value) -> stripNulls(value));
+      return copy;
     }
-    return current;
+    return document instanceof JsonArray array
+        ? new JsonArray(array.elements().stream().map(JsonDocuments::stripNulls).toList())
+        : document;
   }
 
   /** Returns an object's keys, or the strings that are an array's elements or the document. */
@@ -185,7 +183,7 @@ final class JsonDocuments {
     return index;
   }
 
-  private static @Nullable Integer tryParseIndex(String step) {
+  static @Nullable Integer tryParseIndex(String step) {
     try {
       return Integer.valueOf(step);
     } catch (NumberFormatException _) {

@@ -2,6 +2,7 @@ package io.kindb.sql.expression;
 
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
+import io.kindb.sql.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -53,13 +54,19 @@ final class OverloadResolver {
     var elementTypes = new ArrayList<SqlType>();
     for (int index = 0; index < argumentTypes.size(); index++) {
       SqlType argument = argumentTypes.get(index);
-      if (signature.getParameterType(index) == SqlType.ANY_ELEMENT) {
+      if (signature.getParameterType(index) == SqlType.ANY_ELEMENT
+          || signature.getParameterType(index) == SqlType.ANY_ENUM) {
         elementTypes.add(argument);
       } else if (signature.getParameterType(index) == SqlType.ANY_ARRAY && argument.isArray()) {
         elementTypes.add(argument.getElementType());
       }
     }
-    return TypeCoercer.findCommonType(elementTypes);
+    SqlType type = TypeCoercer.findCommonType(elementTypes);
+    return type != null
+            && type.getKind() != TypeKind.ENUM
+            && signature.parameterTypes().contains(SqlType.ANY_ENUM)
+        ? null
+        : type;
   }
 
   static boolean acceptsTypes(Signature signature, List<SqlType> types) {
@@ -70,8 +77,10 @@ final class OverloadResolver {
   }
 
   private static boolean acceptsType(SqlType parameter, SqlType argument) {
-    return switch (parameter) {
+    return switch (parameter.getKind()) {
       case ANY, ANY_ELEMENT -> true;
+      case ANY_ENUM -> argument.getKind() == TypeKind.ENUM || argument == SqlType.UNKNOWN;
+      case RECORD -> argument.isRow();
       case ANY_NON_ARRAY -> !argument.isArray();
       case ANY_ARRAY -> argument.isArray() || argument == SqlType.UNKNOWN;
       default -> Casts.isImplicit(argument, parameter);

@@ -1,10 +1,12 @@
 package io.kindb.sql.expression;
 
+import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The parameter types of one statement while it is bound. A parameter without a declared type takes
@@ -18,8 +20,13 @@ public final class ParameterTypes {
 
   /** Starts from the OIDs of a Parse message, where 0 leaves the type to be inferred. */
   public ParameterTypes(int[] declaredOids) {
+    this(declaredOids, List::of);
+  }
+
+  /** Requests {@code enumTypes} only for an OID that is not built in. */
+  public ParameterTypes(int[] declaredOids, Supplier<List<EnumType>> enumTypes) {
     for (int oid : declaredOids) {
-      types.add(oid == 0 ? SqlType.UNKNOWN : SqlType.fromOid(oid));
+      types.add(oid == 0 ? SqlType.UNKNOWN : SqlType.fromOid(oid, enumTypes));
     }
     allowsUndeclared = true;
   }
@@ -31,6 +38,10 @@ public final class ParameterTypes {
   /** Returns the instance for a statement that cannot have parameters. */
   public static ParameterTypes createEmpty() {
     return new ParameterTypes();
+  }
+
+  public boolean hasEnumType() {
+    return types.stream().anyMatch(type -> type.findEnumType() != null);
   }
 
   /** Returns the types after binding. Throws 42P18 if one is still unknown. */

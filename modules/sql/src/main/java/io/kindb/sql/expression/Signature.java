@@ -18,11 +18,6 @@ public record Signature(
     return new Signature(name, returnType, List.of(parameterTypes), true);
   }
 
-  /** Returns the signature of the function that {@code (record).field} calls. */
-  public static Signature ofField(String field, SqlType fieldType) {
-    return of("." + field, fieldType, SqlType.RECORD);
-  }
-
   boolean acceptsArgumentCount(int argumentCount) {
     return isVariadic
         ? argumentCount >= parameterTypes.size()

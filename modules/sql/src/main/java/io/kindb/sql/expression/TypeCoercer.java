@@ -143,6 +143,9 @@ public final class TypeCoercer {
       }
     }
     for (SqlType type : types) {
+      if (type != candidate && type.getScalarType().isRow() && candidate.getScalarType().isRow()) {
+        throw SqlException.createUnsupported("combining rows that have different fields");
+      }
       if (type != SqlType.UNKNOWN
           && (type.getCategory() != candidate.getCategory()
               || !Casts.isImplicit(type, candidate))) {

@@ -89,6 +89,11 @@ final class AlterConverter {
               node.peekRule() == RULE_alter_owner_statement
                   ? AlterConverter::convertSequenceOwner
                   : AlterConverter::convertAlterSequence);
+      case TYPE ->
+          node.readNextRule(
+              node.peekRule() == RULE_alter_owner_statement
+                  ? EnumConverter::convertOwner
+                  : EnumConverter::convertAlter);
       case SCHEMA -> node.readRule(RULE_alter_owner_statement, AlterConverter::convertSchemaOwner);
       default -> throw node.createUnsupportedError();
     };
@@ -180,8 +185,7 @@ final class AlterConverter {
   }
 
   /** Passes the role of OWNER TO to {@code factory}, or null for the current user. */
-  private static DdlCommand readRole(
-      SyntaxNode parent, Function<@Nullable String, DdlCommand> factory) {
+  static DdlCommand readRole(SyntaxNode parent, Function<@Nullable String, DdlCommand> factory) {
     return parent.readRule(
         RULE_owner_to,
         node -> {
@@ -195,7 +199,7 @@ final class AlterConverter {
         });
   }
 
-  private static String readNewName(SyntaxNode parent) {
+  static String readNewName(SyntaxNode parent) {
     return parent.readRule(
         RULE_rename_to,
         node -> {

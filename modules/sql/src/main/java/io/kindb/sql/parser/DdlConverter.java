@@ -21,6 +21,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_cr
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_sequence_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_table_as_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_table_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_type_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_define_columns;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_define_table;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_drop_statements;
@@ -45,6 +46,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENC
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SHARE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TABLE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TRUNCATE;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TYPE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNIQUE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UPDATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
@@ -78,6 +80,7 @@ final class DdlConverter {
       case RULE_create_sequence_statement ->
           node.readNextRule(SequenceConverter::convertCreateSequence);
       case RULE_create_schema_statement -> node.readNextRule(DdlConverter::convertCreateSchema);
+      case RULE_create_type_statement -> node.readNextRule(EnumConverter::convertCreate);
       case RULE_create_table_as_statement -> throw node.createUnsupportedError("CREATE TABLE AS");
       default -> throw node.createUnsupportedError();
     };
@@ -86,6 +89,9 @@ final class DdlConverter {
   static DdlCommand convertDrop(SyntaxNode node) {
     node.requireTokens(DROP);
     int objectToken = node.getNextToken().getType();
+    if (objectToken == TYPE) {
+      return node.readRule(RULE_drop_statements, EnumConverter::convertDrop);
+    }
     if (objectToken != TABLE && objectToken != INDEX && objectToken != SEQUENCE) {
       throw node.createUnsupportedError();
     }

@@ -272,6 +272,9 @@ final class QueryConverter {
         || (key instanceof FunctionCall && (firstToken == ROLLUP || firstToken == CUBE))) {
       throw node.createUnsupportedError("grouping sets");
     }
+    if (key instanceof Expression.RowConstructor) {
+      throw node.createUnsupportedError("a parenthesized list in GROUP BY");
+    }
     return key;
   }
 }

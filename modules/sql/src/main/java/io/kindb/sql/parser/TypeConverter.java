@@ -36,6 +36,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ZONE;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TypeName;
 import java.util.List;
 
@@ -70,7 +71,8 @@ final class TypeConverter {
 
   private static TypeName convertElementType(SyntaxNode node) {
     if (node.peekRule() == RULE_schema_qualified_name_nontype) {
-      String name = NameConverter.readBuiltInName(node).toString();
+      QualifiedName qualified = NameConverter.readBuiltInName(node);
+      String name = "public".equals(qualified.schema()) ? qualified.name() : qualified.toString();
       return new TypeName(name, node.readRules(RULE_vex, TypeConverter::convertModifier), false);
     }
     node.acceptTokens(NATIONAL);

@@ -1,6 +1,5 @@
 package io.kindb.sql.plan;
 
-import io.kindb.catalog.DataType;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
@@ -12,7 +11,6 @@ import io.kindb.sql.execution.KeyPrefix;
 import io.kindb.sql.execution.KeyValues;
 import io.kindb.sql.execution.RowOrder;
 import io.kindb.sql.expression.BoundExpression;
-import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.ScanRange;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -164,7 +162,7 @@ final class AccessPathChooser {
     boolean readsAllPartitions =
         kind == Index.Kind.LOCAL
             || values.getFirst() instanceof KeyValues.Null
-            || prefix.columns().getFirst().type().dataType() == DataType.BOOLEAN;
+            || prefix.columns().getFirst().type().dataType().hasFewValues();
     double selectivity = readsAllPartitions ? LATER_COLUMN_SELECTIVITY : FIRST_COLUMN_SELECTIVITY;
     return TABLE_ROWS * selectivity * Math.pow(LATER_COLUMN_SELECTIVITY, values.size() - 1);
   }
@@ -179,7 +177,7 @@ final class AccessPathChooser {
     ScanRange.Order order = ScanRange.Order.UNORDERED;
     for (RowOrder.Key key : desiredOrder.keys()) {
       int columnId = key.columnIndex() - node.range().start();
-      if (!node.range().contains(key.columnIndex()) || key.type() == SqlType.JSONB) {
+      if (!node.range().contains(key.columnIndex()) || !key.type().hasOrderedKey()) {
         return ScanRange.Order.UNORDERED;
       }
       if (restrictions.isFixed(columnId) || !columnIds.hasNext()) {

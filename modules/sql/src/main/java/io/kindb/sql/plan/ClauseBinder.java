@@ -1,8 +1,13 @@
 package io.kindb.sql.plan;
 
+import io.kindb.catalog.Column;
+import io.kindb.catalog.EnumType;
+import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SelectItem;
+import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.ExpressionBinder;
@@ -11,6 +16,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +34,30 @@ final class ClauseBinder {
 
   /** Creates a binder that adds the calls of {@code allowedKinds} to {@code calls}. */
   ClauseBinder(Scope scope, String clause, CallCollector calls, Set<CallBinder.Kind> allowedKinds) {
+    this(scope, clause, calls, allowedKinds, scope.environment().context()::getEnumTypes);
+  }
+
+  /**
+   * Creates the binder of a default or CHECK, which names the enum types of its {@code columns}.
+   */
+  ClauseBinder(Scope scope, String clause, List<Column> columns) {
+    this(
+        scope,
+        clause,
+        new CallCollector(0),
+        EnumSet.noneOf(CallBinder.Kind.class),
+        () -> Column.listEnumTypes(columns));
+  }
+
+  private ClauseBinder(
+      Scope scope,
+      String clause,
+      CallCollector calls,
+      Set<CallBinder.Kind> allowedKinds,
+      Supplier<List<EnumType>> enumTypes) {
     this.scope = scope;
-    binder = getContext().createBinder(this::interceptNode);
+    BindingScope nodes = this::interceptNode;
+    binder = getContext().createBinder(nodes.withEnumTypes(enumTypes));
     callBinder = new CallBinder(scope, clause, calls, allowedKinds);
   }
 
@@ -76,12 +104,17 @@ final class ClauseBinder {
   private @Nullable BoundExpression interceptNode(Expression node) {
     return switch (node) {
       case Expression.ColumnReference reference -> scope.resolveColumn(reference).value();
+      case Expression.Star(QualifiedName table) when table != null ->
+          scope.resolveRow(table).value();
       case Expression.FunctionCall call -> callBinder.bindCall(call, binder);
       case Expression.Exists(Query query) -> new SubqueryBinder(this, query).bindExists();
       case Expression.ScalarSubquery(Query query) -> new SubqueryBinder(this, query).bindScalar();
       case Expression.ArraySubquery(Query query) -> new SubqueryBinder(this, query).bindArray();
       case Expression.SubqueryComparison comparison -> {
         BoundExpression left = binder.bind(comparison.left());
+        if (left.type().isRow()) {
+          throw SqlException.createUnsupported("comparing a row with a subquery");
+        }
         yield new SubqueryBinder(this, comparison.query())
             .bindComparison(comparison.operator(), comparison.all(), left);
       }

@@ -44,6 +44,11 @@ final class Correlation {
     return column == null ? null : importColumn(column);
   }
 
+  @Nullable OutputColumn findRow(String relationName) {
+    OutputColumn row = outerScope.findRow(relationName);
+    return row == null ? null : importColumn(row);
+  }
+
   /** Expands {@code table.*} in the enclosing queries. */
   List<OutputColumn> expandStar(Expression.Star star) {
     return outerScope.expandStar(star).stream().map(this::importColumn).toList();

@@ -2,19 +2,24 @@ package io.kindb.sql.plan;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.ColumnRange;
+import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.TableSource;
 import io.kindb.sql.execution.Values;
 import io.kindb.sql.execution.VirtualScan;
 import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.RowValues;
 import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.system.VirtualTable;
 import io.kindb.sql.type.PostgresList;
+import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -30,13 +35,20 @@ final class FromBinder {
   record Items(JoinTree tree, Scope scope) {}
 
   private static final List<String> FUNCTIONS_WITH_VALUE_COLUMN =
-      List.of("jsonb_array_elements", "jsonb_array_elements_text");
+      List.of(
+          "json_array_elements",
+          "json_array_elements_text",
+          "jsonb_array_elements",
+          "jsonb_array_elements_text");
 
   private final Environment environment;
   private final PlanContext context;
   private final Query.@Nullable RowLock lock;
   private final Map<String, JoinTree.Stored> lockedTables = new LinkedHashMap<>();
   private int columnCount;
+
+  /** Whether the item that is being bound is on the nullable side of an outer join. */
+  private boolean nullable;
 
   FromBinder(Environment environment, Query.@Nullable RowLock lock) {
     this.environment = environment;
@@ -145,11 +157,14 @@ final class FromBinder {
     if (source.includesHandle()) {
       lockedTables.put(alias.name(), tree);
     }
+    Table table = source.table().getTable();
     return createItems(
         tree,
         alias,
-        OutputColumn.listColumns(source.table().getTable(), tree.range().start()),
-        TableColumn.SYSTEM_COLUMN_NAMES);
+        OutputColumn.listColumns(table, tree.range().start()),
+        TableColumn.SYSTEM_COLUMN_NAMES,
+        OutputColumn.bindColumn(
+            table.columns().get(table.primaryKeyColumnIds().getFirst()), tree.range().start()));
   }
 
   private static QueryPlan planVirtualTable(VirtualTable table) {
@@ -178,7 +193,13 @@ final class FromBinder {
                 EnumSet.of(CallBinder.Kind.SET_RETURNING))
             .bindExpression(function.call());
     boolean hasNamedResult = FUNCTIONS_WITH_VALUE_COLUMN.contains(function.call().name().name());
-    var outputs = new ArrayList<>(List.of(OutputColumn.of(hasNamedResult ? "value" : name, value)));
+    var outputs = new ArrayList<OutputColumn>();
+    for (SqlType.Field field : value.type().getFields()) {
+      outputs.add(OutputColumn.of(field.name(), RowValues.selectField(value, outputs.size())));
+    }
+    if (!value.type().isRow()) {
+      outputs.add(OutputColumn.of(hasNamedResult ? "value" : name, value));
+    }
     if (function.withOrdinality()) {
       outputs.add(OutputColumn.of("ordinality", calls.addOrdinality()));
     }
@@ -186,7 +207,7 @@ final class FromBinder {
         QueryPlan.project(calls.planSetCalls(Values.ONE_EMPTY_ROW, 0), outputs)
             .resolveUnknownTypes(context);
     Items items = addDerived(plan, nested.getArguments(), alias);
-    return function.withOrdinality() ? items : new Items(items.tree, items.scope.withScalarRow());
+    return outputs.size() > 1 ? items : new Items(items.tree, items.scope.withScalarRow());
   }
 
   private Items addDerived(QueryPlan plan, List<BoundExpression> arguments, FromItem.Alias alias) {
@@ -202,21 +223,28 @@ final class FromBinder {
       throw SqlException.createUnsupported("FOR UPDATE or FOR SHARE of anything but a table");
     }
     List<OutputColumn> columns = plan.columns();
-    ColumnRange range = allocateRange(columns.size());
+    var values = new ArrayList<>(plan.getValues());
+    if (nullable) {
+      values.add(BoundConstant.TRUE);
+    }
+    ColumnRange range = allocateRange(values.size());
     return createItems(
-        new JoinTree.Derived(plan.operator(), arguments, range),
+        new JoinTree.Derived(
+            nullable ? new Project(plan.operator(), values) : plan.operator(), arguments, range),
         alias,
         IntStream.range(0, columns.size())
             .mapToObj(index -> columns.get(index).moveTo(range.start() + index))
             .toList(),
-        unsupportedNames);
+        unsupportedNames,
+        new BoundColumn(range.end() - 1, SqlType.BOOLEAN, -1));
   }
 
   private Items createItems(
       JoinTree tree,
       FromItem.Alias alias,
       List<OutputColumn> columns,
-      List<String> unsupportedNames) {
+      List<String> unsupportedNames,
+      BoundExpression presence) {
     return new Items(
         tree,
         Scope.createForRelation(
@@ -224,7 +252,9 @@ final class FromBinder {
             new Scope.Relation(
                 alias.name(),
                 Scope.renameColumns(alias.name(), columns, alias.columnNames()),
-                unsupportedNames)));
+                unsupportedNames,
+                false,
+                nullable ? presence : null)));
   }
 
   private boolean isLocked(FromItem.Alias alias) {
@@ -233,8 +263,14 @@ final class FromBinder {
   }
 
   private Items bindJoin(FromItem.Join join, Scope lateralScope) {
-    Items left = bindItem(join.left(), lateralScope);
-    Items right = bindItem(join.right(), lateralScope.combine(left.scope));
+    boolean full = join.type() == FromItem.Join.Type.FULL;
+    Items left =
+        bindSide(join.left(), lateralScope, full || join.type() == FromItem.Join.Type.RIGHT);
+    Items right =
+        bindSide(
+            join.right(),
+            lateralScope.combine(left.scope),
+            full || join.type() == FromItem.Join.Type.LEFT);
     var using = new UsingClause(join, left.scope, right.scope);
     Scope scope = using.getScope();
     List<BoundExpression> conditions =
@@ -249,6 +285,14 @@ final class FromBinder {
       checkNotLocked(tree.type() == FromItem.Join.Type.FULL ? tree : tree.right());
     }
     return new Items(tree, scope);
+  }
+
+  private Items bindSide(FromItem item, Scope lateralScope, boolean nullableSide) {
+    boolean enclosingNullable = nullable;
+    nullable |= nullableSide;
+    Items items = bindItem(item, lateralScope);
+    nullable = enclosingNullable;
+    return items;
   }
 
   private void checkNotLocked(JoinTree nullableSide) {

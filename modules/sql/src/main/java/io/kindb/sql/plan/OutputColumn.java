@@ -33,7 +33,7 @@ public record OutputColumn(String name, BoundExpression value, int tableId, int 
 
   static BoundColumn bindColumn(Column column, int offset) {
     return new BoundColumn(
-        offset + column.id(), SqlType.of(column.type().dataType()), column.type().modifier());
+        offset + column.id(), SqlType.of(column.type()), column.type().modifier());
   }
 
   public SqlType type() {

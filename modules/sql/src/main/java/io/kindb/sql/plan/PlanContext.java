@@ -1,5 +1,6 @@
 package io.kindb.sql.plan;
 
+import io.kindb.catalog.EnumType;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -65,6 +66,10 @@ final class PlanContext {
     return new ExpressionBinder(functions, parameterTypes, scope);
   }
 
+  List<EnumType> getEnumTypes() {
+    return getSchema().getCatalog().listEnumTypes();
+  }
+
   TypeCoercer getCoercer() {
     return binder.getCoercer();
   }
@@ -102,7 +107,7 @@ final class PlanContext {
 
   /** Returns the schema if the plan depends on it. */
   @Nullable Schema findUsedSchema() {
-    return schema;
+    return parameterTypes.hasEnumType() ? getSchema() : schema;
   }
 
   @Nullable VirtualTable findSystemFunction(Expression.FunctionCall call) {

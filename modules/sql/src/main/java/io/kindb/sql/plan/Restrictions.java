@@ -15,7 +15,6 @@ import io.kindb.sql.expression.BoundNullTest;
 import io.kindb.sql.expression.BoundOr;
 import io.kindb.sql.expression.BoundSlot;
 import io.kindb.sql.expression.ComparisonOperator;
-import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -156,11 +155,10 @@ final class Restrictions {
     }
   }
 
-  /** The key of a {@code jsonb} value follows neither its SQL equality nor its order. */
   private @Nullable Column findColumn(BoundExpression operand) {
     if (operand instanceof BoundColumn column
         && table.range().contains(column.index())
-        && column.type() != SqlType.JSONB) {
+        && column.type().hasOrderedKey()) {
       return table
           .source()
           .table()

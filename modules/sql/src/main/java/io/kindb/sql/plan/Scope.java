@@ -4,6 +4,11 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.expression.BoundCase;
+import io.kindb.sql.expression.BoundConstant;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundNullTest;
+import io.kindb.sql.expression.RowValues;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,11 +26,36 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
    *
    * @param unsupportedNames columns that it has in PostgreSQL, even if {@code columns} lacks them
    * @param isScalar whether it is a function whose one column is also its whole row
+   * @param presence a value that is NULL exactly where an outer join has found no row of the item;
+   *     null if no outer join can
    */
   record Relation(
-      String name, List<OutputColumn> columns, List<String> unsupportedNames, boolean isScalar) {
+      String name,
+      List<OutputColumn> columns,
+      List<String> unsupportedNames,
+      boolean isScalar,
+      @Nullable BoundExpression presence) {
     Relation(String name, List<OutputColumn> columns, List<String> unsupportedNames) {
-      this(name, columns, unsupportedNames, false);
+      this(name, columns, unsupportedNames, false, null);
+    }
+
+    OutputColumn bindRow() {
+      if (isScalar) {
+        return columns.getFirst().withName(name);
+      }
+      BoundExpression row =
+          RowValues.createRow(
+              columns.stream().map(OutputColumn::name).toList(),
+              columns.stream().map(OutputColumn::value).toList());
+      return OutputColumn.of(
+          name,
+          presence == null
+              ? row
+              : new BoundCase(
+                  List.of(
+                      new BoundNullTest(presence, true),
+                      row,
+                      new BoundConstant(null, row.type()))));
     }
 
     void refuseUnsupportedColumn(String columnName) {
@@ -90,7 +120,8 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
     Relation relation = relations.getFirst();
     return createForRelation(
         environment,
-        new Relation(relation.name, relation.columns, relation.unsupportedNames, true));
+        new Relation(
+            relation.name, relation.columns, relation.unsupportedNames, true, relation.presence));
   }
 
   OutputColumn resolveColumn(Expression.ColumnReference reference) {
@@ -101,8 +132,9 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
     if (reference.table() != null) {
       throw createMissingRelationError(reference.table());
     }
-    if (findRelation(reference.name()) != null) {
-      throw SqlException.createUnsupported("a reference to a whole row");
+    OutputColumn row = findRow(reference.name());
+    if (row != null) {
+      return row;
     }
     throw new SqlException(
         SqlState.UNDEFINED_COLUMN, "column \"" + reference.name() + "\" does not exist");
@@ -127,11 +159,27 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
       }
       return column;
     }
-    OutputColumn outerColumn =
-        environment.correlation() == null ? null : environment.correlation().findColumn(reference);
-    Relation row =
-        outerColumn == null && reference.table() == null ? findRelation(reference.name()) : null;
-    return row != null && row.isScalar ? row.columns.getFirst().withName(row.name) : outerColumn;
+    return environment.correlation() == null
+        ? null
+        : environment.correlation().findColumn(reference);
+  }
+
+  /** Resolves {@code table.*} as one value. */
+  OutputColumn resolveRow(QualifiedName table) {
+    OutputColumn row = findRow(table.name());
+    if (row == null) {
+      throw createMissingRelationError(table);
+    }
+    return row;
+  }
+
+  /** Returns the whole row of the item {@code name}, here or in an enclosing query. */
+  @Nullable OutputColumn findRow(String name) {
+    Relation relation = findRelation(name);
+    if (relation != null) {
+      return relation.bindRow();
+    }
+    return environment.correlation() == null ? null : environment.correlation().findRow(name);
   }
 
   List<OutputColumn> expandStar(Expression.Star star) {

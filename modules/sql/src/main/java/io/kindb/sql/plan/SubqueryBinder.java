@@ -42,7 +42,7 @@ final class SubqueryBinder {
   }
 
   BoundExpression bindArray() {
-    return addArraySlot(plan.operator(), getOnlyColumn().type());
+    return addArraySlot(plan.operator(), getOnlyColumn().type().getArrayType());
   }
 
   /** Binds {@code left symbol ANY (subquery)}, or ALL if {@code all}. */
@@ -55,7 +55,7 @@ final class SubqueryBinder {
     List<BoundExpression> operands =
         context.getComparisons().bindComparison(operator, left, getOnlyColumn()).operands();
     Operator elements = Project.of(plan.operator(), List.of(operands.getLast()));
-    BoundExpression array = addArraySlot(elements, operands.getLast().type());
+    BoundExpression array = addArraySlot(elements, operands.getLast().type().getListType());
     if (!arguments.isEmpty()
         || operator != (all ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL)) {
       return new BoundArrayComparison(operator, all, operands.getFirst(), array);
@@ -68,9 +68,8 @@ final class SubqueryBinder {
         : contained;
   }
 
-  private BoundExpression addArraySlot(Operator elements, SqlType elementType) {
-    return context.addSlot(
-        new Subquery(Subquery.Kind.ARRAY, elements, arguments), elementType.getArrayType(), -1);
+  private BoundExpression addArraySlot(Operator elements, SqlType arrayType) {
+    return context.addSlot(new Subquery(Subquery.Kind.ARRAY, elements, arguments), arrayType, -1);
   }
 
   private BoundExpression getOnlyColumn() {

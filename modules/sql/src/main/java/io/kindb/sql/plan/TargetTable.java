@@ -89,7 +89,8 @@ final class TargetTable {
           return context
               .getCoercer()
               .coerceToColumn(
-                  createBinder(List.of(), "DEFAULT expressions").bindExpression(expression),
+                  new ClauseBinder(createScope(List.of()), "DEFAULT expressions", List.of(column))
+                      .bindExpression(expression),
                   column);
         });
   }
@@ -188,19 +189,18 @@ final class TargetTable {
 
   /** The columns of a constraint may be rolled out with it, so they need not be visible yet. */
   private BoundExpression bindCheck(CheckConstraint check) {
-    List<OutputColumn> columns =
-        check.columnIds().stream()
-            .distinct()
-            .map(table.columns()::get)
-            .map(column -> OutputColumn.of(column.name(), OutputColumn.bindColumn(column, 0)))
-            .toList();
+    List<Column> columns = check.columnIds().stream().distinct().map(table.columns()::get).toList();
     return BoundAnd.combine(
-        createBinder(columns, "CHECK")
+        new ClauseBinder(createScope(columns), "CHECK", columns)
             .bindConjuncts(SqlParser.parseExpression(check.expression())));
   }
 
-  private ClauseBinder createBinder(List<OutputColumn> columns, String clause) {
-    return new ClauseBinder(
-        Scope.createForRelation(Environment.createRoot(context), table.name(), columns), clause);
+  private Scope createScope(List<Column> columns) {
+    return Scope.createForRelation(
+        Environment.createRoot(context),
+        table.name(),
+        columns.stream()
+            .map(column -> OutputColumn.of(column.name(), OutputColumn.bindColumn(column, 0)))
+            .toList());
   }
 }

@@ -38,7 +38,8 @@ final class CachedStatement {
       var parameterTypes =
           parameterTypeOids == null
               ? ParameterTypes.createEmpty()
-              : new ParameterTypes(parameterTypeOids);
+              : new ParameterTypes(
+                  parameterTypeOids, () -> schemaSupplier.get().getCatalog().listEnumTypes());
       cachedPlan = CachedPlan.of(planner.planStatement(statement, parameterTypes, schemaSupplier));
     }
     return cachedPlan;

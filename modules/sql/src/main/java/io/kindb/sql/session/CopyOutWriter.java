@@ -3,7 +3,6 @@ package io.kindb.sql.session;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.sql.copy.CopyEncoder;
 import io.kindb.sql.copy.CopyFormat;
-import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +16,7 @@ final class CopyOutWriter {
   CopyOutWriter(SessionState state, CopyFormat format, List<ResultColumn> columns) {
     this.state = state;
     encoder = new CopyEncoder(format);
-    codecs =
-        columns.stream().map(column -> TypeCodec.of(SqlType.fromOid(column.typeOid()))).toList();
+    codecs = columns.stream().map(column -> TypeCodec.of(column.type())).toList();
     state.getClient().beginCopyOut(columns.size());
     if (format.header() != CopyFormat.Header.ABSENT) {
       sendLine(encoder.encodeHeader(columns.stream().map(ResultColumn::name).toList()));

@@ -99,6 +99,7 @@ final class Portal implements PlanRun.PlanResolver {
 
   @Override
   public PlanRun.ResolvedPlan resolvePlan(Supplier<Schema> schemaSupplier) {
-    return new PlanRun.ResolvedPlan(statement.getPlan(schemaSupplier), parameters);
+    CachedPlan cached = statement.getPlan(schemaSupplier);
+    return new PlanRun.ResolvedPlan(cached, cached.resolveLabels(parameters));
   }
 }

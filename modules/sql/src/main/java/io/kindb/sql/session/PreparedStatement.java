@@ -40,8 +40,7 @@ final class PreparedStatement {
     this.pureQuery = pureQuery;
     this.source = source;
     this.parameterTypes = parameterTypes;
-    description =
-        new StatementDescription(parameterTypes.stream().map(SqlType::getOid).toList(), columns);
+    description = new StatementDescription(parameterTypes, columns);
   }
 
   String getReportedText() {

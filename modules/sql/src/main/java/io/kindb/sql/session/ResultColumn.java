@@ -1,5 +1,7 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.type.SqlType;
+
 /**
  * A column of a statement's result.
  *
@@ -7,4 +9,8 @@ package io.kindb.sql.session;
  * @param columnNumber the column's number in that table, from 1, or 0 for a computed column
  */
 public record ResultColumn(
-    String name, int typeOid, int typeModifier, int tableId, int columnNumber) {}
+    String name, SqlType type, int typeModifier, int tableId, int columnNumber) {
+  public int typeOid() {
+    return type.getOid();
+  }
+}

@@ -1,12 +1,12 @@
 package io.kindb.sql.session;
 
-import io.kindb.catalog.DataType;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.execution.RowSource;
+import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.Cancellation;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ final class SessionCommands {
             ? List.of("name", "setting", "description")
             : List.of(setting == null ? name : setting.getSqlName());
     return columnNames.stream()
-        .map(columnName -> new ResultColumn(columnName, DataType.TEXT.getOid(), -1, 0, 0))
+        .map(columnName -> new ResultColumn(columnName, SqlType.TEXT, -1, 0, 0))
         .toList();
   }
 

@@ -20,7 +20,7 @@ public final class CascadeKeys {
     for (int index = 0; index < cascade.keyValues().size(); index++) {
       Column column = table.columns().get(table.primaryKeyColumnIds().get(index));
       values.add(
-          TypeCodec.of(SqlType.of(column.type().dataType()))
+          TypeCodec.of(SqlType.of(column.type()))
               .formatText(cascade.keyValues().get(index), timeZone));
     }
     return "(" + String.join(", ", values) + ")";

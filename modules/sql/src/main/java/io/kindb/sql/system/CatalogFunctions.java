@@ -74,9 +74,9 @@ public final class CatalogFunctions {
                 .orElse("unknown (OID=%d)".formatted(arguments.getLong(0))));
     registry.addStable(
         Signature.of("pg_table_is_visible", BOOLEAN, OID), CatalogFunctions::isRelationVisible);
-    registry.addImmutable(
+    registry.addStable(
         Signature.of("pg_type_is_visible", BOOLEAN, OID),
-        arguments -> SqlType.findByOid(arguments.getInt(0)) == null ? null : true);
+        arguments -> findType(arguments) == null ? null : true);
     registry.addImmutable(
         Signature.of("pg_encoding_to_char", NAME, INTEGER),
         arguments -> arguments.getInt(0) == ServerCatalogs.UTF8_ENCODING ? "UTF8" : "");
@@ -131,7 +131,7 @@ public final class CatalogFunctions {
     if (arguments.findValue(0) == null) {
       return null;
     }
-    SqlType type = SqlType.findByOid(arguments.getInt(0));
+    SqlType type = findType(arguments);
     if (type == SqlType.CHAR && arguments.findValue(1) != null && arguments.getInt(1) < 0) {
       return type.getInternalName(); // In a statement, "character" would mean character(1).
     }
@@ -184,6 +184,11 @@ public final class CatalogFunctions {
   private static @Nullable Boolean isRelationVisible(Arguments arguments) {
     RelationEntry relation = findRelation(arguments);
     return relation == null ? null : relation.namespace().isInSearchPath();
+  }
+
+  private static @Nullable SqlType findType(Arguments arguments) {
+    return SqlType.findByOid(
+        arguments.getInt(0), () -> arguments.getContext().getCatalog().listEnumTypes());
   }
 
   private static @Nullable RelationEntry findRelation(Arguments arguments) {

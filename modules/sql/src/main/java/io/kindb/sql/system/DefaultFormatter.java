@@ -9,6 +9,7 @@ import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +31,11 @@ final class DefaultFormatter {
           when literal.kind() == Literal.Kind.INTEGER || literal.kind() == Literal.Kind.DECIMAL ->
           formatConstant(literal.text(), new ModifiedType(getNumberType(literal), -1));
       case Cast(Literal literal, var typeName) when literal.kind() == Literal.Kind.STRING -> {
-        ModifiedType type = ModifiedType.resolve(typeName);
+        ModifiedType type =
+            ModifiedType.resolve(
+                typeName, () -> Stream.ofNullable(attribute.type().findEnumType()).toList());
         // The text of a reg type names an object, and has no other form.
-        yield type.type().getInternalName().startsWith("reg")
+        yield type.type().getScalarType().isObjectReference()
             ? text
             : formatConstant(literal.text(), type);
       }
@@ -56,7 +59,7 @@ final class DefaultFormatter {
     Object value = codec.parseText(input, ZoneOffset.UTC);
     String text = codec.formatText(value, ZoneOffset.UTC);
     boolean needsCast =
-        switch (type.type()) {
+        switch (type.type().getKind()) {
           case BOOLEAN -> false;
           case INTEGER -> text.startsWith("-");
           case NUMERIC -> text.startsWith("-") || !text.contains(".") || type.modifier() >= 0;

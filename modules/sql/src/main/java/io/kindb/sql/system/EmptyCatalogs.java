@@ -12,7 +12,6 @@ final class EmptyCatalogs {
   private static final List<String> CATALOG_SIGNATURES =
       List.of(
           "pg_description objoid classoid objsubid:int4 description:text",
-          "pg_enum oid enumtypid enumsortorder:float4 enumlabel:name",
           "pg_extension oid extname:name extowner extnamespace extversion:text",
           "pg_inherits inhrelid inhparent inhseqno:int4 inhdetachpending:bool",
           "pg_matviews schemaname:name matviewname:name definition:text",

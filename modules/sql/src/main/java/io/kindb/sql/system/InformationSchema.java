@@ -15,6 +15,7 @@ import io.kindb.sql.ddl.CatalogConstraint.OfForeignKey;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -62,10 +63,7 @@ final class InformationSchema {
         .addColumn("ordinal_position", INTEGER, AttributeEntry::number)
         .addColumn("column_default", VARCHAR, DefaultFormatter::formatDefault)
         .addColumn("is_nullable", VARCHAR, column -> formatFlag(!column.isNotNull()))
-        .addColumn(
-            "data_type",
-            VARCHAR,
-            column -> column.type().isArray() ? "ARRAY" : column.type().getSqlName())
+        .addColumn("data_type", VARCHAR, column -> formatDataType(column.type()))
         .addColumn(
             "character_maximum_length",
             INTEGER,
@@ -80,7 +78,7 @@ final class InformationSchema {
             "datetime_precision",
             INTEGER,
             column -> TypeAttributes.findTimePrecision(column.getModifiedType()))
-        .addConstants(NAME, Namespace.PG_CATALOG.getName(), "udt_schema")
+        .addColumn("udt_schema", NAME, column -> TypeCatalogs.getNamespace(column.type()).getName())
         .addColumn("udt_name", NAME, column -> column.type().getInternalName())
         .addColumn(
             "is_identity",
@@ -235,6 +233,14 @@ final class InformationSchema {
       CatalogConstraint constraint, Table table, List<Integer> columnIds) {
     return IntStream.range(0, columnIds.size())
         .mapToObj(index -> new ColumnUsage(constraint, table, columnIds.get(index), index + 1));
+  }
+
+  private static String formatDataType(SqlType type) {
+    return switch (type.getKind()) {
+      case ARRAY -> "ARRAY";
+      case ENUM -> "USER-DEFINED";
+      default -> type.getSqlName();
+    };
   }
 
   private static String formatFlag(boolean flag) {

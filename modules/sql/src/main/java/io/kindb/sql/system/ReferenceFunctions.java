@@ -60,8 +60,10 @@ final class ReferenceFunctions {
         REGTYPE,
         "type",
         SqlState.UNDEFINED_OBJECT,
-        (text, _) -> describeType(findType(text)),
-        (oid, _) -> describeType(SqlType.findByOid(oid.intValue())));
+        (text, context) -> describeType(findType(text, context)),
+        (oid, context) ->
+            describeType(
+                SqlType.findByOid(oid.intValue(), () -> context.getCatalog().listEnumTypes())));
     addListedType(
         registry,
         REGNAMESPACE,
@@ -148,7 +150,7 @@ final class ReferenceFunctions {
     if (type == REGCLASS) {
       SystemRelations.refuseUnsupportedRelation(Identifiers.parseQualifiedName(text));
     } else if (type == REGTYPE) {
-      ModifiedType.resolve(parseTypeName(text));
+      ModifiedType.resolve(parseTypeName(text), List::of);
     } else if (type == REGPROC
         && PostgresList.FUNCTIONS.containsName(Identifiers.parseQualifiedName(text).name())) {
       throw SqlException.createUnsupported("a reference to the function " + text);
@@ -162,9 +164,10 @@ final class ReferenceFunctions {
     return name;
   }
 
-  private static @Nullable SqlType findType(String text) {
+  private static @Nullable SqlType findType(String text, EvaluationContext context) {
     TypeName name = parseTypeName(text);
-    SqlType type = SqlType.findByInternalName(name.name());
+    SqlType type =
+        SqlType.findByInternalName(name.name(), () -> context.getCatalog().listEnumTypes());
     return type != null && name.array() ? type.findArrayType() : type;
   }
 

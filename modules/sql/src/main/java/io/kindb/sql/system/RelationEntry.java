@@ -117,7 +117,7 @@ record RelationEntry(
         this,
         number,
         column.name(),
-        SqlType.of(column.type().dataType()),
+        SqlType.of(column.type()),
         column.type().modifier(),
         tableColumn);
   }

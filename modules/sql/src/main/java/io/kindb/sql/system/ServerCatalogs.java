@@ -7,16 +7,11 @@ import static io.kindb.sql.type.SqlType.INTEGER;
 import static io.kindb.sql.type.SqlType.INTERNAL_CHAR;
 import static io.kindb.sql.type.SqlType.NAME;
 import static io.kindb.sql.type.SqlType.OID;
-import static io.kindb.sql.type.SqlType.REGPROC;
-import static io.kindb.sql.type.SqlType.SMALLINT;
 import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
-import static io.kindb.sql.type.SqlType.UNKNOWN;
 
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.EvaluationContext;
-import io.kindb.sql.type.SqlType;
-import io.kindb.sql.type.TypeCategory;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -35,7 +30,6 @@ final class ServerCatalogs {
   static List<RelationDefinition<?>> defineRelations() {
     return List.of(
         defineNamespaces(),
-        defineTypes(),
         defineAccessMethods(),
         defineCollations(),
         defineTablespaces(),
@@ -49,37 +43,6 @@ final class ServerCatalogs {
         .addColumn("nspname", NAME, Namespace::getName)
         .addConstants(OID, Oids.ROLE, "nspowner")
         .addConstants(TEXT_ARRAY, null, "nspacl");
-  }
-
-  private static RelationDefinition<?> defineTypes() {
-    return defineCatalog("pg_type", _ -> Stream.of(SqlType.values()))
-        .addColumn("oid", OID, SqlType::getOid)
-        .addColumn("typname", NAME, SqlType::getInternalName)
-        .addConstants(OID, Namespace.PG_CATALOG.getOid(), "typnamespace")
-        .addConstants(OID, Oids.ROLE, "typowner")
-        .addColumn("typlen", SMALLINT, SqlType::getLength)
-        .addColumn(
-            "typtype",
-            INTERNAL_CHAR,
-            type -> type.getCategory() == TypeCategory.PSEUDO || type == UNKNOWN ? "p" : "b")
-        .addColumn(
-            "typcategory", INTERNAL_CHAR, type -> String.valueOf(type.getCategory().getCode()))
-        .addColumn("typispreferred", BOOLEAN, SqlType::isPreferred)
-        .addConstants(BOOLEAN, true, "typisdefined")
-        .addConstants(INTERNAL_CHAR, ",", "typdelim")
-        .addConstants(OID, 0, "typrelid", "typbasetype")
-        .addColumn("typelem", OID, type -> type.isArray() ? type.getElementType().getOid() : 0)
-        .addColumn(
-            "typarray",
-            OID,
-            type -> type.findArrayType() == null ? 0 : type.getArrayType().getOid())
-        .addColumn("typinput", REGPROC, ReferenceFunctions::getInputFunction)
-        .addConstants(INTERNAL_CHAR, "p", "typstorage")
-        .addConstants(BOOLEAN, false, "typnotnull")
-        .addConstants(INTEGER, -1, "typtypmod")
-        .addConstants(INTEGER, 0, "typndims")
-        .addColumn("typcollation", OID, Oids::getCollationOid)
-        .addConstants(TEXT, null, "typdefault");
   }
 
   private static RelationDefinition<?> defineAccessMethods() {

@@ -22,6 +22,7 @@ public final class SystemRelations {
               ConstraintCatalogs.defineRelations(),
               ServerCatalogs.defineRelations(),
               RoleCatalogs.defineRelations(),
+              TypeCatalogs.defineRelations(),
               EmptyCatalogs.defineRelations(),
               InformationSchema.defineRelations())
           .flatMap(List::stream)

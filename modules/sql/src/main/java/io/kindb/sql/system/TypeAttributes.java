@@ -19,7 +19,7 @@ final class TypeAttributes {
   }
 
   static @Nullable Integer findPrecision(ModifiedType type) {
-    return switch (type.type()) {
+    return switch (type.type().getKind()) {
       case SMALLINT, INTEGER, BIGINT -> type.type().getLength() * Byte.SIZE;
       case REAL -> REAL_PRECISION_BITS;
       case DOUBLE -> DOUBLE_PRECISION_BITS;
@@ -29,7 +29,7 @@ final class TypeAttributes {
   }
 
   static @Nullable Integer findScale(ModifiedType type) {
-    return switch (type.type()) {
+    return switch (type.type().getKind()) {
       case SMALLINT, INTEGER, BIGINT -> 0;
       case NUMERIC -> type.modifier() < 0 ? null : type.getScale();
       default -> null;
@@ -37,7 +37,7 @@ final class TypeAttributes {
   }
 
   static @Nullable Integer findTimePrecision(ModifiedType type) {
-    return switch (type.type()) {
+    return switch (type.type().getKind()) {
       case DATE -> 0;
       case TIMESTAMP, TIMESTAMPTZ -> type.modifier() < 0 ? DEFAULT_TIME_PRECISION : type.modifier();
       default -> null;

@@ -4,7 +4,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
-import io.kindb.runtime.Bytes;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,13 +60,7 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
       writer.writeInt(type.getLowerBound());
     }
     for (Object element : elements) {
-      int lengthOffset = writer.getSize();
-      writer.writeInt(-1);
-      if (element != null) {
-        elementCodec.writeBinary(writer, element);
-        Bytes.setInt(
-            writer.getBuffer(), lengthOffset, writer.getSize() - lengthOffset - Integer.BYTES);
-      }
+      elementCodec.writeField(writer, element);
     }
   }
 

@@ -33,7 +33,7 @@ record IntegerCodec(SqlType type) implements TypeCodec {
 
   @Override
   public Object readBinary(ByteReader reader) {
-    return switch (type) {
+    return switch (type.getKind()) {
       case SMALLINT -> (long) (short) reader.readShort();
       case INTEGER -> (long) reader.readInt();
       case OID -> Integer.toUnsignedLong(reader.readInt());
@@ -44,7 +44,7 @@ record IntegerCodec(SqlType type) implements TypeCodec {
   @Override
   public void writeBinary(ByteWriter writer, Object value) {
     long number = (Long) value;
-    switch (type) {
+    switch (type.getKind()) {
       case SMALLINT -> writer.writeShort((int) number);
       case INTEGER, OID -> writer.writeInt((int) number);
       default -> writer.writeLong(number);

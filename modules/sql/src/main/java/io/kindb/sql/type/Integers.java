@@ -6,7 +6,7 @@ public final class Integers {
 
   /** Returns whether {@code type} can hold {@code value}. An oid also accepts negative integers. */
   public static boolean isInRange(SqlType type, long value) {
-    return switch (type) {
+    return switch (type.getKind()) {
       case SMALLINT -> value == (short) value;
       case INTEGER -> value == (int) value;
       case OID -> value >= Integer.MIN_VALUE && value <= 0xFFFF_FFFFL;

@@ -43,15 +43,34 @@ public final class JsonText {
 
   /** Parses one JSON value. The last of duplicate keys prevails. */
   public static JsonValue parse(String text) {
+    return readDocument(text, JsonText::readValue);
+  }
+
+  /** Reads from a parser that is at the first token of a value, and leaves it at the last. */
+  interface ValueReader<T> {
+    T readValue(JsonParser parser) throws IOException;
+  }
+
+  /** Applies {@code reader} to {@code text}, which must hold exactly one value. */
+  static <T> T readDocument(String text, ValueReader<T> reader) {
+    return readPrefix(
+        text,
+        parser -> {
+          T value = reader.readValue(parser);
+          if (parser.nextToken() != null) {
+            throw createSyntaxError("Expected end of input.");
+          }
+          return value;
+        });
+  }
+
+  /** Applies {@code reader} to the value that {@code text} starts with. It may stop anywhere. */
+  static <T> T readPrefix(String text, ValueReader<T> reader) {
     try (JsonParser parser = FACTORY.createParser(text)) {
       if (parser.nextToken() == null) {
         throw createSyntaxError("The input string ended unexpectedly.");
       }
-      JsonValue value = readValue(parser);
-      if (parser.nextToken() != null) {
-        throw createSyntaxError("Expected end of input.");
-      }
-      return value;
+      return reader.readValue(parser);
     } catch (StreamConstraintsException exception) {
       throw new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED, "json value exceeds a size or nesting limit")
@@ -98,18 +117,27 @@ public final class JsonText {
     return new JsonArray(elements);
   }
 
-  private static String readString(JsonParser parser) throws IOException {
+  static String readString(JsonParser parser) throws IOException {
     String text = parser.getText();
     if (text.indexOf(0) >= 0) {
       throw new SqlException(
               SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence")
           .withField(SqlException.Field.DETAIL, "\\u0000 cannot be converted to text.");
     }
-    if (text.codePoints()
-        .anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+    if (hasUnpairedSurrogate(text)) {
       throw createSyntaxError("A Unicode surrogate is not part of a pair.");
     }
     return text;
+  }
+
+  private static boolean hasUnpairedSurrogate(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))
+          && !Character.isSupplementaryCodePoint(text.codePointAt(index++))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void appendValue(StringBuilder output, JsonValue value, int depth) {
@@ -149,11 +177,13 @@ public final class JsonText {
     output.append('}');
   }
 
-  private static void appendString(StringBuilder output, String text) {
+  /** Appends {@code text} as a JSON string. */
+  public static void appendString(StringBuilder output, String text) {
     output.append('"');
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
-      int escapeIndex = "\"\\\b\f\n\r\t".indexOf(character);
+      int escapeIndex =
+          character > '"' && character != '\\' ? -1 : "\"\\\b\f\n\r\t".indexOf(character);
       if (escapeIndex >= 0) {
         output.append('\\').append("\"\\bfnrt".charAt(escapeIndex));
       } else if (character < ' ') {

@@ -1,7 +1,6 @@
 package io.kindb.sql.type;
 
 import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
@@ -13,8 +12,7 @@ public sealed interface JsonValue {
 
   /** The order in which {@code jsonb} keeps object keys: by byte length, then by bytes. */
   Comparator<String> KEY_ORDER =
-      Comparator.<String>comparingInt(key -> key.getBytes(StandardCharsets.UTF_8).length)
-          .thenComparing(ValueOrder::compareCodePoints);
+      Comparator.comparingInt(Utf8::countBytes).thenComparing(ValueOrder::compareCodePoints);
 
   /** The JSON null, which differs from SQL NULL. */
   record JsonNull() implements JsonValue {}

@@ -1,6 +1,8 @@
 package io.kindb.sql.type;
 
 import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.DataType;
+import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.ValueCodec;
@@ -8,6 +10,7 @@ import io.kindb.sql.ast.TypeName;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * A type with its modifier, which is encoded as PostgreSQL's {@code atttypmod} and is -1 if absent.
@@ -23,7 +26,7 @@ public record ModifiedType(SqlType type, int modifier) {
   private static final int NUMERIC_SCALE_BITS = 11;
 
   public static ModifiedType of(ColumnType columnType) {
-    return new ModifiedType(SqlType.of(columnType.dataType()), columnType.modifier());
+    return new ModifiedType(SqlType.of(columnType), columnType.modifier());
   }
 
   /** Returns whether KinDB or PostgreSQL has a type of this internal name. */
@@ -32,8 +35,8 @@ public record ModifiedType(SqlType type, int modifier) {
   }
 
   /** Resolves a type as a statement names it, and validates its modifiers. */
-  public static ModifiedType resolve(TypeName name) {
-    SqlType type = SqlType.findByInternalName(name.name());
+  public static ModifiedType resolve(TypeName name, Supplier<List<EnumType>> enumTypes) {
+    SqlType type = SqlType.findByInternalName(name.name(), enumTypes);
     if (type == null) {
       throw PostgresList.TYPES.containsName(name.name())
           ? SqlException.createUnsupported("the type " + name.name())
@@ -44,6 +47,20 @@ public record ModifiedType(SqlType type, int modifier) {
     return new ModifiedType(name.array() ? type.getArrayType() : type, modifier);
   }
 
+  /** Returns the name by which a statement would specify this type, without the modifier. */
+  public static TypeName createTypeName(SqlType type) {
+    return new TypeName(type.getScalarType().getInternalName(), List.of(), type.isArray());
+  }
+
+  /** Returns the stored form of this type, or throws 0A000. */
+  public ColumnType toColumnType() {
+    DataType dataType = type.findDataType();
+    if (dataType == null) {
+      throw SqlException.createUnsupported("storing a value of type " + formatName());
+    }
+    return new ColumnType(dataType, modifier, type.findEnumType());
+  }
+
   /** Returns the name as {@code format_type} prints it, such as {@code numeric(10,2)}. */
   public String formatName() {
     if (modifier < 0) {
@@ -52,7 +69,7 @@ public record ModifiedType(SqlType type, int modifier) {
     if (type.isArray()) {
       return new ModifiedType(type.getElementType(), modifier).formatName() + "[]";
     }
-    return switch (type) {
+    return switch (type.getKind()) {
       case VARCHAR, CHAR -> type.getSqlName() + "(" + getMaxLength() + ")";
       case NUMERIC -> "numeric(" + getPrecision() + "," + getScale() + ")";
       case TIMESTAMP, TIMESTAMPTZ ->
@@ -91,7 +108,7 @@ public record ModifiedType(SqlType type, int modifier) {
     if (modifiers.size() > (type == SqlType.NUMERIC ? 2 : 1)) {
       throw TypeErrors.createInvalidParameter("invalid type modifier");
     }
-    return switch (type) {
+    return switch (type.getKind()) {
       case VARCHAR, CHAR ->
           checkBounds(first, 1, MAX_STRING_LENGTH, "length for type " + type.getSqlName())
               + HEADER_SIZE;

@@ -2,176 +2,212 @@ package io.kindb.sql.type;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.DataType;
+import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
+import io.kindb.sql.parser.Identifiers;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.EnumMap;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The type of an expression, without its modifier. Values of a storable type have the Java class
- * that {@link DataType} states. An array is a {@link List} that may contain nulls; it has one
- * dimension and starts at subscript 1. SQL NULL is Java null.
+ * The type of an expression, without its modifier. {@link TypeKind} states the Java class of its
+ * values; SQL NULL is Java null. Each type has one instance, so types are compared with {@code ==}.
  */
-public enum SqlType {
-  BOOLEAN(DataType.BOOLEAN, "bool", TypeCategory.BOOLEAN, 1),
-  SMALLINT(DataType.SMALLINT, "int2", TypeCategory.NUMERIC, 2),
-  INTEGER(DataType.INTEGER, "int4", TypeCategory.NUMERIC, 4),
-  BIGINT(DataType.BIGINT, "int8", TypeCategory.NUMERIC, 8),
-  NUMERIC(DataType.NUMERIC, "numeric", TypeCategory.NUMERIC, -1),
-  REAL(DataType.REAL, "float4", TypeCategory.NUMERIC, 4),
-  DOUBLE(DataType.DOUBLE, "float8", TypeCategory.NUMERIC, 8),
-  TEXT(DataType.TEXT, "text", TypeCategory.STRING, -1),
-  VARCHAR(DataType.VARCHAR, "varchar", TypeCategory.STRING, -1),
-  CHAR(DataType.CHAR, "bpchar", TypeCategory.STRING, -1),
-  BYTEA(DataType.BYTEA, "bytea", TypeCategory.USER, -1),
-  UUID(DataType.UUID, "uuid", TypeCategory.USER, 16),
-  DATE(DataType.DATE, "date", TypeCategory.DATETIME, 4),
-  TIMESTAMP(DataType.TIMESTAMP, "timestamp", TypeCategory.DATETIME, 8),
-  TIMESTAMPTZ(DataType.TIMESTAMPTZ, "timestamptz", TypeCategory.DATETIME, 8),
-  JSONB(DataType.JSONB, "jsonb", TypeCategory.USER, -1),
+public final class SqlType {
+  /** A field of a row type. */
+  public record Field(String name, SqlType type) {}
 
-  /** {@link Interval}. */
-  INTERVAL(1186, "interval", TypeCategory.TIMESPAN, 16),
-  /** {@link String}, validated but not normalized. */
-  JSON(114, "json", TypeCategory.USER, -1),
-  /** {@link String}: an identifier. */
-  NAME(19, "name", TypeCategory.STRING, 64),
-  /** {@link String} of at most one character: the catalog's {@code "char"}. */
-  INTERNAL_CHAR(18, "char", TypeCategory.STRING, 1),
-  /** {@link Long}, unsigned and 32 bits wide. */
-  OID(26, "oid", TypeCategory.NUMERIC, 4),
-  /** {@link ObjectReference}, like the other {@code reg} types. */
-  REGCLASS(2205, "regclass", TypeCategory.NUMERIC, 4),
-  REGTYPE(2206, "regtype", TypeCategory.NUMERIC, 4),
-  REGNAMESPACE(4089, "regnamespace", TypeCategory.NUMERIC, 4),
-  REGROLE(4096, "regrole", TypeCategory.NUMERIC, 4),
-  REGPROC(24, "regproc", TypeCategory.NUMERIC, 4),
-  /** {@link String}: a literal or parameter whose type its context has not determined yet. */
-  UNKNOWN(705, "unknown", TypeCategory.UNKNOWN, -2),
-  /** The empty {@link String}. */
-  VOID(2278, "void", TypeCategory.PSEUDO, 4),
-  /** {@link String}: the text form of a function's result that has several fields. */
-  RECORD(2249, "record", TypeCategory.PSEUDO, -1),
-  /** In a function signature: any type. */
-  ANY(2276, "any", TypeCategory.PSEUDO, 4),
-  /** In a function signature: any type but an array. */
-  ANY_NON_ARRAY(2776, "anynonarray", TypeCategory.PSEUDO, 4),
-  /** In a function signature: one type, which all polymorphic arguments share. */
-  ANY_ELEMENT(2283, "anyelement", TypeCategory.PSEUDO, 4),
-  /** In a function signature: an array of {@link #ANY_ELEMENT}. */
-  ANY_ARRAY(2277, "anyarray", TypeCategory.PSEUDO, -1),
-
-  BOOLEAN_ARRAY(1000, BOOLEAN),
-  SMALLINT_ARRAY(1005, SMALLINT),
-  INTEGER_ARRAY(1007, INTEGER),
-  BIGINT_ARRAY(1016, BIGINT),
-  NUMERIC_ARRAY(1231, NUMERIC),
-  REAL_ARRAY(1021, REAL),
-  DOUBLE_ARRAY(1022, DOUBLE),
-  TEXT_ARRAY(1009, TEXT),
-  VARCHAR_ARRAY(1015, VARCHAR),
-  CHAR_ARRAY(1014, CHAR),
-  BYTEA_ARRAY(1001, BYTEA),
-  UUID_ARRAY(2951, UUID),
-  DATE_ARRAY(1182, DATE),
-  TIMESTAMP_ARRAY(1115, TIMESTAMP),
-  TIMESTAMPTZ_ARRAY(1185, TIMESTAMPTZ),
-  JSONB_ARRAY(3807, JSONB),
-  INTERVAL_ARRAY(1187, INTERVAL),
-  JSON_ARRAY(199, JSON),
-  NAME_ARRAY(1003, NAME),
-  INTERNAL_CHAR_ARRAY(1002, INTERNAL_CHAR),
-  OID_ARRAY(1028, OID),
-  REGCLASS_ARRAY(2210, REGCLASS),
-  REGTYPE_ARRAY(2211, REGTYPE),
-  /** An array of smallint that starts at subscript 0 and prints as {@code 1 2 3}. */
-  INT2VECTOR(22, "int2vector", "int2vector", TypeCategory.ARRAY, -1, null, SMALLINT),
-  /** An array of oid that starts at subscript 0 and prints as {@code 1 2 3}. */
-  OIDVECTOR(30, "oidvector", "oidvector", TypeCategory.ARRAY, -1, null, OID);
-
+  private static final int RECORD_ARRAY_OID = 2287;
+  private static final Map<String, SqlType> TYPES_BY_NAME = new LinkedHashMap<>();
   private static final Int2ObjectMap<SqlType> TYPES_BY_OID = new Int2ObjectOpenHashMap<>();
-  private static final Map<String, SqlType> TYPES_BY_NAME = new HashMap<>();
   private static final Map<DataType, SqlType> TYPES_BY_DATA_TYPE = new EnumMap<>(DataType.class);
 
-  static {
-    for (SqlType type : values()) {
-      TYPES_BY_OID.put(type.oid, type);
-      TYPES_BY_NAME.put(type.internalName, type);
-      if (type.dataType != null) {
-        TYPES_BY_DATA_TYPE.put(type.dataType, type);
-      }
-    }
-  }
+  /** The enum and row types that are in use, by their definitions. */
+  private static final Cache<Object, SqlType> DEFINED_TYPES =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
+  public static final SqlType BOOLEAN = defineScalar(TypeKind.BOOLEAN);
+  public static final SqlType SMALLINT = defineScalar(TypeKind.SMALLINT);
+  public static final SqlType INTEGER = defineScalar(TypeKind.INTEGER);
+  public static final SqlType BIGINT = defineScalar(TypeKind.BIGINT);
+  public static final SqlType NUMERIC = defineScalar(TypeKind.NUMERIC);
+  public static final SqlType REAL = defineScalar(TypeKind.REAL);
+  public static final SqlType DOUBLE = defineScalar(TypeKind.DOUBLE);
+  public static final SqlType TEXT = defineScalar(TypeKind.TEXT);
+  public static final SqlType VARCHAR = defineScalar(TypeKind.VARCHAR);
+  public static final SqlType CHAR = defineScalar(TypeKind.CHAR);
+  public static final SqlType BYTEA = defineScalar(TypeKind.BYTEA);
+  public static final SqlType UUID = defineScalar(TypeKind.UUID);
+  public static final SqlType DATE = defineScalar(TypeKind.DATE);
+  public static final SqlType TIMESTAMP = defineScalar(TypeKind.TIMESTAMP);
+  public static final SqlType TIMESTAMPTZ = defineScalar(TypeKind.TIMESTAMPTZ);
+  public static final SqlType JSONB = defineScalar(TypeKind.JSONB);
+  public static final SqlType INTERVAL = defineScalar(TypeKind.INTERVAL);
+  public static final SqlType JSON = defineScalar(TypeKind.JSON);
+  public static final SqlType NAME = defineScalar(TypeKind.NAME);
+  public static final SqlType INTERNAL_CHAR = defineScalar(TypeKind.INTERNAL_CHAR);
+  public static final SqlType OID = defineScalar(TypeKind.OID);
+  public static final SqlType REGCLASS = defineScalar(TypeKind.REGCLASS);
+  public static final SqlType REGTYPE = defineScalar(TypeKind.REGTYPE);
+  public static final SqlType REGNAMESPACE = defineScalar(TypeKind.REGNAMESPACE);
+  public static final SqlType REGROLE = defineScalar(TypeKind.REGROLE);
+  public static final SqlType REGPROC = defineScalar(TypeKind.REGPROC);
+  public static final SqlType UNKNOWN = defineScalar(TypeKind.UNKNOWN);
+  public static final SqlType VOID = defineScalar(TypeKind.VOID);
+  public static final SqlType RECORD = defineScalar(TypeKind.RECORD);
+  public static final SqlType ANY = defineScalar(TypeKind.ANY);
+  public static final SqlType ANY_NON_ARRAY = defineScalar(TypeKind.ANY_NON_ARRAY);
+  public static final SqlType ANY_ELEMENT = defineScalar(TypeKind.ANY_ELEMENT);
+  public static final SqlType ANY_ARRAY = defineScalar(TypeKind.ANY_ARRAY);
+  public static final SqlType ANY_ENUM = defineScalar(TypeKind.ANY_ENUM);
+
+  public static final SqlType BOOLEAN_ARRAY = register(BOOLEAN.createArrayType(1000));
+  public static final SqlType SMALLINT_ARRAY = register(SMALLINT.createArrayType(1005));
+  public static final SqlType INTEGER_ARRAY = register(INTEGER.createArrayType(1007));
+  public static final SqlType BIGINT_ARRAY = register(BIGINT.createArrayType(1016));
+  public static final SqlType NUMERIC_ARRAY = register(NUMERIC.createArrayType(1231));
+  public static final SqlType REAL_ARRAY = register(REAL.createArrayType(1021));
+  public static final SqlType DOUBLE_ARRAY = register(DOUBLE.createArrayType(1022));
+  public static final SqlType TEXT_ARRAY = register(TEXT.createArrayType(1009));
+  public static final SqlType VARCHAR_ARRAY = register(VARCHAR.createArrayType(1015));
+  public static final SqlType CHAR_ARRAY = register(CHAR.createArrayType(1014));
+  public static final SqlType BYTEA_ARRAY = register(BYTEA.createArrayType(1001));
+  public static final SqlType UUID_ARRAY = register(UUID.createArrayType(2951));
+  public static final SqlType DATE_ARRAY = register(DATE.createArrayType(1182));
+  public static final SqlType TIMESTAMP_ARRAY = register(TIMESTAMP.createArrayType(1115));
+  public static final SqlType TIMESTAMPTZ_ARRAY = register(TIMESTAMPTZ.createArrayType(1185));
+  public static final SqlType JSONB_ARRAY = register(JSONB.createArrayType(3807));
+  public static final SqlType INTERVAL_ARRAY = register(INTERVAL.createArrayType(1187));
+  public static final SqlType JSON_ARRAY = register(JSON.createArrayType(199));
+  public static final SqlType NAME_ARRAY = register(NAME.createArrayType(1003));
+  public static final SqlType INTERNAL_CHAR_ARRAY = register(INTERNAL_CHAR.createArrayType(1002));
+  public static final SqlType OID_ARRAY = register(OID.createArrayType(1028));
+  public static final SqlType REGCLASS_ARRAY = register(REGCLASS.createArrayType(2210));
+  public static final SqlType REGTYPE_ARRAY = register(REGTYPE.createArrayType(2211));
+
+  /** An array of smallint that starts at subscript 0 and prints as {@code 1 2 3}. */
+  public static final SqlType INT2VECTOR = defineVector(22, "int2vector", SMALLINT);
+
+  /** An array of oid that starts at subscript 0 and prints as {@code 1 2 3}. */
+  public static final SqlType OIDVECTOR = defineVector(30, "oidvector", OID);
+
+  private final TypeKind kind;
   private final int oid;
   private final String internalName;
   private final String sqlName;
-  private final TypeCategory category;
-  private final int length;
-  private final @Nullable DataType dataType;
-  private final @Nullable SqlType elementType;
 
-  SqlType(DataType dataType, String internalName, TypeCategory category, int length) {
-    this(dataType.getOid(), internalName, dataType.getSqlName(), category, length, dataType, null);
-  }
+  // Assigned before the instance is published, and constant afterwards.
+  private @Nullable SqlType elementType;
+  private @Nullable SqlType arrayType;
+  private @Nullable EnumType enumType;
+  private List<Field> fields = List.of();
 
-  SqlType(int oid, String name, TypeCategory category, int length) {
-    this(oid, name, name.equals("char") ? "\"char\"" : name, category, length, null, null);
-  }
+  private volatile @Nullable TypeCodec codec;
 
-  SqlType(int oid, SqlType element) {
-    this(
-        oid,
-        "_" + element.internalName,
-        element.sqlName + "[]",
-        TypeCategory.ARRAY,
-        -1,
-        null,
-        element);
-  }
-
-  SqlType(
-      int oid,
-      String internalName,
-      String sqlName,
-      TypeCategory category,
-      int length,
-      @Nullable DataType dataType,
-      @Nullable SqlType elementType) {
+  private SqlType(TypeKind kind, int oid, String internalName, String sqlName) {
+    this.kind = kind;
     this.oid = oid;
     this.internalName = internalName;
     this.sqlName = sqlName;
-    this.category = category;
-    this.length = length;
-    this.dataType = dataType;
-    this.elementType = elementType;
   }
 
-  public static SqlType of(DataType dataType) {
-    return requireNonNull(TYPES_BY_DATA_TYPE.get(dataType));
+  public static SqlType of(ColumnType type) {
+    EnumType definition = type.enumType();
+    if (definition == null) {
+      return requireNonNull(TYPES_BY_DATA_TYPE.get(type.dataType()));
+    }
+    return type.dataType() == DataType.ENUM
+        ? ofEnum(definition)
+        : ofEnum(definition).getArrayType();
   }
 
-  /** Returns the type with this OID, or throws 0A000. */
+  public static SqlType ofEnum(EnumType definition) {
+    return DEFINED_TYPES.get(
+        definition,
+        _ -> {
+          var type =
+              new SqlType(
+                  TypeKind.ENUM,
+                  definition.id(),
+                  definition.name(),
+                  Identifiers.quoteIdentifier(definition.name()));
+          type.enumType = definition;
+          return type.createArrayType(definition.getArrayTypeId()).getElementType();
+        });
+  }
+
+  public static SqlType ofRow(List<Field> fields) {
+    return DEFINED_TYPES.get(
+        List.copyOf(fields),
+        _ -> {
+          var type = new SqlType(TypeKind.RECORD, RECORD.oid, RECORD.internalName, RECORD.sqlName);
+          type.fields = List.copyOf(fields);
+          return type.createArrayType(RECORD_ARRAY_OID).getElementType();
+        });
+  }
+
+  /** Returns the built-in types, followed by {@code enumTypes} and their array types. */
+  public static Stream<SqlType> streamTypes(List<EnumType> enumTypes) {
+    return Stream.concat(TYPES_BY_NAME.values().stream(), streamEnumTypes(enumTypes));
+  }
+
+  /** Returns the built-in type with this OID, or throws 0A000. */
   public static SqlType fromOid(int oid) {
-    SqlType type = findByOid(oid);
+    return fromOid(oid, List::of);
+  }
+
+  /** As {@link #findByOid}, but throws 0A000 for an unknown OID. */
+  public static SqlType fromOid(int oid, Supplier<List<EnumType>> enumTypes) {
+    SqlType type = findByOid(oid, enumTypes);
     if (type == null) {
       throw SqlException.createUnsupported("the type with OID " + Integer.toUnsignedString(oid));
     }
     return type;
   }
 
-  public static @Nullable SqlType findByOid(int oid) {
-    return TYPES_BY_OID.get(oid);
+  /** Requests {@code enumTypes} only if no built-in type has the OID. */
+  public static @Nullable SqlType findByOid(int oid, Supplier<List<EnumType>> enumTypes) {
+    SqlType type = TYPES_BY_OID.get(oid);
+    return type != null
+        ? type
+        : streamEnumTypes(enumTypes.get())
+            .filter(candidate -> candidate.oid == oid)
+            .findFirst()
+            .orElse(null);
   }
 
-  /** Looks up a {@code pg_type.typname}, such as {@code int4} or {@code _text}. */
+  /**
+   * Looks up the {@code pg_type.typname} of a built-in type, such as {@code int4} or {@code _text}.
+   */
   public static @Nullable SqlType findByInternalName(String internalName) {
     return TYPES_BY_NAME.get(internalName);
+  }
+
+  /** Requests {@code enumTypes} only if no built-in type has the name. */
+  public static @Nullable SqlType findByInternalName(
+      String internalName, Supplier<List<EnumType>> enumTypes) {
+    SqlType type = findByInternalName(internalName);
+    return type != null
+        ? type
+        : streamEnumTypes(enumTypes.get())
+            .filter(candidate -> candidate.internalName.equals(internalName))
+            .findFirst()
+            .orElse(null);
+  }
+
+  public TypeKind getKind() {
+    return kind;
   }
 
   public int getOid() {
@@ -189,17 +225,45 @@ public enum SqlType {
   }
 
   public TypeCategory getCategory() {
-    return category;
+    return kind.category;
   }
 
   /** Returns {@code pg_type.typlen}, which is negative for a type of variable length. */
   public int getLength() {
-    return length;
+    return kind.length;
   }
 
   /** Returns the type's stored form, or null if a column cannot have this type. */
   public @Nullable DataType findDataType() {
-    return dataType;
+    DataType scalarType = isVector() ? null : getScalarType().kind.dataType;
+    return scalarType != null && isArray() ? scalarType.findArrayType() : scalarType;
+  }
+
+  /** Returns the definition of an enum, or of the elements of an array of one. */
+  public @Nullable EnumType findEnumType() {
+    return getScalarType().enumType;
+  }
+
+  /** Returns the fields of a row type. */
+  public List<Field> getFields() {
+    return fields;
+  }
+
+  /** Returns whether the stored key of a value follows its SQL equality and order. */
+  public boolean hasOrderedKey() {
+    return getScalarType() != JSONB;
+  }
+
+  /** Returns whether the type has equality and order. */
+  public boolean isComparable() {
+    SqlType scalarType = getScalarType();
+    return scalarType != JSON
+        && scalarType != VOID
+        && scalarType.fields.stream().allMatch(field -> field.type.isComparable());
+  }
+
+  public boolean isRow() {
+    return kind == TypeKind.RECORD;
   }
 
   public boolean isArray() {
@@ -246,17 +310,77 @@ public enum SqlType {
     return requireNonNull(elementType, "not an array type");
   }
 
+  /** Returns the element type of an array type, and otherwise this type. */
+  public SqlType getScalarType() {
+    return elementType == null ? this : elementType;
+  }
+
   public @Nullable SqlType findArrayType() {
-    return findByInternalName("_" + internalName);
+    return arrayType;
   }
 
   /** Returns the type of an array of this type, or throws 0A000. */
   public SqlType getArrayType() {
-    SqlType arrayType = findArrayType();
     if (arrayType == null) {
       throw SqlException.createUnsupported(
           isArray() ? "a multidimensional array" : "an array of " + sqlName);
     }
     return arrayType;
+  }
+
+  /** Returns the type of a list of these values that only the executor sees. They may be arrays. */
+  public SqlType getListType() {
+    if (arrayType != null) {
+      return arrayType;
+    }
+    var type = new SqlType(TypeKind.ARRAY, 0, internalName, sqlName + "[]");
+    type.elementType = this;
+    return type;
+  }
+
+  @Override
+  public String toString() {
+    return sqlName;
+  }
+
+  TypeCodec getCodec() {
+    TypeCodec current = codec;
+    if (current == null) {
+      current = TypeCodecs.createCodec(this);
+      codec = current;
+    }
+    return current;
+  }
+
+  private SqlType createArrayType(int arrayOid) {
+    var type = new SqlType(TypeKind.ARRAY, arrayOid, "_" + internalName, sqlName + "[]");
+    type.elementType = this;
+    arrayType = type;
+    return type;
+  }
+
+  private static Stream<SqlType> streamEnumTypes(List<EnumType> enumTypes) {
+    List<SqlType> types = enumTypes.stream().map(SqlType::ofEnum).toList();
+    return Stream.concat(types.stream(), types.stream().map(SqlType::getArrayType));
+  }
+
+  private static SqlType defineScalar(TypeKind kind) {
+    return register(new SqlType(kind, kind.oid, kind.internalName, kind.sqlName));
+  }
+
+  private static SqlType defineVector(int oid, String name, SqlType elementType) {
+    var type = new SqlType(TypeKind.ARRAY, oid, name, name);
+    type.elementType = elementType;
+    return register(type);
+  }
+
+  private static SqlType register(SqlType type) {
+    TYPES_BY_OID.put(type.oid, type);
+    TYPES_BY_NAME.put(type.internalName, type);
+    DataType dataType = type.findDataType();
+    if (dataType != null) {
+      TYPES_BY_DATA_TYPE.putIfAbsent(dataType, type);
+    }
+    return type;
   }
 }

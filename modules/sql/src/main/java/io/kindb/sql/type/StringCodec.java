@@ -1,6 +1,5 @@
 package io.kindb.sql.type;
 
-import io.kindb.catalog.SqlException;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import java.nio.charset.StandardCharsets;
@@ -41,16 +40,16 @@ record StringCodec(SqlType type) implements TypeCodec {
   }
 
   private String normalize(String text) {
-    return switch (type) {
+    return switch (type.getKind()) {
       case JSONB -> JsonText.format(JsonText.parse(text));
       case JSON -> {
-        JsonText.parse(text);
+        JsonSource.validate(text);
         yield text;
       }
       case NAME -> Utf8.truncateText(text, MAX_NAME_BYTES);
       case INTERNAL_CHAR -> Utf8.truncateText(text, 1);
       case VOID -> "";
-      case RECORD -> throw SqlException.createUnsupported("input of the type record");
+
       default -> text;
     };
   }

@@ -5,6 +5,7 @@ public enum TypeCategory {
   ARRAY('A'),
   BOOLEAN('B'),
   DATETIME('D'),
+  ENUM('E'),
   NUMERIC('N'),
   PSEUDO('P'),
   STRING('S'),

@@ -4,7 +4,9 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Bytes;
 import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * PostgreSQL's text and binary formats of one type, for non-null values. Malformed input raises a
@@ -12,7 +14,18 @@ import java.time.ZoneId;
  */
 public interface TypeCodec {
   static TypeCodec of(SqlType type) {
-    return TypeCodecs.getCodec(type);
+    return type.getCodec();
+  }
+
+  /**
+   * Returns the codec for the parameters of a Bind message. It leaves enum labels as strings,
+   * because their meaning depends on the catalog version under which the statement runs.
+   */
+  static TypeCodec ofParameter(SqlType type) {
+    if (type.findEnumType() == null) {
+      return of(type);
+    }
+    return type.isArray() ? new ArrayCodec(type, of(SqlType.TEXT)) : of(SqlType.TEXT);
   }
 
   Object parseText(String text, ZoneId zone);
@@ -26,6 +39,17 @@ public interface TypeCodec {
   Object readBinary(ByteReader reader);
 
   void writeBinary(ByteWriter writer, Object value);
+
+  /** Writes the length of {@code value}, or -1 for NULL, and then its binary format. */
+  default void writeField(ByteWriter writer, @Nullable Object value) {
+    int lengthOffset = writer.getSize();
+    writer.writeInt(-1);
+    if (value != null) {
+      writeBinary(writer, value);
+      Bytes.setInt(
+          writer.getBuffer(), lengthOffset, writer.getSize() - lengthOffset - Integer.BYTES);
+    }
+  }
 
   /** Decodes a value that occupies all of {@code bytes}. */
   default Object parseBinary(byte[] bytes) {

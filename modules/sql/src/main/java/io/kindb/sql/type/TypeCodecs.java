@@ -1,24 +1,19 @@
 package io.kindb.sql.type;
 
-import java.util.Arrays;
 import java.util.UUID;
 
-/** The table of each type's codec. */
+/** Chooses the codec of each type. */
 final class TypeCodecs {
-  private static final TypeCodec[] CODECS =
-      Arrays.stream(SqlType.values()).map(TypeCodecs::createCodec).toArray(TypeCodec[]::new);
 
   private TypeCodecs() {}
 
-  static TypeCodec getCodec(SqlType type) {
-    return CODECS[type.ordinal()];
-  }
+  static TypeCodec createCodec(SqlType type) {
 
-  private static TypeCodec createCodec(SqlType type) {
-    if (type.isArray()) {
-      return new ArrayCodec(type, createCodec(type.getElementType()));
-    }
-    return switch (type) {
+    return switch (type.getKind()) {
+      case ARRAY -> new ArrayCodec(type, type.getElementType().getCodec());
+      case ENUM -> new EnumCodec(type);
+      case RECORD ->
+          new CompositeCodec(type.getFields().stream().map(SqlType.Field::type).toList());
       case BOOLEAN -> new BooleanCodec();
       case SMALLINT, INTEGER, BIGINT, OID -> new IntegerCodec(type);
       case NUMERIC -> new NumericCodec();

@@ -53,4 +53,15 @@ public final class Utf8 {
         "invalid byte sequence for encoding \"UTF8\": 0x"
             + HexFormat.of().toHexDigits((byte) firstByte));
   }
+
+  /** Returns the length of {@code text} in UTF-8. */
+  static int countBytes(String text) {
+    int byteCount = text.length();
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      byteCount +=
+          character < 0x80 ? 0 : character < 0x800 || Character.isSurrogate(character) ? 1 : 2;
+    }
+    return byteCount;
+  }
 }

@@ -1,5 +1,7 @@
 package io.kindb.sql.type;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.catalog.ValueCodec;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -28,6 +30,7 @@ public final class ValueOrder {
           interval.computeSpanMicros().compareTo(((Interval) right).computeSpanMicros());
       case ObjectReference reference ->
           Long.compare(reference.oid(), ((ObjectReference) right).oid());
+      case Object[] fields -> compareRows(type, fields, (Object[]) right);
       default -> compareArrays(type.getElementType(), (List<?>) left, (List<?>) right);
     };
   }
@@ -48,12 +51,14 @@ public final class ValueOrder {
     return switch (value) {
       case String text when type == SqlType.CHAR -> ValueCodec.stripPadding(text);
       case String text when type == SqlType.JSONB -> JsonOrder.createHashKey(text);
+      case String _ when type == SqlType.JSON -> throw createIncomparableError();
       case BigDecimal number -> number.stripTrailingZeros();
       case Double number -> number + 0.0;
       case byte[] bytes -> ByteBuffer.wrap(bytes);
       case Interval interval -> interval.computeSpanMicros();
       case ObjectReference reference -> reference.oid();
       case List<?> elements -> createArrayHashKey(type.getElementType(), elements);
+      case Object[] fields -> createRowHashKey(type, fields);
       default -> value;
     };
   }
@@ -70,9 +75,10 @@ public final class ValueOrder {
   }
 
   private static int compareStrings(SqlType type, String left, String right) {
-    return switch (type) {
+    return switch (type.getKind()) {
       case CHAR -> compareCodePoints(ValueCodec.stripPadding(left), ValueCodec.stripPadding(right));
       case JSONB -> JsonOrder.compare(JsonText.parse(left), JsonText.parse(right));
+      case JSON -> throw createIncomparableError();
       default -> compareCodePoints(left, right);
     };
   }
@@ -100,5 +106,30 @@ public final class ValueOrder {
       keys.add(element == null ? null : createHashKey(elementType, element));
     }
     return keys;
+  }
+
+  private static int compareRows(SqlType type, @Nullable Object[] left, @Nullable Object[] right) {
+    int order = 0;
+    for (int index = 0; order == 0 && index < left.length; index++) {
+      order = compareNullsLast(type.getFields().get(index).type(), left[index], right[index]);
+    }
+    return order;
+  }
+
+  private static Object createRowHashKey(SqlType type, @Nullable Object[] fields) {
+    var keys = new ArrayList<@Nullable Object>(fields.length);
+    for (int index = 0; index < fields.length; index++) {
+      keys.add(
+          fields[index] == null
+              ? null
+              : createHashKey(type.getFields().get(index).type(), fields[index]));
+    }
+    return keys;
+  }
+
+  /** A polymorphic function, such as {@code array_position}, accepts any element type. */
+  private static SqlException createIncomparableError() {
+    return new SqlException(
+        SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type json");
   }
 }

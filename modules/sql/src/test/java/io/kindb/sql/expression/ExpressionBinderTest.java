@@ -41,14 +41,14 @@ class ExpressionBinderTest {
       delimiter = ';',
       textBlock =
           """
-      id = $1; [INTEGER]
-      title = $1; [TEXT]
-      id = ANY ($1); [INTEGER_ARRAY]
-      id IN ($1, $2); [INTEGER, INTEGER]
-      title LIKE $1 || $2; [TEXT, TEXT]
-      created > now() - $1::interval; [INTERVAL]
-      $1::int8 + $1 > 0; [BIGINT]
-      (id, created) < ($1, $2); [INTEGER, TIMESTAMPTZ]
+      id = $1; [integer]
+      title = $1; [text]
+      id = ANY ($1); [integer[]]
+      id IN ($1, $2); [integer, integer]
+      title LIKE $1 || $2; [text, text]
+      created > now() - $1::interval; [interval]
+      $1::int8 + $1 > 0; [bigint]
+      (id, created) < ($1, $2); [integer, timestamp with time zone]
       """)
   void infersParameterTypes(String sql, String expectedTypes) {
     bind(sql);
@@ -181,7 +181,7 @@ class ExpressionBinderTest {
         binder
             .getCalls()
             .resolveAggregate(name, List.of(new BoundColumn(0, array.type().getElementType(), -1)));
-    Accumulator accumulator = aggregate.createAccumulator();
+    Accumulator accumulator = aggregate.createAccumulator(ExpressionEvaluator.ZONE);
     ((List<?>) array.value()).forEach(element -> accumulator.add(new Object[] {element}));
     assertThat(ExpressionEvaluator.describeValue(aggregate.type(), accumulator.getResult()))
         .isEqualTo(expected);

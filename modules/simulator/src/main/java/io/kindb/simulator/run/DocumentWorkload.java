@@ -1,0 +1,195 @@
+package io.kindb.simulator.run;
+
+import static io.kindb.runtime.Invariants.checkInvariant;
+
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.simulator.cluster.SimulatedConnection;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows with enum, array and json columns, while the enum gains labels and the table gains and loses
+ * indexes. Each row repeats its label in all three columns, and labels sort as their texts do, so
+ * every query can check its own snapshot.
+ */
+final class DocumentWorkload implements Workload {
+  private static final int DOCUMENT_COUNT = 40;
+  private static final int AUTHOR_COUNT = 4;
+  private static final int SLUG_COUNT = 30;
+  private static final String LAST_LABEL = "l999";
+
+  /** Each statement is idempotent. */
+  private static final List<String> INDEX_CHANGES =
+      List.of(
+          "CREATE INDEX IF NOT EXISTS documents_state ON documents (state)",
+          "DROP INDEX IF EXISTS documents_state",
+          "CREATE INDEX IF NOT EXISTS documents_tags ON documents (tags)",
+          "DROP INDEX IF EXISTS documents_tags");
+
+  private static final Set<SqlState> WRITE_ERRORS =
+      Set.of(SqlState.FOREIGN_KEY_VIOLATION, SqlState.UNIQUE_VIOLATION);
+
+  private final Choices choices;
+  private final RunStatistics statistics;
+  private final NavigableSet<String> acknowledgedLabels =
+      new TreeSet<>(List.of("l000", LAST_LABEL));
+
+  /** The label that is being added, or the last one that was. */
+  private String newestLabel = LAST_LABEL;
+
+  DocumentWorkload(Choices choices, RunStatistics statistics) {
+    this.choices = choices;
+    this.statistics = statistics;
+  }
+
+  @Override
+  public void createTables(SimulatedConnection connection) {
+    connection.query(
+        """
+        CREATE TYPE document_state AS ENUM ('l000', '%s');
+        CREATE TABLE authors (id int PRIMARY KEY);
+        CREATE TABLE documents (id int PRIMARY KEY, author_id int REFERENCES authors ON DELETE SET NULL,
+          parent_id int REFERENCES documents ON DELETE CASCADE, slug text NOT NULL,
+          archived boolean NOT NULL, state document_state NOT NULL, tags text[] NOT NULL, body json NOT NULL)"""
+            .formatted(LAST_LABEL));
+  }
+
+  @Override
+  public List<ClientRole> listClientRoles() {
+    return List.of(
+        new ClientRole(2, 600, this::writeRows),
+        new ClientRole(1, 600, this::checkRows),
+        new ClientRole(1, 4_000, this::changeSchema));
+  }
+
+  private Promise<Unit> writeRows(Client client) {
+    String label = drawLabel();
+    boolean labelExists = acknowledgedLabels.contains(label);
+    int id = choices.drawIndex(DOCUMENT_COUNT);
+    String sql =
+        switch (choices.drawIndex(10)) {
+          case 0 -> "DELETE FROM documents WHERE id = " + id;
+          case 1 -> "DELETE FROM authors WHERE id = " + choices.drawIndex(AUTHOR_COUNT);
+          case 2 ->
+              "INSERT INTO authors SELECT generate_series(0, %d) ON CONFLICT DO NOTHING"
+                  .formatted(AUTHOR_COUNT - 1);
+          case 3, 4 ->
+              "UPDATE documents SET %s WHERE id = %d"
+                  .formatted(
+                      choices.drawText(
+                          "archived = NOT archived", "slug = " + drawSlug(), "slug = upper(slug)"),
+                      id);
+          default -> formatUpsert(id, label);
+        };
+    return client
+        .execute(sql)
+        .map(
+            result -> {
+              boolean isExpected =
+                  result.isTransientFailure()
+                      || WRITE_ERRORS.contains(result.getSqlState())
+                      || (!labelExists
+                          && result.getSqlState() == SqlState.INVALID_TEXT_REPRESENTATION);
+              if (!isExpected) {
+                result.requireSuccess();
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  private String formatUpsert(int id, String label) {
+    return """
+        INSERT INTO documents VALUES (%d, %s, %s, %s, false, '%5$s', '{%5$s,NULL}', '{"state": "%5$s"}')
+        ON CONFLICT (id) DO UPDATE SET state = excluded.state, tags = excluded.tags, body = excluded.body"""
+        .formatted(
+            id,
+            choices.drawText("NULL", Integer.toString(choices.drawIndex(AUTHOR_COUNT))),
+            id == 0 || choices.drawChance(40) ? "NULL" : Integer.toString(choices.drawIndex(id)),
+            drawSlug(),
+            label);
+  }
+
+  private Promise<Unit> checkRows(Client client) {
+    String sql = drawCheck();
+    return client
+        .execute(sql)
+        .map(
+            result -> {
+              if (!result.isTransientFailure()) {
+                for (List<@Nullable Object> row : result.requireSuccess().rows()) {
+                  checkInvariant(
+                      Objects.equals(row.getFirst(), row.getLast()),
+                      "%s returned the different values %s",
+                      sql,
+                      row);
+                }
+                statistics.countEvent("statement: SELECT of enums, arrays and json");
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  /** Returns a query whose two columns must be equal in each row. */
+  private String drawCheck() {
+    String label = choices.drawElement(List.copyOf(acknowledgedLabels));
+    return switch (choices.drawIndex(4)) {
+      case 0 -> "SELECT ARRAY[state::text, body ->> 'state', NULL], tags[1] || tags FROM documents";
+      case 1 ->
+          "SELECT json_agg(id ORDER BY state, id), json_agg(id ORDER BY tags, id) FROM documents";
+      default ->
+          formatComparison(
+              choices.drawText("state >= '%s'", "tags = '{%s,NULL}'").formatted(label));
+    };
+  }
+
+  /** OFFSET keeps {@code condition} out of the second scan, which therefore uses no index. */
+  private static String formatComparison(String condition) {
+    return """
+        SELECT ARRAY(SELECT id FROM documents WHERE %1$s ORDER BY id),
+          ARRAY(SELECT id FROM (SELECT * FROM documents OFFSET 0) d WHERE %1$s ORDER BY id)"""
+        .formatted(condition);
+  }
+
+  private Promise<Unit> changeSchema(Client client) {
+    String label = "l%03d".formatted(choices.drawIndex(999));
+    if (choices.drawChance(50) || acknowledgedLabels.contains(label)) {
+      return runChange(client, choices.drawElement(INDEX_CHANGES));
+    }
+    newestLabel = label;
+    String sql =
+        "ALTER TYPE document_state ADD VALUE IF NOT EXISTS '%s' BEFORE '%s'"
+            .formatted(label, acknowledgedLabels.higher(label));
+    return runChange(client, sql)
+        .map(
+            _ -> {
+              acknowledgedLabels.add(label);
+              return Unit.VALUE;
+            });
+  }
+
+  private Promise<Unit> runChange(Client client, String sql) {
+    return client
+        .changeSchema(sql)
+        .map(
+            result -> {
+              statistics.countSchemaChange(sql, result.requireSuccess());
+              return Unit.VALUE;
+            });
+  }
+
+  private String drawLabel() {
+    return choices.drawChance(50)
+        ? newestLabel
+        : choices.drawElement(List.copyOf(acknowledgedLabels));
+  }
+
+  private String drawSlug() {
+    return "'s" + choices.drawIndex(SLUG_COUNT) + "'";
+  }
+}

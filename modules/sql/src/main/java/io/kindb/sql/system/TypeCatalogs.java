@@ -1,0 +1,85 @@
+package io.kindb.sql.system;
+
+import static io.kindb.sql.system.RelationDefinition.defineCatalog;
+import static io.kindb.sql.type.SqlType.BOOLEAN;
+import static io.kindb.sql.type.SqlType.INTEGER;
+import static io.kindb.sql.type.SqlType.INTERNAL_CHAR;
+import static io.kindb.sql.type.SqlType.NAME;
+import static io.kindb.sql.type.SqlType.OID;
+import static io.kindb.sql.type.SqlType.REGPROC;
+import static io.kindb.sql.type.SqlType.SMALLINT;
+import static io.kindb.sql.type.SqlType.TEXT;
+import static io.kindb.sql.type.SqlType.UNKNOWN;
+
+import io.kindb.catalog.EnumType;
+import io.kindb.sql.type.SqlType;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Defines the pg_catalog relations that describe types. */
+final class TypeCatalogs {
+  private record LabelRow(EnumType type, EnumType.Label label, int number) {}
+
+  private TypeCatalogs() {}
+
+  static List<RelationDefinition<?>> defineRelations() {
+    return List.of(defineTypes(), defineLabels());
+  }
+
+  static Namespace getNamespace(SqlType type) {
+    return type.findEnumType() == null ? Namespace.PG_CATALOG : Namespace.PUBLIC;
+  }
+
+  private static RelationDefinition<?> defineTypes() {
+    return defineCatalog("pg_type", catalog -> SqlType.streamTypes(catalog.listEnumTypes()))
+        .addColumn("oid", OID, SqlType::getOid)
+        .addColumn("typname", NAME, SqlType::getInternalName)
+        .addColumn("typnamespace", OID, type -> getNamespace(type).getOid())
+        .addConstants(OID, Oids.ROLE, "typowner")
+        .addColumn("typlen", SMALLINT, SqlType::getLength)
+        .addColumn("typtype", INTERNAL_CHAR, TypeCatalogs::getKindCode)
+        .addColumn(
+            "typcategory", INTERNAL_CHAR, type -> String.valueOf(type.getCategory().getCode()))
+        .addColumn("typispreferred", BOOLEAN, SqlType::isPreferred)
+        .addConstants(BOOLEAN, true, "typisdefined")
+        .addConstants(INTERNAL_CHAR, ",", "typdelim")
+        .addConstants(OID, 0, "typrelid", "typbasetype")
+        .addColumn("typelem", OID, type -> type.isArray() ? type.getElementType().getOid() : 0)
+        .addColumn(
+            "typarray",
+            OID,
+            type -> type.findArrayType() == null ? 0 : type.getArrayType().getOid())
+        .addColumn("typinput", REGPROC, ReferenceFunctions::getInputFunction)
+        .addConstants(INTERNAL_CHAR, "p", "typstorage")
+        .addConstants(BOOLEAN, false, "typnotnull")
+        .addConstants(INTEGER, -1, "typtypmod")
+        .addConstants(INTEGER, 0, "typndims")
+        .addColumn("typcollation", OID, Oids::getCollationOid)
+        .addConstants(TEXT, null, "typdefault");
+  }
+
+  private static RelationDefinition<?> defineLabels() {
+    return defineCatalog(
+            "pg_enum",
+            catalog -> catalog.listEnumTypes().stream().flatMap(TypeCatalogs::streamLabels))
+        .addColumn("oid", OID, row -> row.label().id())
+        .addColumn("enumtypid", OID, row -> row.type().id())
+        .addColumn("enumsortorder", SqlType.REAL, row -> (double) row.number())
+        .addColumn("enumlabel", NAME, row -> row.label().text());
+  }
+
+  private static Stream<LabelRow> streamLabels(EnumType type) {
+    List<EnumType.Label> labels = type.labels().stream().filter(label -> !label.pending()).toList();
+    return IntStream.range(0, labels.size())
+        .mapToObj(index -> new LabelRow(type, labels.get(index), index + 1));
+  }
+
+  private static String getKindCode(SqlType type) {
+    return switch (type.getCategory()) {
+      case PSEUDO, UNKNOWN -> "p";
+      case ENUM -> "e";
+      default -> "b";
+    };
+  }
+}
