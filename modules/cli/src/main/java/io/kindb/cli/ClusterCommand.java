@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -41,7 +42,7 @@ final class ClusterCommand {
     Path directory;
 
     final void printStarted(LocalNode node) {
-      printLine("Node %d serves SQL on %s.", node.getIndex(), node.getAddress());
+      printLine("Started %s.", node.formatName());
     }
   }
 
@@ -159,24 +160,49 @@ final class ClusterCommand {
   @Command(name = "start-node", description = "Start a stopped or killed node again.")
   static final class StartNode extends DirectoryCommand {
     @Option(
+        names = "--node-id",
+        paramLabel = "ID",
+        description = "The node, as the status page and all other commands number it.")
+    @Nullable Integer nodeId;
+
+    @Option(
         names = "--node",
         paramLabel = "I",
-        required = true,
-        description = "Index of the node, from 0.")
-    int index;
+        description = "Instead of its id, the node's index: its port minus the first port.")
+    @Nullable Integer index;
 
     @Override
     protected void execute() throws InterruptedException {
       LocalCluster cluster = LocalCluster.open(directory);
-      checkRange("--node", index, 0, cluster.getNodes().size() - 1);
-      cluster.startNode(index);
-      printStarted(cluster.getNodes().get(index));
+      LocalNode node = selectNode(cluster.getNodes());
+      boolean wasRunning = node.isRunning();
+      cluster.startNode(node.getIndex());
+      if (wasRunning) {
+        printLine("Nothing to start: %s is already running.", node.formatName());
+      } else {
+        printStarted(node);
+      }
+    }
+
+    private LocalNode selectNode(List<LocalNode> nodes) {
+      if ((nodeId == null) == (index == null)) {
+        throw new CommandLine.ParameterException(
+            getCommandLine(), "give either --node-id or --node");
+      }
+      checkRange("--node", index, 0, nodes.size() - 1);
+      return index != null
+          ? nodes.get(index)
+          : nodes.stream()
+              .filter(node -> node.findNodeId().equals(Optional.ofNullable(nodeId)))
+              .findAny()
+              .orElseThrow(
+                  () -> new CommandException("no node in %s has id %d", directory, nodeId));
     }
   }
 
   @Command(name = "status", description = "List the node processes.")
   static final class Status extends DirectoryCommand {
-    private static final String ROW_FORMAT = "%-6s %-8s %-9s %-8s %s";
+    private static final String ROW_FORMAT = "%-8s %-6s %-8s %-9s %-8s %s";
 
     @Option(names = "--json", description = "Print one JSON object.")
     boolean json;
@@ -188,11 +214,12 @@ final class ClusterCommand {
         printLine("%s", formatJson(nodes));
         return;
       }
-      printLine(ROW_FORMAT, "INDEX", "PID", "SQL PORT", "STATE", "DATA DIRECTORY");
+      printLine(ROW_FORMAT, "NODE ID", "INDEX", "PID", "SQL PORT", "STATE", "DATA DIRECTORY");
       for (LocalNode node : nodes) {
         Optional<String> pid = node.findProcess().map(process -> Long.toString(process.pid()));
         printLine(
             ROW_FORMAT,
+            node.findNodeId().map(String::valueOf).orElse("-"),
             node.getIndex(),
             pid.orElse("-"),
             node.getAddress().port(),
@@ -209,6 +236,7 @@ final class ClusterCommand {
         entries
             .addObject()
             .put("index", node.getIndex())
+            .put("node_id", node.findNodeId().orElse(null))
             .put("pid", pid.orElse(null))
             .put("sql_port", node.getAddress().port())
             .put("data_directory", node.getDataDirectory().toString())

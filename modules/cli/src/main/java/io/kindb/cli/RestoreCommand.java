@@ -4,8 +4,7 @@ import io.kindb.cli.backup.Restore;
 import io.kindb.cli.client.CommandException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -32,14 +31,27 @@ final class RestoreCommand extends SqlClientCommand {
   @Override
   protected void execute() throws InterruptedException {
     checkRange("--jobs", jobCount, 1, MAX_JOB_COUNT);
-    try (InputStream input = file == null ? System.in : Files.newInputStream(file)) {
-      // Unlike the charset, its decoder reports malformed input.
-      var reader = new InputStreamReader(input, StandardCharsets.UTF_8.newDecoder());
-      Restore.runScript(this::openConnection, reader, jobCount, this::printProgress);
+    try {
+      if (file != null && Files.isRegularFile(file)) {
+        Restore.runScript(this::openConnection, file, jobCount, this::printProgress);
+      } else {
+        restoreStream();
+      }
     } catch (SQLException exception) {
       throw new CommandException("cannot restore through %s: %s", host, exception.getMessage());
     } catch (IOException exception) {
       throw new CommandException("cannot read the dump as UTF-8 text: %s", exception);
     }
+  }
+
+  /** The dump is read twice, so a pipe is first copied to a file that only this user can read. */
+  private void restoreStream() throws IOException, SQLException, InterruptedException {
+    Path copy = Files.createTempFile("kindb-restore", ".sql");
+    copy.toFile().deleteOnExit();
+    try (InputStream input = file == null ? System.in : Files.newInputStream(file);
+        OutputStream output = Files.newOutputStream(copy)) {
+      input.transferTo(output);
+    }
+    Restore.runScript(this::openConnection, copy, jobCount, this::printProgress);
   }
 }

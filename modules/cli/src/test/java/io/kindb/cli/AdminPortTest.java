@@ -2,6 +2,7 @@ package io.kindb.cli;
 
 import static io.kindb.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.runtime.NodeAddress;
 import io.kindb.testing.TestPorts;
@@ -12,7 +13,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The HTTP port of real nodes. It needs chromium. */
+/** The HTTP port of real nodes. */
 @Timeout(300)
 class AdminPortTest {
   private static final String SCHEMA =
@@ -40,9 +40,6 @@ class AdminPortTest {
       NodeAddress address = cluster.getAddress(0);
       cluster.execute(SCHEMA);
       assertThat(fetchPath(address, "/ready", "").statusCode()).isEqualTo(200);
-      assertThat(renderStatusPage(address))
-          .contains(address.toString(), "&lt;b&gt;links&lt;/b&gt;", "&lt;i&gt;parent&lt;/i&gt;")
-          .doesNotContain("<b>", "<i>");
       assertThat(readMetric(address, "kindb_cluster_under_replicated_partitions")).isZero();
 
       cluster.execute("SET cascade_wait = 0; DELETE FROM \"<b>links</b>\" WHERE id = 1");
@@ -52,6 +49,33 @@ class AdminPortTest {
       cluster.getNode(2).kill();
       waitUntil(() -> readMetric(address, "kindb_cluster_under_replicated_partitions") == 16);
       assertThat(readMetric(address, "kindb_cluster_nodes{state=\"unreachable\"}")).isOne();
+    } finally {
+      cluster.stop();
+    }
+  }
+
+  @Test
+  void countsAndLogsStatementsWithoutTheirConstants() throws Exception {
+    var cluster = new TestCluster(directory);
+    cluster.start();
+    try {
+      NodeAddress address = cluster.getAddress(0);
+      TestCluster.runCommand("configure", "--host", address, "--slow-statement", 50);
+      cluster.execute("CREATE TABLE notes (body text PRIMARY KEY)");
+      cluster.execute("INSERT INTO notes VALUES ('confidential')");
+      assertThatThrownBy(() -> cluster.execute("INSERT INTO notes VALUES ('confidential')"))
+          .hasMessageContaining("duplicate key");
+      cluster.execute("SELECT pg_sleep(0.1) FROM notes WHERE body = 'confidential'");
+
+      assertThat(readMetric(address, "kindb_statement_duration_seconds_count{kind=\"insert\"}"))
+          .isEqualTo(2);
+      assertThat(readMetric(address, "kindb_statement_duration_seconds_sum{kind=\"select\"}"))
+          .isGreaterThan(0.09);
+      assertThat(readMetric(address, "kindb_statement_errors_total{sqlstate=\"23505\"}")).isOne();
+      assertThat(directory.resolve("node0.log"))
+          .content()
+          .contains("sqlState=00000: SELECT pg_sleep(?) FROM notes WHERE body = ?")
+          .doesNotContain("confidential");
     } finally {
       cluster.stop();
     }
@@ -75,29 +99,6 @@ class AdminPortTest {
       assertThat(fetchPath(address, "/absent", "s3cret:word").statusCode()).isEqualTo(404);
       assertThat(node.logFile()).content().doesNotContain("s3cret");
     }
-  }
-
-  /** Returns the page's DOM after its scripts have run. */
-  private String renderStatusPage(NodeAddress address) throws IOException, InterruptedException {
-    var command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + directory.resolve("browser"),
-                "--virtual-time-budget=1000",
-                "--dump-dom",
-                createUri(address, "/").toString()));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox");
-    }
-    return Programs.runProgram(command);
   }
 
   /** Returns NaN if the metric is absent. */

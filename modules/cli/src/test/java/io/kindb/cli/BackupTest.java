@@ -172,7 +172,7 @@ class BackupTest {
           note varchar DEFAULT 'nextval(''x'')', number bigint DEFAULT nextval('extremes'),
           CONSTRAINT "1 CHECK" CHECK (NOT (id = -1) AND "a\nb" BETWEEN -2 AND 2), UNIQUE (id, number));
         INSERT INTO limits DEFAULT VALUES;
-        SELECT setval('limits_id_seq', 100000);
+        SELECT setval('limits_id_seq', 32767);
         ALTER TABLE limits ALTER id TYPE smallint;
         ALTER SEQUENCE limits_id_seq RENAME TO "renamed sequence";
         CREATE TABLE altered (id serial PRIMARY KEY, code char(8) DEFAULT 'unnamed', parent_id integer);
@@ -288,6 +288,28 @@ class BackupTest {
     assertThat(runBackupCommand("restore")).contains("Restored 120,000 rows");
 
     assertThat(runSql(kindb, "SELECT sum(i) FROM numbers")).isEqualTo("7200060000\n");
+  }
+
+  @Test
+  void restoreListsUnsupportedStatementsBeforeItCreatesOrLoadsAnything() throws Exception {
+    Files.writeString(
+        dumpFile,
+        """
+        CREATE TABLE pages (id integer, body text);
+        COPY pages FROM stdin;
+        1\ttext
+        \\.
+        CREATE INDEX ON pages USING gin (body);
+        ALTER TABLE pages ADD PRIMARY KEY (id);
+        CREATE TRIGGER touch BEFORE UPDATE ON pages FOR EACH ROW EXECUTE FUNCTION touch();
+        """);
+
+    TestCluster.Result result =
+        TestCluster.runCommand("restore", "--host", kindb, "--file", dumpFile);
+
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.output()).contains("2 statements are unsupported", "line 5:", "line 7:");
+    assertThat(runSql(kindb, "SELECT to_regclass('pages') IS NULL")).isEqualTo("t\n");
   }
 
   @Test

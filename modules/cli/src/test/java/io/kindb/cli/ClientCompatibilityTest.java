@@ -284,23 +284,12 @@ class ClientCompatibilityTest {
   @Test
   void runsNodePostgresScript() throws Exception {
     cluster.execute(SCHEMA);
-    for (String name : List.of("package.json", "client.js")) {
-      Files.copy(Path.of("src/test/resources/node-postgres", name), directory.resolve(name));
-    }
-    Programs.runProgram(
-        List.of(
-            "npm",
-            "install",
-            "--prefix",
-            directory.toString(),
-            "--prefer-offline",
-            "--ignore-scripts",
-            "--no-audit"));
+    Path project = Programs.installNodeProject("node-postgres", directory);
 
     Programs.runProgram(
         List.of(
             "node",
-            directory.resolve("client.js").toString(),
+            project.resolve("client.js").toString(),
             "postgresql://kindb@" + cluster.getAddress(1) + "/kindb"));
 
     assertCascadeCompleted();

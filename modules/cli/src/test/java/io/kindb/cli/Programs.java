@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.runtime.NodeAddress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,6 +18,23 @@ final class Programs {
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
     return output;
+  }
+
+  /** Copies a test resource with a package.json below {@code parent}, and installs its packages. */
+  static Path installNodeProject(String name, Path parent)
+      throws IOException, InterruptedException {
+    runProgram(List.of("cp", "-R", "src/test/resources/" + name, parent.toString()));
+    Path project = parent.resolve(name);
+    runProgram(
+        List.of(
+            "npm",
+            "install",
+            "--prefix",
+            project.toString(),
+            "--prefer-offline",
+            "--ignore-scripts",
+            "--no-audit"));
+    return project;
   }
 
   /** Runs a libpq program against the database {@code kindb} at {@code address}. */

@@ -2,6 +2,7 @@ package io.kindb.control;
 
 import io.kindb.runtime.Promise;
 import java.util.List;
+import java.util.Optional;
 
 /** Reports the state of the cluster. Each instance belongs to one event loop. */
 public interface ClusterInspector {
@@ -10,6 +11,9 @@ public interface ClusterInspector {
 
   /** Asks every node for the partitions that it leads. The result is ordered by partition id. */
   Promise<List<PartitionStatus>> listPartitions();
+
+  /** Yields nothing while the placement is being planned. Fails without the metadata group. */
+  Promise<Optional<Integer>> countPendingMoves();
 
   /** Yields the recent and running schema changes, oldest first, or fails with SQLSTATE 40001. */
   Promise<List<SchemaChangeStatus>> listSchemaChanges();

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RecordCodecTest {
+  private static final int NEXT_VERSION = ClusterVersion.OLDEST + 1;
+
   enum Color {
     @Tag(4)
     RED,
     @Tag(0)
     GREEN,
     @Tag(1)
-    @Since(3)
+    @Since(NEXT_VERSION)
     BLUE
   }
 
@@ -75,19 +77,19 @@ class RecordCodecTest {
 
   record Extended(
       long id,
-      @Since(3) double weight,
-      @Since(3) @Nullable Released parent,
-      @Since(3) Color color,
-      @Since(3) SortedSet<Integer> ids) {}
+      @Since(NEXT_VERSION) double weight,
+      @Since(NEXT_VERSION) @Nullable Released parent,
+      @Since(NEXT_VERSION) Color color,
+      @Since(NEXT_VERSION) SortedSet<Integer> ids) {}
 
   record ReleasedList(List<Released> items) {}
 
   record ExtendedList(List<Extended> items) {}
 
-  record WithoutDefault(@Since(3) Released parent) {}
+  record WithoutDefault(@Since(NEXT_VERSION) Released parent) {}
 
   @Tag(8)
-  @Since(3)
+  @Since(NEXT_VERSION)
   record Variable() implements Leaf {}
 
   @Test
@@ -112,7 +114,7 @@ class RecordCodecTest {
             List.of(
                 new Extended(5, 0, null, Color.GREEN, new TreeSet<>()),
                 new Extended(6, 0, null, Color.GREEN, new TreeSet<>())));
-    var version = new ClusterVersion(3);
+    var version = new ClusterVersion(NEXT_VERSION);
     byte[] bytes = version.encode(RecordCodec.create(ReleasedList.class), released);
     Codec<ExtendedList> codec = RecordCodec.create(ExtendedList.class);
     assertThat(version.decode(codec, bytes, "a list")).isEqualTo(extended);
@@ -123,25 +125,26 @@ class RecordCodecTest {
   void readerAdoptsNewerVersionOrReportsIt() {
     var value = new Extended(5, 0.5, new Released(4), Color.BLUE, new TreeSet<>(List.of(1)));
     Codec<Extended> codec = RecordCodec.create(Extended.class);
-    byte[] bytes = ClusterVersion.createFixed(3).encode(codec, value);
-    var upgraded = new ClusterVersion(3);
+    byte[] bytes = ClusterVersion.createFixed(NEXT_VERSION).encode(codec, value);
+    var upgraded = new ClusterVersion(NEXT_VERSION);
     assertThat(upgraded.decode(codec, bytes, "a row")).isEqualTo(value);
-    assertThat(upgraded.getActive()).isEqualTo(3);
-    assertThatThrownBy(() -> new ClusterVersion(2).decode(codec, bytes, "a row"))
+    assertThat(upgraded.getActive()).isEqualTo(NEXT_VERSION);
+    assertThatThrownBy(
+            () -> new ClusterVersion(ClusterVersion.OLDEST).decode(codec, bytes, "a row"))
         .isInstanceOf(UnknownFormatException.class)
-        .hasMessageContaining("a row has format version 3");
+        .hasMessageContaining("a row has format version " + NEXT_VERSION);
   }
 
   @Test
   void refusesToWriteAdditionsInOlderVersions() {
-    var version = new ClusterVersion(3);
+    var version = new ClusterVersion(NEXT_VERSION);
     var value = new Extended(5, 0.5, null, Color.GREEN, new TreeSet<>());
     assertThatThrownBy(() -> version.encode(RecordCodec.create(Extended.class), value))
-        .hasMessageContaining("Extended.weight needs formatVersion=3");
+        .hasMessageContaining("Extended.weight needs formatVersion=" + NEXT_VERSION);
     assertThatThrownBy(() -> version.encode(RecordCodec.create(Color.class), Color.BLUE))
-        .hasMessageContaining("BLUE needs formatVersion=3");
+        .hasMessageContaining("BLUE needs formatVersion=" + NEXT_VERSION);
     assertThatThrownBy(() -> version.encode(RecordCodec.create(Expression.class), new Variable()))
-        .hasMessageContaining("Variable needs formatVersion=3");
+        .hasMessageContaining("Variable needs formatVersion=" + NEXT_VERSION);
   }
 
   @Test

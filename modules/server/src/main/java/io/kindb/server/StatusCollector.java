@@ -16,6 +16,7 @@ import io.kindb.transaction.cascade.CascadeLister;
 import io.kindb.transaction.cascade.RunningCascade;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Reports the state of a node and its cluster. It works only on request. */
 public final class StatusCollector {
@@ -87,6 +88,11 @@ public final class StatusCollector {
   /** Asks the metadata group. Called on {@code loop}, once the node serves SQL. */
   public Promise<List<SchemaChangeStatus>> listSchemaChanges(EventLoop loop) {
     return control.getInspector(loop).listSchemaChanges();
+  }
+
+  /** Asks the metadata group. Called on {@code loop}, once the node serves SQL. */
+  public Promise<Optional<Integer>> countPendingMoves(EventLoop loop) {
+    return control.getInspector(loop).countPendingMoves();
   }
 
   /** Asks every partition. Called on {@code loop}, once the node serves SQL. */

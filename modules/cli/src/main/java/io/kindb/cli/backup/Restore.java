@@ -3,6 +3,8 @@ package io.kindb.cli.backup;
 import io.kindb.cli.client.CommandException;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -10,8 +12,8 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
- * Runs a dump's statements in order, and stops at the first failure. The rows of a COPY are loaded
- * in parallel batches, so a table may be larger than a transaction.
+ * Checks a dump, then runs its statements in order, and stops at the first failure. The rows of a
+ * COPY are loaded in parallel batches, so a table may be larger than a transaction.
  */
 public final class Restore {
   /** A batch is within the transaction limit of the smallest node. */
@@ -37,18 +39,27 @@ public final class Restore {
   }
 
   public static void runScript(
-      ConnectionSource target, Reader input, int jobCount, Consumer<String> log)
+      ConnectionSource target, Path file, int jobCount, Consumer<String> log)
       throws SQLException, IOException, InterruptedException {
-    try (Connection connection = target.openConnection();
-        var loader = new BatchLoader(target, jobCount)) {
-      new Restore(new ScriptReader(input), connection, loader, new Progress(log)).runStatements();
+    var progress = new Progress(log);
+    try (Reader input = Files.newBufferedReader(file)) {
+      SupportCheck.checkScript(target, new ScriptReader(input), progress);
     }
+    try (Reader input = Files.newBufferedReader(file);
+        Connection connection = target.openConnection();
+        var loader = new BatchLoader(target, jobCount)) {
+      new Restore(new ScriptReader(input), connection, loader, progress).runStatements();
+    }
+  }
+
+  static boolean isCopy(String sql) {
+    return COPY_STATEMENT.matcher(sql).matches();
   }
 
   private void runStatements() throws IOException, InterruptedException {
     for (String sql = script.readStatement(); sql != null; sql = script.readStatement()) {
       progress.printStep("%s", sql.lines().findFirst().orElse(""));
-      if (COPY_STATEMENT.matcher(sql).matches()) {
+      if (isCopy(sql)) {
         loadRows(sql);
       } else {
         runStatement(DumpFormat.revealLocalClause(sql));

@@ -106,7 +106,7 @@ public final class LocalCluster {
     startNodes(List.of(node));
     if (node.isRemoved()) {
       throw new CommandException(
-          "node %d was removed from the cluster; use 'kindb cluster add-node'", index);
+          "%s was removed from the cluster; use 'kindb cluster add-node'", node.formatName());
     }
   }
 

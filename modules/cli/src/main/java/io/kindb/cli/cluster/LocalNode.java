@@ -48,6 +48,16 @@ public final class LocalNode {
     return index;
   }
 
+  /** Returns the id by which the cluster knows the node, if it has joined. */
+  public Optional<Integer> findNodeId() {
+    return NodeProcess.findNodeId(dataDirectory);
+  }
+
+  /** Names the node in a message. A bare number always means the node id. */
+  public String formatName() {
+    return findNodeId().map(id -> "node " + id).orElse("the node") + " on " + address;
+  }
+
   public NodeAddress getAddress() {
     return address;
   }
@@ -95,7 +105,8 @@ public final class LocalNode {
     for (int port : List.of(address.port(), address.getPeerPort(), address.getAdminPort())) {
       if (!isPortFree(port)) {
         throw new CommandException(
-            "port %d, which node %d needs, is in use; choose other ports with --port", port, index);
+            "port %d, which %s needs, is in use; choose other ports with --port",
+            port, formatName());
       }
     }
   }
@@ -126,7 +137,7 @@ public final class LocalNode {
       launchedProcess = NodeLauncher.launch(budget, arguments, logFile);
       Files.writeString(pidFile, launchedProcess.pid() + "\n");
     } catch (IOException exception) {
-      throw new CommandException("cannot start node %d: %s", index, exception);
+      throw new CommandException("cannot start %s: %s", formatName(), exception);
     }
   }
 
@@ -149,11 +160,11 @@ public final class LocalNode {
       throws InterruptedException {
     if (!waitUntil(() -> !isRunning() || condition.getAsBoolean(), START_TIMEOUT)) {
       throw new CommandException(
-          "node %d did not %s within %d s. %s",
-          index, description, START_TIMEOUT.toSeconds(), formatLogTail());
+          "%s did not %s within %d s. %s",
+          formatName(), description, START_TIMEOUT.toSeconds(), formatLogTail());
     }
     if (!isRunning() && !isRemoved()) {
-      throw new CommandException("node %d stopped while starting. %s", index, formatLogTail());
+      throw new CommandException("%s stopped while starting. %s", formatName(), formatLogTail());
     }
   }
 

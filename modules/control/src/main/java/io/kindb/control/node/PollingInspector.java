@@ -18,6 +18,7 @@ import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,17 @@ final class PollingInspector implements ClusterInspector {
     return client
         .sendForStatement(new MetadataRequest.ListJobs(), SqlState.SERIALIZATION_FAILURE)
         .map(response -> ((MetadataResponse.Jobs) response).jobs());
+  }
+
+  @Override
+  public Promise<Optional<Integer>> countPendingMoves() {
+    return client
+        .send(new MetadataRequest.CountPendingMoves())
+        .map(
+            response ->
+                response instanceof MetadataResponse.PendingMoves(int count)
+                    ? Optional.of(count)
+                    : Optional.empty());
   }
 
   /** Yields the reports of the nodes that answered, by node id. */

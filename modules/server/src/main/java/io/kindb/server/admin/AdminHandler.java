@@ -10,13 +10,18 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
+import io.kindb.catalog.Catalog;
 import io.kindb.server.ClusterState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers the requests of the admin port. None of them changes anything. */
 final class AdminHandler implements HttpHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AdminHandler.class);
   private static final Response NOT_READY =
       Response.createText(HTTP_UNAVAILABLE, "the node is starting, joining or stopping");
 
@@ -26,6 +31,7 @@ final class AdminHandler implements HttpHandler {
   }
 
   private final StatusSource source;
+  private @Nullable ConstraintGraph graph;
 
   AdminHandler(StatusSource source) {
     this.source = source;
@@ -50,6 +56,10 @@ final class AdminHandler implements HttpHandler {
       if (!headersOnly) {
         exchange.getResponseBody().write(response.body());
       }
+    } catch (RuntimeException exception) {
+      // The HTTP server closes the connection, but logs the exception only at its trace level.
+      LOGGER.error("a request of the HTTP port failed", exception);
+      throw exception;
     }
   }
 
@@ -62,9 +72,10 @@ final class AdminHandler implements HttpHandler {
       case "/ready" -> source.isReady() ? Response.createText(HTTP_OK, "ready") : NOT_READY;
       case "/metrics" -> new Response(HTTP_OK, Metrics.CONTENT_TYPE, Metrics.formatMetrics(source));
       case "/status.json" -> createStatusResponse();
+      case "/graph.json" -> createGraphResponse();
       case "/" -> readResource("status.html", "text/html");
       case "/status.css" -> readResource("status.css", "text/css");
-      case "/status.js", "/graph.js", "/elements.js" ->
+      case "/status.js", "/chart.js", "/graph.js", "/health.js", "/elements.js" ->
           readResource(path.substring(1), "text/javascript");
       default ->
           Response.createText(
@@ -73,13 +84,27 @@ final class AdminHandler implements HttpHandler {
   }
 
   private Response createStatusResponse() throws IOException {
+    source.startStatusQueries();
     Optional<ClusterState> state = source.collectClusterState();
     if (state.isEmpty()) {
       return NOT_READY;
     }
-    var document =
-        StatusDocument.createDocument(
-            source.getNodeId(), state.get(), source.listCascades().orElse(null));
+    return createJsonResponse(StatusDocument.createDocument(source, state.get()));
+  }
+
+  private Response createGraphResponse() throws IOException {
+    Optional<ClusterState> state = source.collectClusterState();
+    return state.isEmpty() ? NOT_READY : createJsonResponse(getGraph(state.get().catalog()));
+  }
+
+  private synchronized ConstraintGraph getGraph(Catalog catalog) {
+    if (graph == null || graph.catalogVersion() < catalog.version()) {
+      graph = ConstraintGraph.computeLayout(catalog);
+    }
+    return graph;
+  }
+
+  private static Response createJsonResponse(Record document) throws IOException {
     return new Response(HTTP_OK, "application/json", Json.MAPPER.writeValueAsBytes(document));
   }
 

@@ -6,7 +6,9 @@ import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Table;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
+import io.kindb.control.SchemaChangeStatus;
 import io.kindb.server.ClusterState;
+import io.kindb.sql.activity.LatencyHistory;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.system.CascadeKeys;
@@ -20,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The JSON that the status page draws.
  *
- * @param cascades the oldest ones first; null if a partition did not answer
+ * <p>A component is null if its source did not answer.
+ *
+ * @param cascades the oldest ones first
+ * @param samples the statements of all nodes in the last five minutes
  */
 record StatusDocument(
     int format,
@@ -31,7 +36,10 @@ record StatusDocument(
     List<Integer> underReplicatedIds,
     @Nullable List<Cascade> cascades,
     List<String> tables,
-    List<Reference> foreignKeys) {
+    List<Reference> foreignKeys,
+    @Nullable List<SchemaChangeStatus> schemaChanges,
+    @Nullable Integer pendingMoveCount,
+    @Nullable List<LatencyHistory.Sample> samples) {
   private static final int FORMAT = 1;
 
   record Cascade(String table, String key, long catalogVersion, long ageMillis, long rowCount) {}
@@ -39,18 +47,20 @@ record StatusDocument(
   record Reference(
       String name, String child, String parent, ReferentialAction onDelete, boolean validated) {}
 
-  static StatusDocument createDocument(
-      int nodeId, ClusterState state, @Nullable List<RunningCascade> cascades) {
+  static StatusDocument createDocument(StatusSource source, ClusterState state) {
     return new StatusDocument(
         FORMAT,
-        nodeId,
+        source.getNodeId(),
         state.catalog().version(),
         state.nodes(),
         state.partitions(),
         state.listUnderReplicatedIds(),
-        cascades == null ? null : describeCascades(cascades),
+        source.listCascades().map(StatusDocument::describeCascades).orElse(null),
         CatalogRelation.streamTables(state.catalog()).map(Table::name).toList(),
-        describeForeignKeys(state.catalog()));
+        describeForeignKeys(state.catalog()),
+        source.listSchemaChanges().orElse(null),
+        source.countPendingMoves().orElse(null),
+        source.listSamples().orElse(null));
   }
 
   private static List<Cascade> describeCascades(List<RunningCascade> cascades) {

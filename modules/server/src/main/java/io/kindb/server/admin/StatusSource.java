@@ -1,5 +1,8 @@
 package io.kindb.server.admin;
 
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.control.SchemaChangeStatus;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.NodeRuntime;
@@ -8,6 +11,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.runtime.netty.LoopFutures;
 import io.kindb.server.ClusterState;
 import io.kindb.server.StatusCollector;
+import io.kindb.sql.activity.LatencyHistory;
 import io.kindb.transaction.cascade.RunningCascade;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +44,9 @@ public final class StatusSource {
   private final IntSupplier connectionCounter;
   private final CachedQuery<ClusterState> clusterState;
   private final CachedQuery<List<RunningCascade>> cascades;
+  private final CachedQuery<List<SchemaChangeStatus>> schemaChanges;
+  private final CachedQuery<Optional<Integer>> pendingMoveCount;
+  private final CachedQuery<List<LatencyHistory.Sample>> samples;
 
   public StatusSource(
       NodeRuntime runtime,
@@ -52,6 +59,34 @@ public final class StatusSource {
     this.connectionCounter = connectionCounter;
     clusterState = new CachedQuery<>(collector::collectClusterState);
     cascades = new CachedQuery<>(collector::listCascades);
+    schemaChanges = new CachedQuery<>(collector::listSchemaChanges);
+    pendingMoveCount = new CachedQuery<>(collector::countPendingMoves);
+    samples =
+        new CachedQuery<>(
+            loop ->
+                collector
+                    .collectLatencyHistory(loop)
+                    .map(history -> history.listSamples(runtime.getWallClockMicros())));
+  }
+
+  /** Starts all queries of the status page, so that their timeouts overlap. */
+  void startStatusQueries() {
+    if (isReady()) {
+      List.of(clusterState, cascades, schemaChanges, pendingMoveCount, samples)
+          .forEach(CachedQuery::refreshResult);
+    }
+  }
+
+  Optional<List<SchemaChangeStatus>> listSchemaChanges() {
+    return schemaChanges.awaitValue();
+  }
+
+  Optional<Integer> countPendingMoves() {
+    return pendingMoveCount.awaitValue().flatMap(count -> count);
+  }
+
+  Optional<List<LatencyHistory.Sample>> listSamples() {
+    return samples.awaitValue();
   }
 
   boolean isReady() {
@@ -89,12 +124,14 @@ public final class StatusSource {
             .toList();
     return awaitResult(
         CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
-            .thenApply(_ -> results.stream().map(CompletableFuture::join).toList()));
+            .thenApply(_ -> results.stream().map(CompletableFuture::join).toList()),
+        System.nanoTime());
   }
 
-  private static <T> Optional<T> awaitResult(CompletableFuture<T> result) {
+  private static <T> Optional<T> awaitResult(CompletableFuture<T> result, long startNanos) {
+    long remainingNanos = startNanos + TIMEOUT.toNanos() - System.nanoTime();
     try {
-      return Optional.of(result.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+      return Optional.of(result.get(remainingNanos, TimeUnit.NANOSECONDS));
     } catch (ExecutionException | TimeoutException exception) {
       LOGGER.debug("a status query did not finish", exception);
     } catch (InterruptedException _) {
@@ -106,25 +143,31 @@ public final class StatusSource {
   /** A query of the cluster, of which at most one execution is in progress. */
   private final class CachedQuery<T> {
     private final Function<EventLoop, Promise<T>> query;
-    private @Nullable CompletableFuture<T> result;
-    private long startNanos;
+    private volatile @Nullable CompletableFuture<T> result;
+    private volatile long startNanos;
+    private volatile long endNanos;
 
     CachedQuery(Function<EventLoop, Promise<T>> query) {
       this.query = query;
     }
 
     Optional<T> awaitValue() {
-      return isReady() ? awaitResult(refreshResult()) : Optional.empty();
+      if (!isReady()) {
+        return Optional.empty();
+      }
+      refreshResult();
+      return awaitResult(requireNonNull(result), startNanos);
     }
 
-    private synchronized CompletableFuture<T> refreshResult() {
+    synchronized void refreshResult() {
       if (result == null
-          || (result.isDone() && System.nanoTime() - startNanos > CACHE_LIFETIME.toNanos())) {
+          || (result.isDone() && System.nanoTime() - endNanos > CACHE_LIFETIME.toNanos())) {
         startNanos = System.nanoTime();
         EventLoop loop = runtime.getEventLoop(0);
-        result = LoopFutures.startOperation(loop, () -> query.apply(loop));
+        result =
+            LoopFutures.startOperation(loop, () -> query.apply(loop))
+                .whenComplete((_, _) -> endNanos = System.nanoTime());
       }
-      return result;
     }
   }
 

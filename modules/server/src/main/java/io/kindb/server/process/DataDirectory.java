@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DataDirectory implements AutoCloseable {
   static final String REMOVED_FILE_NAME = "removed";
+  static final String NODE_ID_FILE_NAME = "node-id";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String FORMAT_FILE_NAME = "format";
@@ -81,6 +82,11 @@ final class DataDirectory implements AutoCloseable {
 
   Path getStoragePath() {
     return root.resolve(STORAGE_DIRECTORY_NAME);
+  }
+
+  /** The file is for operators and their commands. The node itself never reads it. */
+  void publishNodeId(int nodeId) {
+    disk.replaceFile(NODE_ID_FILE_NAME, (nodeId + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
   void markRemoved() {

@@ -6,8 +6,11 @@ import io.kindb.runtime.Unit;
 import io.kindb.runtime.UnknownFormatException;
 import io.kindb.server.Node;
 import io.kindb.sql.parser.SqlParser;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -53,6 +56,18 @@ public final class NodeProcess {
    */
   public static boolean isRemoved(Path dataDirectory) {
     return Files.exists(dataDirectory.resolve(DataDirectory.REMOVED_FILE_NAME));
+  }
+
+  /** Returns the id of the node of {@code dataDirectory}, unless it has never served SQL. */
+  public static Optional<Integer> findNodeId(Path dataDirectory) {
+    Path file = dataDirectory.resolve(DataDirectory.NODE_ID_FILE_NAME);
+    try {
+      return Files.exists(file)
+          ? Optional.of(Integer.valueOf(Files.readString(file).strip()))
+          : Optional.empty();
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot read " + file, exception);
+    }
   }
 
   private void runUntilStopped() {

@@ -7,6 +7,7 @@ import io.kindb.pgwire.PgServer;
 import io.kindb.pgwire.PgServerOptions;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Unit;
 import io.kindb.runtime.netty.LoopFutures;
 import io.kindb.runtime.netty.NettyRuntime;
 import io.kindb.runtime.netty.PeerSecurity;
@@ -36,6 +37,7 @@ final class Server implements AutoCloseable {
   private static final long DRAIN_TIMEOUT_MILLIS = 5_000;
 
   private final ServerOptions options;
+  private final DataDirectory directory;
   private final Storage storage;
   private final NettyRuntime runtime;
   private final Node node;
@@ -48,6 +50,7 @@ final class Server implements AutoCloseable {
   /** Opens the store. Nothing runs until {@link #start}. */
   Server(ServerOptions options, DataDirectory directory, Consumer<Throwable> fatalErrorHandler) {
     this.options = options;
+    this.directory = directory;
     ResourceBudget budget = options.budget();
     var runtimeOptions =
         new RuntimeOptions(
@@ -179,7 +182,18 @@ final class Server implements AutoCloseable {
   }
 
   private void acceptSessions() {
-    acceptingSessions = true;
-    LOGGER.info("nodeId={} accepts SQL", runtime.getNetwork().getLocalNodeId());
+    int nodeId = runtime.getNetwork().getLocalNodeId();
+    runtime
+        .getEventLoop(0)
+        .executeBlocking(
+            () -> {
+              directory.publishNodeId(nodeId);
+              return Unit.VALUE;
+            })
+        .onValue(
+            _ -> {
+              acceptingSessions = true;
+              LOGGER.info("nodeId={} accepts SQL", nodeId);
+            });
   }
 }

@@ -24,6 +24,7 @@ import io.kindb.sql.type.TypeCodec;
 import io.kindb.transaction.audit.AuditReport;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -131,6 +132,11 @@ class CatalogFunctionsTest {
   }
 
   private static final class IdleInspector implements ClusterInspector {
+    @Override
+    public Promise<Optional<Integer>> countPendingMoves() {
+      return Promise.of(Optional.empty());
+    }
+
     @Override
     public Promise<List<NodeStatus>> listNodes() {
       return Promise.of(
