@@ -245,6 +245,7 @@ final class PartitionRoute {
     if (response != null && !(response instanceof PartitionResponse.NotLeader)) {
       pingIntervalMillis = MIN_PING_INTERVAL_MILLIS;
       expectsRedirect &= nodeId != leaderNodeId;
+      activities.apply(nodeId).mayHaveResigned = false;
       deliveries.remove(delivery);
       delivery.result.complete(response);
     } else if (!delivery.result.isDone() && nodeId == delivery.nodeId) {

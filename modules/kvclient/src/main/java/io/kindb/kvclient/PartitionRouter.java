@@ -321,6 +321,7 @@ public final class PartitionRouter {
           new ReadBatcher(
               loop,
               nodeId,
+              nodeId != network.getLocalNodeId(),
               getActivity(nodeId),
               followedTerms,
               item -> sendOrRefuse(item.partitionId(), item.request()));

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +27,16 @@ import org.jspecify.annotations.Nullable;
 final class ReadBatcher {
   private static final int MAX_KEYS_PER_READ = 64;
   private static final int MAX_READS_PER_BATCH = 256;
-  private static final long CALL_TIMEOUT_MILLIS = 100;
+  private static final long MIN_CALL_TIMEOUT_MILLIS = 100;
+  private static final int CALL_TIMEOUT_PER_QUEUE_DELAY = 32;
 
   /** After a failed call, reads go alone for this long, so a slow node gets few duplicates. */
   private static final long SUSPENSION_MILLIS = 500;
+
+  /**
+   * The failure may have been the witness's. A round tries both followers, and finds the slow one.
+   */
+  private static final long WITNESS_SUSPENSION_MILLIS = 3_000;
 
   private record RowTarget(RowFetch fetch, int position) {}
 
@@ -47,6 +54,7 @@ final class ReadBatcher {
 
   private final EventLoop loop;
   private final int nodeId;
+  private final boolean isRemote;
   private final NodeActivity activity;
   private final FollowedTerms followedTerms;
   private final Function<ReadBatch.Item, Promise<PartitionResponse>> fallback;
@@ -59,14 +67,19 @@ final class ReadBatcher {
   private boolean flushScheduled;
   private boolean suspended;
 
+  /** The time from which answers may return through a witness. */
+  private long witnessAllowedMillis = Long.MIN_VALUE;
+
   ReadBatcher(
       EventLoop loop,
       int nodeId,
+      boolean isRemote,
       NodeActivity activity,
       FollowedTerms followedTerms,
       Function<ReadBatch.Item, Promise<PartitionResponse>> fallback) {
     this.loop = loop;
     this.nodeId = nodeId;
+    this.isRemote = isRemote;
     this.activity = activity;
     this.followedTerms = followedTerms;
     this.fallback = fallback;
@@ -98,7 +111,7 @@ final class ReadBatcher {
         var request = new MergedScan(scan, limit, projection, group.toIntArray(), terms);
         pages.add(
             loop.getMessenger()
-                .call(MergedScan.SERVICE, nodeId, group.getInt(0), request, CALL_TIMEOUT_MILLIS)
+                .call(MergedScan.SERVICE, nodeId, group.getInt(0), request, computeTimeoutMillis())
                 .handle(
                     answer -> Promise.of(acceptPage(request, answer)),
                     _ -> {
@@ -160,9 +173,10 @@ final class ReadBatcher {
     Batch batch = batches[loopIndex];
     if (batch != null) {
       batches[loopIndex] = null;
-      var request = new ReadBatch(batch.items, batch.rowReads);
+      boolean allowsWitness = isRemote && loop.getMonotonicMillis() >= witnessAllowedMillis;
+      var request = new ReadBatch(batch.items, batch.rowReads, allowsWitness);
       loop.getMessenger()
-          .call(ReadBatch.SERVICE, nodeId, batch.firstPartitionId, request, CALL_TIMEOUT_MILLIS)
+          .call(ReadBatch.SERVICE, nodeId, batch.firstPartitionId, request, computeTimeoutMillis())
           .onComplete((answers, _) -> handleAnswers(batch, answers));
     }
   }
@@ -217,7 +231,14 @@ final class ReadBatcher {
     loopCount = nodeLoopCount;
   }
 
+  private long computeTimeoutMillis() {
+    long queueDelayNanos = loop.getMessenger().getQueueDelayNanos();
+    return MIN_CALL_TIMEOUT_MILLIS
+        + TimeUnit.NANOSECONDS.toMillis(CALL_TIMEOUT_PER_QUEUE_DELAY * queueDelayNanos);
+  }
+
   private void suspend() {
+    witnessAllowedMillis = loop.getMonotonicMillis() + WITNESS_SUSPENSION_MILLIS;
     if (!suspended) {
       suspended = true;
       loop.schedule(SUSPENSION_MILLIS, () -> suspended = false);

@@ -76,6 +76,23 @@ class ReadBatcherTest {
     assertThat(readPartitions(1)).containsOnly(BATCHED);
   }
 
+  @Test
+  void allowsNoWitnessForAWhileAfterATimeout() {
+    script = _ -> new Promise<>();
+    readPartitions(1);
+    var permissions = new ArrayList<Boolean>();
+    script =
+        batch -> {
+          permissions.add(batch.allowsWitness());
+          return answerAll(batch);
+        };
+    for (int waitMillis : List.of(1_000, 3_000)) {
+      cluster.simulation.runFor(waitMillis);
+      readPartitions(1);
+    }
+    assertThat(permissions).containsExactly(false, true);
+  }
+
   private List<PartitionResponse> readPartitions(int... partitionIds) {
     PartitionRouter router = cluster.gateway.router();
     return cluster.simulation.await(

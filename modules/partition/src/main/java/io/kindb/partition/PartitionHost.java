@@ -110,6 +110,7 @@ public final class PartitionHost implements StateMachine.Factory {
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
     loop.getMessenger().serve(ReadBatch.SERVICE, this::handleBatch);
     loop.getMessenger().serve(MergedScan.SERVICE, this::handleMergedScan);
+    loop.getMessenger().setClaimVerifier(followedTerms::followsAll);
     loop.getMessenger()
         .addDisconnectListener(nodeId -> visitLeaders(leader -> leader.handleNodeLoss(nodeId)));
     loop.schedule(TICK_MILLIS, this::handleTick);

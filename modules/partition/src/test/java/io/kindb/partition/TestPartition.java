@@ -21,6 +21,7 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.replication.Replica;
 import io.kindb.replication.StateMachine;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.simulator.runtime.SimulatedNode;
@@ -30,6 +31,7 @@ import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** One partition whose log the test controls: proposals are applied only by {@link #applyLog}. */
@@ -195,6 +197,16 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   public long propose(byte[] command) {
     unappliedCommands.add(command);
     return appliedIndex + unappliedCommands.size();
+  }
+
+  @Override
+  public long getTerm() {
+    return 1;
+  }
+
+  @Override
+  public int selectWitness(IntPredicate isPreferred) {
+    return Network.NO_NODE;
   }
 
   @Override

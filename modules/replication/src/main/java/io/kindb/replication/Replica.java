@@ -3,6 +3,7 @@ package io.kindb.replication;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.storage.StorageSession;
+import java.util.function.IntPredicate;
 
 /** A state machine's handle on its Raft group. Used only on the group's event loop. */
 public interface Replica {
@@ -10,6 +11,8 @@ public interface Replica {
   int METADATA_GROUP_ID = 0;
 
   int getGroupId();
+
+  long getTerm();
 
   EventLoop getEventLoop();
 
@@ -44,4 +47,10 @@ public interface Replica {
    * with the one on {@code nodeId}. That voter's following of {@code term} is then a confirmation.
    */
   boolean formsMajorityWith(int nodeId, long term);
+
+  /**
+   * Returns a responsive follower that forms a majority with this leader, and if possible satisfies
+   * {@code isPreferred}. Returns {@link io.kindb.runtime.Network#NO_NODE} if there is none.
+   */
+  int selectWitness(IntPredicate isPreferred);
 }

@@ -1,6 +1,7 @@
 package io.kindb.runtime;
 
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /**
  * One event loop's access to other loops and nodes. Not thread-safe.
@@ -30,6 +31,9 @@ public interface Messenger {
   <M> void send(Topic<M> topic, int nodeId, int shard, M message);
 
   <Q, R> void serve(Service<Q, R> service, RequestHandler<Q, R> handler);
+
+  /** Makes this loop a {@linkplain Witnessed witness}. Until then it refuses every claim. */
+  void setClaimVerifier(Predicate<long[]> verifier);
 
   /** Fails with {@link UnreachableException} on a timeout or as soon as the connection is lost. */
   <Q, R> Promise<R> call(

@@ -1,5 +1,7 @@
 package io.kindb.runtime;
 
+import java.util.List;
+
 /**
  * The node's identity and address book. Thread-safe.
  *
@@ -20,4 +22,10 @@ public interface Network {
   void setIdentity(long clusterId, int nodeId);
 
   void setPeerAddress(int nodeId, NodeAddress address);
+
+  /** Sets the node ids of each partition's replicas. The arrays must not be modified afterwards. */
+  void setReplicaSets(List<int[]> replicaSets);
+
+  /** Returns whether two nodes replicate a partition together, and so exchange frames often. */
+  boolean arePeers(int firstNodeId, int secondNodeId);
 }

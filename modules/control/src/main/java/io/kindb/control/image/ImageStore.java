@@ -169,6 +169,7 @@ public final class ImageStore {
               ? previous.nodeIdsByGroup()[groupId]
               : toNodeIdArray(assignment);
         });
+    network.setReplicaSets(Arrays.asList(nodeIdsByGroup).subList(1, nodeIdsByGroup.length));
     current = new Current(image, nodeIdsByGroup);
   }
 

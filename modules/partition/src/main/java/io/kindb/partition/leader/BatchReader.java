@@ -4,26 +4,41 @@ import io.kindb.catalog.Keys;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.StoredRow;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Witnessed;
 import io.kindb.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Answers one {@link ReadBatch}, once every leader that has read for it is confirmed. */
+/**
+ * Answers one {@link ReadBatch}. A result is valid if a majority has followed its leader's term
+ * after the read (I6). Besides the leader, that majority consists of the gateway's own replica, or
+ * of a <i>witness</i> through which the answers return, or of the followers that answer a round.
+ */
 public final class BatchReader {
   private static final int MAX_RESPONSE_BYTES = 256 << 10;
 
+  /** A larger response costs a witness more than a round costs the leader. */
+  private static final int MAX_WITNESSED_BYTES = 4 << 10;
+
+  private record UnconfirmedResult(
+      Leadership leadership, List<? extends @Nullable Object> results, int index) {}
+
   private final Promise<ReadBatch.Answers> result = new Promise<>();
   private final int sourceNodeId;
+  private final boolean allowsWitness;
   private final ReadBatch.Answers answers;
+  private final List<UnconfirmedResult> unconfirmedResults = new ArrayList<>(0);
   private int pendingCount = 1;
   private long responseBytes;
   private @Nullable NonBlockingReader storage;
 
   private BatchReader(int sourceNodeId, int loopCount, ReadBatch batch) {
     this.sourceNodeId = sourceNodeId;
+    allowsWitness = batch.allowsWitness();
     answers =
         new ReadBatch.Answers(
             loopCount,
@@ -63,7 +78,7 @@ public final class BatchReader {
           .loadMisses()
           .then(_ -> answerBatch(sourceNodeId, batch, loopCount, leaders, reader.storage));
     }
-    reader.finishStep();
+    reader.confirmResults();
     return reader.result;
   }
 
@@ -92,23 +107,60 @@ public final class BatchReader {
     }
   }
 
-  /** Delays the answer until {@code leader} is confirmed, and discards the result if it is not. */
   private void confirmLastResult(
       List<? extends @Nullable Object> results, PartitionLeader leader, long followedTerm) {
     if (!leader.getLeadership().formsMajorityWith(sourceNodeId, followedTerm)) {
-      int index = results.size() - 1;
-      pendingCount++;
-      leader
-          .getLeadership()
-          .confirmLeadership()
-          .onComplete(
-              (confirmed, _) -> {
-                if (!Boolean.TRUE.equals(confirmed)) {
-                  results.set(index, null);
-                }
-                finishStep();
-              });
+      unconfirmedResults.add(
+          new UnconfirmedResult(leader.getLeadership(), results, results.size() - 1));
     }
+  }
+
+  /** Called after the last read. */
+  private void confirmResults() {
+    Witnessed.Claim claim = createClaim();
+    if (claim != null) {
+      result.complete(
+          new ReadBatch.Answers(answers.loopCount(), answers.responses(), answers.rows(), claim));
+      return;
+    }
+    unconfirmedResults.forEach(this::confirmByRound);
+    finishStep();
+  }
+
+  /** Returns null unless one follower can confirm all the unconfirmed results. */
+  private Witnessed.@Nullable Claim createClaim() {
+    if (!allowsWitness || unconfirmedResults.isEmpty() || responseBytes > MAX_WITNESSED_BYTES) {
+      return null;
+    }
+    int witnessNodeId = unconfirmedResults.getFirst().leadership.selectWitness(sourceNodeId);
+    if (witnessNodeId == Network.NO_NODE) {
+      return null;
+    }
+    long[] terms = new long[2 * unconfirmedResults.size()];
+    for (int index = 0; index < unconfirmedResults.size(); index++) {
+      Leadership leadership = unconfirmedResults.get(index).leadership;
+      if (!leadership.isActive() || !leadership.formsMajorityWith(witnessNodeId, leadership.term)) {
+        return null;
+      }
+      terms[2 * index] = leadership.getPartitionId();
+      terms[2 * index + 1] = leadership.term;
+    }
+    return new Witnessed.Claim(witnessNodeId, terms);
+  }
+
+  /** Delays the answer until the leader is confirmed, and discards the result if it is not. */
+  private void confirmByRound(UnconfirmedResult unconfirmed) {
+    pendingCount++;
+    unconfirmed
+        .leadership
+        .confirmLeadership()
+        .onComplete(
+            (confirmed, _) -> {
+              if (!Boolean.TRUE.equals(confirmed)) {
+                unconfirmed.results.set(unconfirmed.index, null);
+              }
+              finishStep();
+            });
   }
 
   private void finishStep() {

@@ -17,6 +17,7 @@ import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkPriority;
@@ -47,6 +48,7 @@ final class Leadership {
   }
 
   final LoopContext context;
+  final long term;
   final PartitionState state;
   final StorageSession storage;
   final LockTable locks = new LockTable();
@@ -74,6 +76,7 @@ final class Leadership {
     this.context = context.withLoop(loop);
     this.replica = replica;
     this.state = state;
+    term = replica.getTerm();
     storage = replica.getStorage();
     storage.cacheGroup(getPartitionId());
     movedKeys = new MovedKeys(nextTimestamp());
@@ -213,6 +216,12 @@ final class Leadership {
 
   boolean formsMajorityWith(int nodeId, long term) {
     return replica.formsMajorityWith(nodeId, term);
+  }
+
+  /** Prefers a witness that has a busy link to {@code readerNodeId}. */
+  int selectWitness(int readerNodeId) {
+    Network network = context.runtime().getNetwork();
+    return replica.selectWitness(nodeId -> network.arePeers(nodeId, readerNodeId));
   }
 
   PartitionResponse createNotLeader() {

@@ -42,7 +42,7 @@ public record MergedScan(
       items.add(
           new ReadBatch.Item(partitionId, followedTerms[index], scan.withPartition(partitionId)));
     }
-    return new ReadBatch(items, List.of());
+    return new ReadBatch(items, List.of(), /* allowsWitness= */ false);
   }
 
   /** Returns the page of the answer, given the {@code responses} to {@link #createBatch}. */

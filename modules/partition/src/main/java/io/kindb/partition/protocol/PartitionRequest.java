@@ -5,6 +5,7 @@ import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Sequence;
 import io.kindb.runtime.Deferrable;
 import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Tag;
 import io.kindb.runtime.WorkClass;
@@ -23,7 +24,7 @@ public sealed interface PartitionRequest {
 
   /** A request with its destination. */
   record Envelope(int partitionId, PartitionRequest request, WorkClass workClass)
-      implements Deferrable {
+      implements Deferrable, Relayable {
     public Envelope(int partitionId, PartitionRequest request) {
       this(partitionId, request, WorkClass.FOREGROUND);
     }
@@ -31,6 +32,12 @@ public sealed interface PartitionRequest {
     @Override
     public boolean isDeferrable() {
       return request instanceof Resolve resolve && resolve.isDeferrable();
+    }
+
+    /** The windows of cascades and backfills measure the delay of the direct link. */
+    @Override
+    public boolean isRelayable() {
+      return workClass == WorkClass.FOREGROUND || workClass == WorkClass.CLEANUP;
     }
   }
 

@@ -1,18 +1,28 @@
 package io.kindb.partition.protocol;
 
 import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Witnessed;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Small reads of the partitions that one event loop is presumed to lead. A batch waits for no
  * writer and follows no redirect: a read that needs either gets no answer, and is sent again alone.
+ *
+ * @param allowsWitness whether the answers may return through a follower that confirms the leader
  */
-public record ReadBatch(List<Item> items, List<RowRead> rowReads) {
+public record ReadBatch(List<Item> items, List<RowRead> rowReads, boolean allowsWitness)
+    implements Relayable {
   /** The service that carries batches. Its shard is the id of one of the partitions. */
   public static final Service<ReadBatch, Answers> SERVICE =
       new Service<>(21, RecordCodec.create(ReadBatch.class), RecordCodec.create(Answers.class));
+
+  @Override
+  public boolean isRelayable() {
+    return true;
+  }
 
   /**
    * One read.
@@ -38,7 +48,19 @@ public record ReadBatch(List<Item> items, List<RowRead> rowReads) {
    * The results in the order of the items and of the row reads, with null for no answer.
    *
    * @param loopCount the node's event loops, by which the sender groups its next reads
+   * @param claim the terms that a witness must follow for the results to be valid (I6), or null
    */
   public record Answers(
-      int loopCount, List<@Nullable PartitionResponse> responses, List<@Nullable StoredRow> rows) {}
+      int loopCount,
+      List<@Nullable PartitionResponse> responses,
+      List<@Nullable StoredRow> rows,
+      @Nullable Claim claim)
+      implements Witnessed {
+    public Answers(
+        int loopCount,
+        List<@Nullable PartitionResponse> responses,
+        List<@Nullable StoredRow> rows) {
+      this(loopCount, responses, rows, null);
+    }
+  }
 }

@@ -16,12 +16,14 @@ import io.kindb.replication.snapshot.SnapshotSender;
 import io.kindb.replication.store.RecoveredReplica;
 import io.kindb.replication.store.ReplicaImage;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.storage.StorageSession;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,11 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   }
 
   @Override
+  public long getTerm() {
+    return raft.getTerm();
+  }
+
+  @Override
   public EventLoop getEventLoop() {
     return services.loop;
   }
@@ -128,6 +135,13 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
     return servingLeader != null
         && term == raft.getTerm()
         && servingLeader.getConfirmer().formsMajorityWith(nodeId);
+  }
+
+  @Override
+  public int selectWitness(IntPredicate isPreferred) {
+    return servingLeader == null
+        ? Network.NO_NODE
+        : servingLeader.getConfirmer().selectWitness(isPreferred);
   }
 
   @Override

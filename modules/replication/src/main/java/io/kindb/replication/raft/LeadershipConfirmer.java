@@ -1,5 +1,8 @@
 package io.kindb.replication.raft;
 
+import io.kindb.runtime.Network;
+import java.util.function.IntPredicate;
+
 /**
  * Proves that a leader's term was current at some moment after a read began (ReadIndex).
  *
@@ -34,6 +37,22 @@ public final class LeadershipConfirmer {
   public boolean formsMajorityWith(int nodeId) {
     MemberProgress peer = members.findPeer(nodeId);
     return peer != null && peer.isVoter && members.getRequiredPeerCount() <= 1;
+  }
+
+  /** Returns a peer that forms a majority with the leader and follows it, or {@code NO_NODE}. */
+  public int selectWitness(IntPredicate isPreferred) {
+    if (members.getRequiredPeerCount() != 1) {
+      return Network.NO_NODE;
+    }
+    MemberProgress witness =
+        members.findCheapestPeer(
+            peer ->
+                peer.isFollowing()
+                    && state.context.getPeerCost(peer.nodeId)
+                        <= RaftContext.MAX_RESPONSIVE_PEER_COST
+                    && isPreferred.test(peer.nodeId));
+    witness = witness != null ? witness : members.findCheapestPeer(MemberProgress::isFollowing);
+    return witness == null ? Network.NO_NODE : witness.nodeId;
   }
 
   public long getConfirmedRound() {

@@ -142,6 +142,11 @@ final class MemberProgress {
     return isVoter && mode == Mode.PIPELINING && isReachable();
   }
 
+  /** Returns whether the member is a voter that has accepted an append of this leader. */
+  boolean isFollowing() {
+    return canCommitEntries() && matchIndex > 0;
+  }
+
   private void sendCommitNotice() {
     if (mode == Mode.PIPELINING && isNoticeDue()) {
       sentCommitIndex = log.getCommitIndex();

@@ -1,12 +1,15 @@
 package io.kindb.runtime.core;
 
 import static io.kindb.runtime.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 
 import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The node's identity and its peers' addresses, and the rule for admitting a connection. */
@@ -16,6 +19,9 @@ public final class AddressBook implements Network {
   private final NodeAddress localAddress;
   private final Map<Integer, NodeAddress> addressesByNodeId = new ConcurrentHashMap<>();
   private volatile Identity identity = new Identity(0, NO_NODE);
+
+  /** Built on first use, since most changes of the placement are superseded before any. */
+  private volatile Supplier<PeerGraph> peerGraph = createLazyGraph(List.of());
 
   public AddressBook(NodeAddress localAddress) {
     this.localAddress = localAddress;
@@ -45,6 +51,27 @@ public final class AddressBook implements Network {
   @Override
   public void setPeerAddress(int nodeId, NodeAddress address) {
     addressesByNodeId.put(nodeId, address);
+  }
+
+  @Override
+  public void setReplicaSets(List<int[]> replicaSets) {
+    peerGraph = createLazyGraph(replicaSets);
+  }
+
+  @Override
+  public boolean arePeers(int firstNodeId, int secondNodeId) {
+    return getPeerGraph().arePeers(firstNodeId, secondNodeId);
+  }
+
+  PeerGraph getPeerGraph() {
+    return peerGraph.get();
+  }
+
+  private static Supplier<PeerGraph> createLazyGraph(List<int[]> replicaSets) {
+    var graph = new AtomicReference<@Nullable PeerGraph>();
+    return () ->
+        requireNonNull(
+            graph.updateAndGet(built -> built != null ? built : new PeerGraph(replicaSets)));
   }
 
   /**

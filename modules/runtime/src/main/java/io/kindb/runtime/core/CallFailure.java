@@ -1,6 +1,8 @@
 package io.kindb.runtime.core;
 
+import io.kindb.runtime.Codec;
 import io.kindb.runtime.HandlerException;
+import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.UnreachableException;
 
 /**
@@ -9,6 +11,8 @@ import io.kindb.runtime.UnreachableException;
  * @param inHandler whether the handler failed, so that the transport and the node are not at fault
  */
 record CallFailure(boolean inHandler, String reason) {
+  static final Codec<CallFailure> CODEC = RecordCodec.create(CallFailure.class);
+
   static CallFailure inTransport(String reason) {
     return new CallFailure(false, reason);
   }

@@ -1,5 +1,7 @@
 package io.kindb.runtime.core;
 
+import static io.kindb.runtime.Network.NO_NODE;
+
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
@@ -7,14 +9,13 @@ import io.kindb.runtime.Service;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Chooses the connection for one loop's calls to each peer: the direct one, or one through a relay
- * while only that reaches the peer. One-way messages are never relayed, so the failure detector
- * still sees the direct link. See journal/gray-failures.md.
+ * Detects the nodes that one loop cannot call directly, and finds a relay that reaches them.
+ * One-way messages are never relayed, so the failure detector still sees the direct link. See
+ * journal/gray-failures.md.
  *
  * <p>A route is <i>checked</i> when calls on it stay unanswered, and while it is relayed. A check
  * pings directly, then through the current relay, then through another node, and takes the first of
@@ -34,12 +35,9 @@ final class CallRoutes {
   /** Bounds the pings to a peer that holds long polls, or is dead. */
   private static final long CHECK_INTERVAL_MILLIS = 1_500;
 
-  /** Lets the calls on a relayed connection finish after the route has left it. */
-  private static final long SESSION_LINGER_MILLIS = 10_000;
-
   private static final class Route {
     final int nodeId;
-    Relays.@Nullable Session session;
+    int relayNodeId = NO_NODE;
     boolean isQueued;
     boolean awaitsResponse;
     long silentSinceMillis;
@@ -52,30 +50,32 @@ final class CallRoutes {
 
   private final LoopMessenger messenger;
   private final EventLoop loop;
-  private final ConnectionPool pool;
-  private final Relays relays;
+  private final CallSender sender;
   private final Int2ObjectOpenHashMap<Route> routesByNodeId = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<Route> watchedRoutes = new ArrayDeque<>();
   private boolean isTickScheduled;
 
-  CallRoutes(LoopMessenger messenger, ConnectionPool pool) {
+  CallRoutes(LoopMessenger messenger, CallSender sender) {
     this.messenger = messenger;
-    this.pool = pool;
+    this.sender = sender;
     loop = messenger.getLoop();
-    relays = new Relays(messenger);
     messenger.serve(PING, (_, request) -> Promise.of(request));
   }
 
-  /** Returns the connection on which the caller is about to send a call to {@code nodeId}. */
-  Connection selectConnection(int nodeId) {
+  /** Returns the relay that all calls to {@code nodeId} must take, or {@code NO_NODE}. */
+  int getRelayNodeId(int nodeId) {
+    Route route = routesByNodeId.get(nodeId);
+    return route == null ? NO_NODE : route.relayNodeId;
+  }
+
+  /** Records a request on the direct link. */
+  void recordRequest(int nodeId) {
     Route route = routesByNodeId.computeIfAbsent(nodeId, Route::new);
     if (!route.awaitsResponse) {
       route.awaitsResponse = true;
       route.silentSinceMillis = loop.getMonotonicMillis();
       watchRoute(route);
     }
-    Relays.Session session = route.session;
-    return session == null ? pool.getConnection(nodeId) : session.connection();
   }
 
   void recordResponse(int nodeId) {
@@ -107,10 +107,10 @@ final class CallRoutes {
       Route route = watchedRoutes.remove();
       boolean isSilent =
           route.awaitsResponse && nowMillis - route.silentSinceMillis >= SILENCE_MILLIS;
-      if ((isSilent || route.session != null) && nowMillis >= route.nextCheckMillis) {
+      if ((isSilent || route.relayNodeId != NO_NODE) && nowMillis >= route.nextCheckMillis) {
         checkRoute(route);
         break;
-      } else if (route.awaitsResponse || route.session != null) {
+      } else if (route.awaitsResponse || route.relayNodeId != NO_NODE) {
         watchedRoutes.add(route);
       } else {
         route.isQueued = false;
@@ -120,15 +120,15 @@ final class CallRoutes {
   }
 
   private void checkRoute(Route route) {
-    Relays.Session current = route.session;
-    sendPing(pool.getConnection(route.nodeId))
+    int relayNodeId = route.relayNodeId;
+    sendPing(route, NO_NODE)
         .then(
             isDirectUp -> {
               if (isDirectUp) {
-                replaceSession(route, null);
+                setRelay(route, NO_NODE);
                 return Promise.of(true);
               }
-              return current == null ? Promise.of(false) : sendPing(current.connection());
+              return relayNodeId == NO_NODE ? Promise.of(false) : sendPing(route, relayNodeId);
             })
         .then(isReached -> isReached ? Promise.of(true) : tryAnotherRelay(route))
         .onValue(
@@ -147,39 +147,39 @@ final class CallRoutes {
             .filter(nodeId -> nodeId != route.nodeId)
             .toList();
     if (candidates.isEmpty()) {
-      replaceSession(route, null);
+      setRelay(route, NO_NODE);
       return Promise.of(false);
     }
-    Relays.Session session =
-        relays.openSession(
-            route.nodeId, candidates.get(loop.getRandom().nextInt(candidates.size())));
-    return sendPing(session.connection())
+    int relayNodeId = candidates.get(loop.getRandom().nextInt(candidates.size()));
+    return sendPing(route, relayNodeId)
         .map(
             isReached -> {
-              replaceSession(route, isReached ? session : null);
-              if (!isReached) {
-                relays.closeSession(session);
-              }
+              setRelay(route, isReached ? relayNodeId : NO_NODE);
               return isReached;
             });
   }
 
-  private void replaceSession(Route route, Relays.@Nullable Session session) {
-    Relays.Session previous = route.session;
-    route.session = session;
-    if (previous != null) {
-      loop.schedule(SESSION_LINGER_MILLIS, () -> relays.closeSession(previous));
-    }
-    if (session != null) {
-      LOGGER.info("calls to nodeId={} go through nodeId={}", route.nodeId, session.relayNodeId());
-    } else if (previous != null) {
+  private static void setRelay(Route route, int relayNodeId) {
+    if (relayNodeId != NO_NODE) {
+      LOGGER.info("calls to nodeId={} go through nodeId={}", route.nodeId, relayNodeId);
+    } else if (route.relayNodeId != NO_NODE) {
       LOGGER.info("calls to nodeId={} are direct again", route.nodeId);
     }
+    route.relayNodeId = relayNodeId;
   }
 
-  private Promise<Boolean> sendPing(Connection connection) {
-    return messenger
-        .callRemote(PING, connection, loop.getIndex(), true, PING_TIMEOUT_MILLIS)
-        .recover(_ -> Promise.of(false));
+  private Promise<Boolean> sendPing(Route route, int relayNodeId) {
+    int shard = loop.getIndex();
+    Promise<Boolean> response =
+        relayNodeId == NO_NODE
+            ? sender.callDirectly(
+                PING,
+                messenger.getConnectionPool().getConnection(route.nodeId),
+                shard,
+                true,
+                PING_TIMEOUT_MILLIS)
+            : sender.callThroughRelay(
+                PING, route.nodeId, relayNodeId, shard, true, PING_TIMEOUT_MILLIS);
+    return response.recover(_ -> Promise.of(false));
   }
 }

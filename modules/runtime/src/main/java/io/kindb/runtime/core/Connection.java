@@ -3,10 +3,6 @@ package io.kindb.runtime.core;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
-import io.kindb.runtime.ClusterVersion;
-import io.kindb.runtime.Codec;
-import io.kindb.runtime.Network;
-import io.kindb.runtime.UnknownFormatException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +14,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A message is dropped when the peer does not keep up, so memory per connection is bounded.
  */
-public final class Connection {
+public final class Connection implements ReplyPath {
   public static final int MAX_MESSAGE_SIZE_BYTES = 256 << 20;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
@@ -57,23 +53,7 @@ public final class Connection {
     var reader = new ByteReader(receivedFrame);
     reader.readLong();
     meter.readHeader(reader, messenger.getLoop().getMonotonicNanos());
-    ClusterVersion clusterVersion = messenger.getContext().getClusterVersion();
-    while (reader.getRemaining() > 0) {
-      int formatVersion = reader.readFormatVersion();
-      if (isToOwnCluster() && !clusterVersion.observePeerVersion(formatVersion)) {
-        return;
-      }
-      Envelope envelope;
-      try {
-        UnknownFormatException.checkVersion(
-            "a message", formatVersion, clusterVersion.getMaxSupported());
-        envelope = Envelope.read(reader, receivedFrame);
-      } catch (RuntimeException exception) {
-        messenger.getContext().getTransport().reportMalformedMessage(peerNodeId, exception);
-        return;
-      }
-      messenger.routeEnvelope(this, envelope);
-    }
+    messenger.receiveEnvelopes(this, reader);
   }
 
   /** Handles the refusal or the end of the connection. Only the first call has an effect. */
@@ -86,8 +66,18 @@ public final class Connection {
     }
   }
 
-  int getPeerNodeId() {
+  @Override
+  public int getPeerNodeId() {
     return peerNodeId;
+  }
+
+  @Override
+  public void sendReply(OutgoingEnvelope<?> reply) {
+    append(reply);
+  }
+
+  RoundTripMeter getMeter() {
+    return meter;
   }
 
   /** Returns whether the peer opened this connection. */
@@ -101,14 +91,7 @@ public final class Connection {
   }
 
   /** Adds a message to the next frame. Returns false if the message was dropped. */
-  <T> boolean append(
-      Envelope.Kind kind,
-      int id,
-      int shard,
-      long replyTag,
-      Codec<T> codec,
-      T payload,
-      boolean isDeferrable) {
+  boolean append(OutgoingEnvelope<?> envelope) {
     if (frame.getSize() >= FULL_FRAME_BYTES) {
       flush();
     }
@@ -125,29 +108,22 @@ public final class Connection {
     }
     int validSize = previousSize;
     try {
-      frame.writeFormatVersion(messenger.getContext().getClusterVersion().getActive());
-      Envelope.write(frame, kind, id, shard, replyTag, codec, payload);
+      envelope.write(frame, messenger.getContext().getClusterVersion().getActive());
       int sizeBytes = frame.getSize() - previousSize;
       if (sizeBytes > MAX_MESSAGE_SIZE_BYTES) {
         LOGGER.error(
             "dropped a message with id={}: sizeBytes={} exceeds the limit of {}",
-            id,
+            envelope.id(),
             sizeBytes,
             MAX_MESSAGE_SIZE_BYTES);
         return false;
       }
       validSize = frame.getSize();
-      schedule.recordMessage(isDeferrable, validSize);
+      schedule.recordMessage(envelope.isDeferrable(), validSize);
       return true;
     } finally {
       frame.truncate(validSize);
     }
-  }
-
-  /** An anonymous peer of a member may belong to any cluster. */
-  private boolean isToOwnCluster() {
-    return peerNodeId != Network.NO_NODE
-        || messenger.getContext().getNetwork().getLocalNodeId() == Network.NO_NODE;
   }
 
   private void flush() {

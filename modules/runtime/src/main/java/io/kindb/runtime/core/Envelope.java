@@ -1,8 +1,6 @@
 package io.kindb.runtime.core;
 
 import io.kindb.runtime.ByteReader;
-import io.kindb.runtime.ByteWriter;
-import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Tag;
@@ -26,29 +24,16 @@ record Envelope(Kind kind, int id, int shard, long replyTag, ByteReader payload)
     FAILURE
   }
 
-  private static final Codec<Kind> KIND_CODEC = RecordCodec.create(Kind.class);
+  static final Codec<Kind> KIND_CODEC = RecordCodec.create(Kind.class);
 
-  static <T> void write(
-      ByteWriter writer, Kind kind, int id, int shard, long replyTag, Codec<T> codec, T payload) {
-    KIND_CODEC.write(writer, kind);
-    writer.writeVarInt(id);
-    writer.writeVarInt(shard);
-    writer.writeVarLong(replyTag);
-    writer.writeInt(0);
-    int payloadOffset = writer.getSize();
-    codec.write(writer, payload);
-    Bytes.setInt(
-        writer.getBuffer(), payloadOffset - Integer.BYTES, writer.getSize() - payloadOffset);
-  }
-
-  /** Reads the next envelope from {@code reader}, which reads {@code frame}. */
-  static Envelope read(ByteReader reader, byte[] frame) {
+  /** Reads what {@link OutgoingEnvelope#write} wrote after the format version. */
+  static Envelope read(ByteReader reader) {
     Kind kind = KIND_CODEC.read(reader);
     int id = reader.readVarInt();
     int shard = Objects.checkIndex(reader.readVarInt(), Integer.MAX_VALUE);
     long replyTag = reader.readVarLong();
     int length = reader.readInt();
-    var payload = new ByteReader(frame, reader.skip(length), length);
+    var payload = new ByteReader(reader.getBuffer(), reader.skip(length), length);
     payload.setFormatVersion(reader.getFormatVersion());
     return new Envelope(kind, id, shard, replyTag, payload);
   }

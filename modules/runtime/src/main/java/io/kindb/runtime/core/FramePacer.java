@@ -54,6 +54,18 @@ final class FramePacer {
     return isPacing ? meanQueueDelayNanos : 0;
   }
 
+  /**
+   * Returns the longest round trip to a relay that is shorter than the cost of the frames that it
+   * saves, or 0 if frames are too cheap for any relay.
+   */
+  long getRelayBudgetNanos() {
+    long costNanos = COST_PER_QUEUE_DELAY * getQueueDelayNanos();
+    if (context.isPacingForced()) {
+      return Long.MAX_VALUE;
+    }
+    return costNanos >= TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS) ? costNanos : 0;
+  }
+
   /** {@code flush} sends the connection's frame, and then calls {@link Schedule#recordFrame}. */
   Schedule createSchedule(int peerNodeId, RoundTripMeter meter, Runnable flush) {
     return new Schedule(peerNodeId, meter, flush);

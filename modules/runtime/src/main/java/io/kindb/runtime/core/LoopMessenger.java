@@ -3,28 +3,34 @@ package io.kindb.runtime.core;
 import static io.kindb.runtime.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.Deferrable;
 import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Messenger;
+import io.kindb.runtime.Network;
 import io.kindb.runtime.NodeAddress;
 import io.kindb.runtime.Promise;
-import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Topic;
+import io.kindb.runtime.UnknownFormatException;
 import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.Witnessed;
 import io.kindb.runtime.core.Envelope.Kind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends and dispatches the messages of one loop.
  *
  * <p>A message for a shard of another loop is handed to that loop undecoded. A response is handed
- * back, and returns on the connection that carried its request.
+ * back, and returns by the way that its request came, or through its {@linkplain Witnessed
+ * witness}.
  */
 public final class LoopMessenger implements Messenger {
   private record Subscription<M>(Topic<M> topic, MessageHandler<M> handler) {}
@@ -40,7 +46,6 @@ public final class LoopMessenger implements Messenger {
     }
   }
 
-  private static final Codec<CallFailure> FAILURE_CODEC = RecordCodec.create(CallFailure.class);
   private static final String NOT_SERVED = "the destination does not serve it";
 
   private final AbstractEventLoop loop;
@@ -48,7 +53,7 @@ public final class LoopMessenger implements Messenger {
   private final PendingCalls pendingCalls;
   private final HandOffQueue handOffQueue;
   private final FramePacer framePacer;
-  private final CallRoutes callRoutes;
+  private final CallSender callSender;
   private final ConnectionPool connectionPool = new ConnectionPool(this);
   private final Int2ObjectOpenHashMap<Subscription<?>> subscriptionsById =
       new Int2ObjectOpenHashMap<>();
@@ -61,7 +66,7 @@ public final class LoopMessenger implements Messenger {
     this.pendingCalls = new PendingCalls(loop);
     this.framePacer = new FramePacer(loop, context);
     this.handOffQueue = new HandOffQueue(loop);
-    this.callRoutes = new CallRoutes(this, connectionPool);
+    this.callSender = new CallSender(this, pendingCalls);
   }
 
   @Override
@@ -78,6 +83,11 @@ public final class LoopMessenger implements Messenger {
   }
 
   @Override
+  public void setClaimVerifier(Predicate<long[]> verifier) {
+    callSender.getRelays().setClaimVerifier(verifier);
+  }
+
+  @Override
   public void addDisconnectListener(IntConsumer listener) {
     disconnectListeners.add(listener);
   }
@@ -89,13 +99,14 @@ public final class LoopMessenger implements Messenger {
       connectionPool
           .getConnection(nodeId)
           .append(
-              Kind.MESSAGE,
-              topic.id(),
-              shard,
-              sourceShard,
-              topic.codec(),
-              message,
-              Deferrable.isDeferrable(message));
+              new OutgoingEnvelope<>(
+                  Kind.MESSAGE,
+                  topic.id(),
+                  shard,
+                  sourceShard,
+                  topic.codec(),
+                  message,
+                  Deferrable.isDeferrable(message)));
       return;
     }
     LoopMessenger target = context.getMessenger(shard);
@@ -107,8 +118,7 @@ public final class LoopMessenger implements Messenger {
   public <Q, R> Promise<R> call(
       Service<Q, R> service, int nodeId, int shard, Q request, long timeoutMillis) {
     if (nodeId != context.getNetwork().getLocalNodeId()) {
-      return callRemote(
-          service, callRoutes.selectConnection(nodeId), shard, request, timeoutMillis);
+      return callSender.call(service, nodeId, shard, request, timeoutMillis);
     }
     var response = new Promise<R>();
     long callId = pendingCalls.addCall(service, response, null, timeoutMillis);
@@ -116,6 +126,10 @@ public final class LoopMessenger implements Messenger {
     Promise.Callback<R> responder =
         (value, failure) -> {
           target.reportDefect(service, failure);
+          checkInvariant(
+              Witnessed.findClaim(value) == null,
+              "a local call to serviceId=%d got a claim",
+              service.id());
           target.handOffQueue.addTask(
               loop, () -> finishLocalCall(callId, response, value, failure));
         };
@@ -128,7 +142,7 @@ public final class LoopMessenger implements Messenger {
   @Override
   public <Q, R> Promise<R> callAddress(
       Service<Q, R> service, NodeAddress address, Q request, long timeoutMillis) {
-    return callRemote(
+    return callSender.callDirectly(
         service, connectionPool.getAnonymousConnection(address), 0, request, timeoutMillis);
   }
 
@@ -146,6 +160,10 @@ public final class LoopMessenger implements Messenger {
     return loop;
   }
 
+  ConnectionPool getConnectionPool() {
+    return connectionPool;
+  }
+
   FramePacer getFramePacer() {
     return framePacer;
   }
@@ -161,53 +179,47 @@ public final class LoopMessenger implements Messenger {
     pendingCalls.failCallsOn(connection);
   }
 
-  void routeEnvelope(Connection connection, Envelope envelope) {
-    switch (envelope.kind()) {
-      case MESSAGE, REQUEST -> {
-        LoopMessenger target = context.getMessenger(envelope.shard());
-        if (target.equals(this)) {
-          dispatchEnvelope(this, connection, envelope);
-        } else {
-          handOffQueue.addTask(
-              target.loop, () -> target.dispatchEnvelope(this, connection, envelope));
-        }
+  /** Handles the envelopes that remain in {@code reader}, each after its format version. */
+  void receiveEnvelopes(ReplyPath path, ByteReader reader) {
+    ClusterVersion clusterVersion = context.getClusterVersion();
+    // An anonymous peer of a member may belong to any cluster.
+    boolean isOwnCluster =
+        path.getPeerNodeId() != Network.NO_NODE
+            || context.getNetwork().getLocalNodeId() == Network.NO_NODE;
+    while (reader.getRemaining() > 0) {
+      int formatVersion = reader.readFormatVersion();
+      if (isOwnCluster && !clusterVersion.observePeerVersion(formatVersion)) {
+        return;
       }
-      case RESPONSE, FAILURE -> {
-        callRoutes.recordResponse(connection.getPeerNodeId());
-        PendingCalls.Call<?> call = pendingCalls.removeCall(envelope.replyTag());
-        if (call != null) {
-          finishRemoteCall(call, connection, envelope);
-        }
+      Envelope envelope;
+      try {
+        UnknownFormatException.checkVersion(
+            "a message", formatVersion, clusterVersion.getMaxSupported());
+        envelope = Envelope.read(reader);
+      } catch (RuntimeException exception) {
+        context.getTransport().reportMalformedMessage(path.getPeerNodeId(), exception);
+        return;
+      }
+      int shard =
+          envelope.kind() == Kind.MESSAGE || envelope.kind() == Kind.REQUEST
+              ? envelope.shard()
+              : PendingCalls.getLoopIndex(envelope.replyTag());
+      LoopMessenger target = context.getMessenger(shard);
+      if (target.equals(this)) {
+        dispatchEnvelope(this, path, envelope);
+      } else {
+        handOffQueue.addTask(target.loop, () -> target.dispatchEnvelope(this, path, envelope));
       }
     }
   }
 
-  <Q, R> Promise<R> callRemote(
-      Service<Q, R> service, Connection connection, int shard, Q request, long timeoutMillis) {
-    var response = new Promise<R>();
-    long callId = pendingCalls.addCall(service, response, connection, timeoutMillis);
-    if (!connection.append(
-        Kind.REQUEST,
-        service.id(),
-        shard,
-        callId,
-        service.requestCodec(),
-        request,
-        Deferrable.isDeferrable(request))) {
-      loop.executeNextTurn(
-          () -> pendingCalls.failCall(callId, CallFailure.inTransport("the send buffer is full")));
-    }
-    return response;
-  }
-
-  private <R> void finishRemoteCall(
-      PendingCalls.Call<R> call, Connection connection, Envelope envelope) {
+  private <R> void finishRemoteCall(PendingCalls.Call<R> call, ReplyPath path, Envelope envelope) {
     if (envelope.kind() == Kind.FAILURE) {
-      CallFailure failure = decodePayload(FAILURE_CODEC, connection, envelope);
+      CallFailure failure = decodePayload(CallFailure.CODEC, path, envelope);
       call.fail(failure != null ? failure : CallFailure.inTransport("the failure is malformed"));
       return;
     }
-    R value = decodePayload(call.service().responseCodec(), connection, envelope);
+    R value = decodePayload(call.service().responseCodec(), path, envelope);
     if (value == null) {
       call.fail("the response is malformed");
     } else {
@@ -240,59 +252,72 @@ public final class LoopMessenger implements Messenger {
         : server.handleRequest(nodeId, request);
   }
 
-  /**
-   * Handles a message or a request that arrived on {@code connection} of the loop {@code origin}.
-   */
-  private void dispatchEnvelope(LoopMessenger origin, Connection connection, Envelope envelope) {
-    if (envelope.kind() == Kind.MESSAGE) {
-      Subscription<?> subscription = subscriptionsById.get(envelope.id());
-      if (subscription != null) {
-        handleRemoteMessage(subscription, connection, envelope);
+  /** Handles an envelope that the loop {@code origin} has received. */
+  private void dispatchEnvelope(LoopMessenger origin, ReplyPath path, Envelope envelope) {
+    switch (envelope.kind()) {
+      case MESSAGE -> {
+        Subscription<?> subscription = subscriptionsById.get(envelope.id());
+        if (subscription != null) {
+          handleRemoteMessage(subscription, path, envelope);
+        }
       }
-    } else {
-      Server<?, ?> server = serversById.get(envelope.id());
-      if (server == null) {
-        sendFailure(origin, connection, envelope.replyTag(), CallFailure.inTransport(NOT_SERVED));
-      } else {
-        handleRemoteRequest(server, origin, connection, envelope);
+      case REQUEST -> {
+        Server<?, ?> server = serversById.get(envelope.id());
+        if (server == null) {
+          sendFailure(origin, path, envelope.replyTag(), CallFailure.inTransport(NOT_SERVED));
+        } else {
+          handleRemoteRequest(server, origin, path, envelope);
+        }
+      }
+      case RESPONSE, FAILURE -> {
+        if (path instanceof Connection) {
+          callSender.recordDirectResponse(path.getPeerNodeId());
+        }
+        PendingCalls.Call<?> call = pendingCalls.removeCall(envelope.replyTag());
+        if (call != null) {
+          finishRemoteCall(call, path, envelope);
+        }
       }
     }
   }
 
   private <M> void handleRemoteMessage(
-      Subscription<M> subscription, Connection connection, Envelope envelope) {
-    M message = decodePayload(subscription.topic().codec(), connection, envelope);
+      Subscription<M> subscription, ReplyPath path, Envelope envelope) {
+    M message = decodePayload(subscription.topic().codec(), path, envelope);
     if (message != null) {
       subscription
           .handler()
-          .handleMessage(connection.getPeerNodeId(), (int) envelope.replyTag(), message);
+          .handleMessage(path.getPeerNodeId(), (int) envelope.replyTag(), message);
     }
   }
 
   private <Q, R> void handleRemoteRequest(
-      Server<Q, R> server, LoopMessenger origin, Connection connection, Envelope envelope) {
+      Server<Q, R> server, LoopMessenger origin, ReplyPath path, Envelope envelope) {
     long callId = envelope.replyTag();
-    Q request = decodePayload(server.service().requestCodec(), connection, envelope);
+    Q request = decodePayload(server.service().requestCodec(), path, envelope);
     if (request == null) {
-      sendFailure(origin, connection, callId, CallFailure.inTransport("the request is malformed"));
+      sendFailure(origin, path, callId, CallFailure.inTransport("the request is malformed"));
       return;
     }
     boolean isDeferrable = Deferrable.isDeferrable(request);
-    Promise<R> response = server.handleRequest(connection.getPeerNodeId(), request);
+    Promise<R> response = server.handleRequest(path.getPeerNodeId(), request);
     response.onComplete(
         (value, failure) -> {
           if (failure != null) {
             reportDefect(server.service(), failure);
-            sendFailure(origin, connection, callId, CallFailure.fromHandler(failure));
+            sendFailure(origin, path, callId, CallFailure.fromHandler(failure));
           } else {
             sendReply(
                 origin,
-                connection,
-                Kind.RESPONSE,
-                callId,
-                server.service().responseCodec(),
-                requireNonNull(value),
-                isDeferrable);
+                path,
+                new OutgoingEnvelope<>(
+                    Kind.RESPONSE,
+                    0,
+                    0,
+                    callId,
+                    server.service().responseCodec(),
+                    requireNonNull(value),
+                    isDeferrable));
           }
         });
   }
@@ -303,39 +328,26 @@ public final class LoopMessenger implements Messenger {
     }
   }
 
-  private void sendFailure(
-      LoopMessenger origin, Connection connection, long callId, CallFailure failure) {
-    sendReply(
-        origin,
-        connection,
-        Kind.FAILURE,
-        callId,
-        FAILURE_CODEC,
-        failure,
-        /* isDeferrable= */ false);
+  private void sendFailure(LoopMessenger origin, ReplyPath path, long callId, CallFailure failure) {
+    sendReply(origin, path, OutgoingEnvelope.createFailure(callId, failure));
   }
 
-  private <T> void sendReply(
-      LoopMessenger origin,
-      Connection connection,
-      Kind kind,
-      long callId,
-      Codec<T> codec,
-      T payload,
-      boolean isDeferrable) {
-    if (origin.equals(this)) {
-      connection.append(kind, 0, 0, callId, codec, payload, isDeferrable);
+  private void sendReply(LoopMessenger origin, ReplyPath path, OutgoingEnvelope<?> reply) {
+    Witnessed.Claim claim = Witnessed.findClaim(reply.payload());
+    if (claim != null) {
+      callSender.getRelays().sendThroughWitness(reply, path.getPeerNodeId(), claim);
+    } else if (origin.equals(this)) {
+      path.sendReply(reply);
     } else {
-      handOffQueue.addTask(
-          origin.loop, () -> connection.append(kind, 0, 0, callId, codec, payload, isDeferrable));
+      handOffQueue.addTask(origin.loop, () -> path.sendReply(reply));
     }
   }
 
-  private <T> @Nullable T decodePayload(Codec<T> codec, Connection connection, Envelope envelope) {
+  private <T> @Nullable T decodePayload(Codec<T> codec, ReplyPath path, Envelope envelope) {
     try {
       return codec.readToEnd(envelope.payload());
     } catch (RuntimeException exception) {
-      context.getTransport().reportMalformedMessage(connection.getPeerNodeId(), exception);
+      context.getTransport().reportMalformedMessage(path.getPeerNodeId(), exception);
       return null;
     }
   }

@@ -1,5 +1,7 @@
 package io.kindb.runtime.core;
 
+import static io.kindb.runtime.Invariants.checkInvariant;
+
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
@@ -13,9 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * One loop's unanswered calls. A single timer serves all their timeouts: it is set to the earliest
  * deadline and is not cancelled when that call is answered, so a call costs no timer operation.
+ *
+ * <p>A response may arrive on any connection. So a call id holds the index of its loop, and the ids
+ * of each process start at a random number, which keeps a late response from a later process.
  */
 final class PendingCalls {
-  /** {@code connection} is null for a call to the local node. */
+  /** The call fails when {@code connection} closes, unless that is null. */
   record Call<R>(
       Service<?, R> service,
       Promise<R> response,
@@ -30,6 +35,7 @@ final class PendingCalls {
     }
   }
 
+  private static final int LOOP_INDEX_BITS = 10;
   private static final long MIN_SWEEP_INTERVAL_MILLIS = 5;
 
   private final EventLoop loop;
@@ -41,6 +47,13 @@ final class PendingCalls {
 
   PendingCalls(EventLoop loop) {
     this.loop = loop;
+    checkInvariant(
+        loop.getIndex() < 1 << LOOP_INDEX_BITS, "loopIndex=%d exceeds a call id", loop.getIndex());
+    lastCallId = (loop.getRandom().nextLong() << LOOP_INDEX_BITS) | loop.getIndex();
+  }
+
+  static int getLoopIndex(long callId) {
+    return (int) callId & ((1 << LOOP_INDEX_BITS) - 1);
   }
 
   /** Registers a call and returns its id. */
@@ -50,11 +63,16 @@ final class PendingCalls {
       @Nullable Connection connection,
       long timeoutMillis) {
     long deadlineMillis = loop.getMonotonicMillis() + Math.min(timeoutMillis, Integer.MAX_VALUE);
-    callsById.put(++lastCallId, new Call<>(service, response, connection, deadlineMillis));
+    lastCallId += 1 << LOOP_INDEX_BITS;
+    callsById.put(lastCallId, new Call<>(service, response, connection, deadlineMillis));
     if (deadlineMillis < sweepTimeMillis) {
       scheduleSweep(deadlineMillis);
     }
     return lastCallId;
+  }
+
+  boolean isPending(long callId) {
+    return callsById.containsKey(callId);
   }
 
   /** Returns null if the call has already ended. */

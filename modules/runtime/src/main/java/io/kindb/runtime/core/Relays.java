@@ -1,82 +1,131 @@
 package io.kindb.runtime.core;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Arrays;
+import static io.kindb.runtime.Invariants.checkInvariant;
 
-/** One loop's part in relayed connections: as their caller, their callee or the node between. */
+import io.kindb.runtime.ByteReader;
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Witnessed;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+
+/**
+ * One loop's part in calls that pass through other nodes: as their caller, their callee, a relay or
+ * a {@linkplain Witnessed witness}. No node but the caller keeps any state.
+ *
+ * <p>Every frame carries its sender's clock, so the destination's clock passes the origin's.
+ */
 final class Relays {
-  /** Sends each frame to {@code relayNodeId}, with the addressing of {@code template}. */
-  private record RelayLink(
-      LoopMessenger messenger, int relayNodeId, RelayedFrame template, boolean isResponse)
-      implements Transport.Link {
-    @Override
-    public void sendFrame(byte[] frame, int length) {
-      messenger.send(
-          RelayedFrame.TOPIC,
-          relayNodeId,
-          template.callerShard(),
-          template.withFrame(isResponse, Arrays.copyOf(frame, length)));
-    }
-
-    /** The connection to the relay drops what it cannot hold. */
-    @Override
-    public boolean hasCapacity(int byteCount) {
-      return true;
-    }
-  }
-
-  /** A connection that this loop has opened through {@code relayNodeId}. */
-  record Session(long id, int relayNodeId, Connection connection) {}
+  /** The cost of a larger envelope depends on its bytes, so it takes a relay only if it must. */
+  private static final int MAX_OPTIONAL_BYTES = 4 << 10;
 
   private final LoopMessenger messenger;
-  private final Long2ObjectOpenHashMap<Session> sessionsById = new Long2ObjectOpenHashMap<>();
+  private final IntUnaryOperator relaySelector;
+  private Predicate<long[]> claimVerifier = _ -> false;
 
-  Relays(LoopMessenger messenger) {
+  /** {@code relaySelector} returns the relay towards a node, or {@link Network#NO_NODE}. */
+  Relays(LoopMessenger messenger, IntUnaryOperator relaySelector) {
     this.messenger = messenger;
-    messenger.subscribe(RelayedFrame.TOPIC, (nodeId, _, frame) -> handleFrame(nodeId, frame));
+    this.relaySelector = relaySelector;
+    messenger.subscribe(RelayedEnvelope.TOPIC, (nodeId, _, relayed) -> receive(nodeId, relayed));
   }
 
-  Session openSession(int peerNodeId, int relayNodeId) {
-    AbstractEventLoop loop = messenger.getLoop();
-    var template =
-        new RelayedFrame(
-            getLocalNodeId(),
-            peerNodeId,
-            loop.getIndex(),
-            loop.getRandom().nextLong(),
-            false,
-            new byte[0]);
-    var connection = new Connection(messenger, peerNodeId, /* accepted= */ false);
-    connection.attachLink(new RelayLink(messenger, relayNodeId, template, false));
-    var session = new Session(template.sessionId(), relayNodeId, connection);
-    sessionsById.put(session.id(), session);
-    return session;
+  void setClaimVerifier(Predicate<long[]> verifier) {
+    claimVerifier = verifier;
   }
 
-  /** Fails the calls that are still open on {@code session}. */
-  void closeSession(Session session) {
-    sessionsById.remove(session.id());
-    session.connection().handleClose();
-  }
-
-  /** Neither the relay nor the callee keeps any state between frames. */
-  private void handleFrame(int sourceNodeId, RelayedFrame frame) {
-    if (frame.getDestinationNodeId() != getLocalNodeId()) {
-      messenger.send(RelayedFrame.TOPIC, frame.getDestinationNodeId(), frame.callerShard(), frame);
-    } else if (frame.isResponse()) {
-      Session session = sessionsById.get(frame.sessionId());
-      if (session != null) {
-        session.connection().handleFrame(frame.frame());
-      }
-    } else {
-      var connection = new Connection(messenger, frame.callerNodeId(), /* accepted= */ true);
-      connection.attachLink(
-          new RelayLink(messenger, sourceNodeId, frame.withFrame(true, new byte[0]), true));
-      connection.handleFrame(frame.frame());
+  /** Returns false, and sends nothing, if {@code envelope} is large and has a direct link. */
+  boolean trySend(
+      OutgoingEnvelope<?> envelope, int nodeId, int relayNodeId, boolean isDirectLinkDown) {
+    byte[] bytes = encodeEnvelope(envelope);
+    if (bytes.length > MAX_OPTIONAL_BYTES && !isDirectLinkDown) {
+      return false;
     }
+    sendTo(
+        relayNodeId,
+        new RelayedEnvelope(
+            getLocalNodeId(), nodeId, isDirectLinkDown, envelope.isDeferrable(), null, bytes));
+    return true;
+  }
+
+  void sendThroughWitness(OutgoingEnvelope<?> response, int callerNodeId, Witnessed.Claim claim) {
+    checkInvariant(
+        claim.witnessNodeId() != getLocalNodeId(),
+        "nodeId=%d is the witness of its own response",
+        claim.witnessNodeId());
+    sendTo(
+        claim.witnessNodeId(),
+        new RelayedEnvelope(
+            getLocalNodeId(),
+            callerNodeId,
+            false,
+            response.isDeferrable(),
+            claim.values(),
+            encodeEnvelope(response)));
+  }
+
+  private void receive(int sourceNodeId, RelayedEnvelope relayed) {
+    int destinationNodeId = relayed.destinationNodeId();
+    long[] claim = relayed.claim();
+    if (claim != null) {
+      byte[] envelope = claimVerifier.test(claim) ? relayed.envelope() : encodeRefusal(relayed);
+      int relayNodeId = relaySelector.applyAsInt(destinationNodeId);
+      sendTo(
+          relayNodeId == Network.NO_NODE ? destinationNodeId : relayNodeId,
+          relayed.removeClaim(envelope));
+    } else if (destinationNodeId != getLocalNodeId()) {
+      sendTo(destinationNodeId, relayed);
+    } else {
+      messenger.receiveEnvelopes(
+          new RelayedPath(sourceNodeId, relayed.originNodeId(), relayed.isDirectLinkDown()),
+          new ByteReader(relayed.envelope()));
+    }
+  }
+
+  private byte[] encodeRefusal(RelayedEnvelope relayed) {
+    var reader = new ByteReader(relayed.envelope());
+    reader.readFormatVersion();
+    String reason = "the witness nodeId=" + getLocalNodeId() + " has refused the response";
+    return encodeEnvelope(
+        OutgoingEnvelope.createFailure(
+            Envelope.read(reader).replyTag(), CallFailure.inTransport(reason)));
+  }
+
+  private byte[] encodeEnvelope(OutgoingEnvelope<?> envelope) {
+    var writer = new ByteWriter();
+    envelope.write(writer, messenger.getContext().getClusterVersion().getActive());
+    return writer.toByteArray();
+  }
+
+  private void sendTo(int nodeId, RelayedEnvelope relayed) {
+    messenger.send(RelayedEnvelope.TOPIC, nodeId, messenger.getLoop().getIndex(), relayed);
   }
 
   private int getLocalNodeId() {
     return messenger.getContext().getNetwork().getLocalNodeId();
+  }
+
+  private final class RelayedPath implements ReplyPath {
+    private final int relayNodeId;
+    private final int originNodeId;
+    private final boolean isDirectLinkDown;
+
+    RelayedPath(int relayNodeId, int originNodeId, boolean isDirectLinkDown) {
+      this.relayNodeId = relayNodeId;
+      this.originNodeId = originNodeId;
+      this.isDirectLinkDown = isDirectLinkDown;
+    }
+
+    @Override
+    public int getPeerNodeId() {
+      return originNodeId;
+    }
+
+    @Override
+    public void sendReply(OutgoingEnvelope<?> reply) {
+      if (!trySend(reply, originNodeId, relayNodeId, isDirectLinkDown)) {
+        messenger.getConnectionPool().getConnection(originNodeId).append(reply);
+      }
+    }
   }
 }

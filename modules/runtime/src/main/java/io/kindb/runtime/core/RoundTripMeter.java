@@ -38,6 +38,18 @@ final class RoundTripMeter {
     return queueDelayNanos;
   }
 
+  long getBaseRoundTripNanos() {
+    return baseRoundTripNanos;
+  }
+
+  boolean hasReceived() {
+    return hasReceived;
+  }
+
+  boolean hasReceivedSince(long timeNanos) {
+    return hasReceived && receiveNanos - timeNanos >= 0;
+  }
+
   void writeHeader(byte[] frame, int offset, long nowNanos) {
     long ageNanos = nowNanos - receiveNanos;
     boolean hasEcho = hasReceived && ageNanos < MAX_ECHO_AGE_NANOS;

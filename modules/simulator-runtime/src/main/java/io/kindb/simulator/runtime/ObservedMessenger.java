@@ -7,6 +7,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Service;
 import io.kindb.runtime.Topic;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /**
  * Delays the calls that a loop serves, and reports them to the simulation's {@link CallObserver}.
@@ -49,6 +50,11 @@ record ObservedMessenger(
   public <Q, R> Promise<R> callAddress(
       Service<Q, R> service, NodeAddress address, Q request, long timeoutMillis) {
     return delegate.callAddress(service, address, request, timeoutMillis);
+  }
+
+  @Override
+  public void setClaimVerifier(Predicate<long[]> verifier) {
+    delegate.setClaimVerifier(verifier);
   }
 
   @Override

@@ -52,19 +52,19 @@ class PacketCountTest {
   @Order(1)
   @ParameterizedTest
   @CsvSource({
-    "READ_BY_KEY, 2, 1",
-    "LIST_CHILDREN, 4, 4",
+    "READ_BY_KEY, 1.5, 1",
+    "LIST_CHILDREN, 3, 4",
     "INSERT, 2, 3",
     "UPDATE, 2, 1",
-    "REASSIGN_TASK, 4, 3",
-    "MOVE_TASK, 6, 7",
+    "REASSIGN_TASK, 3.5, 3",
+    "MOVE_TASK, 5, 7",
     "DELETE_LEAF, 2, 1",
     "DELETE_TASK, 4, 5",
     "DELETE_PROJECT, 6, 26",
     "DELETE_WORKSPACE, 9, 110",
     "DELETE_USER, 4, 13"
   })
-  void requestAloneStaysWithinItsBudget(TrackerRequest type, int maxRounds, int maxCalls) {
+  void requestAloneStaysWithinItsBudget(TrackerRequest type, double maxRounds, int maxCalls) {
     simulation
         .getNetwork()
         .setConditions(
@@ -80,7 +80,7 @@ class PacketCountTest {
     double calls = (double) callCount / SAMPLE_COUNT;
     double rounds = latencyNanos / 1e3 / ROUND_TRIP_MICROS / SAMPLE_COUNT;
     System.out.printf("%s: %.1f round trips, %.1f calls%n", type, rounds, calls);
-    assertThat(rounds).isLessThan(maxRounds + 0.5);
+    assertThat(rounds).isLessThan(maxRounds + 0.4);
     assertThat(calls).isLessThanOrEqualTo(maxCalls);
   }
 
@@ -100,7 +100,7 @@ class PacketCountTest {
     traffic.run(REQUESTS_PER_MILLI, 250);
     MixTraffic.Report report = traffic.run(REQUESTS_PER_MILLI, 200);
     System.out.println(report);
-    assertThat(report.framesPerRequest()).isLessThan(6);
+    assertThat(report.framesPerRequest()).isLessThan(5);
     assertThat(report.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(30);
     assertThat(report.computePercentile(TrackerRequest.UPDATE, 99)).isLessThan(30);
   }

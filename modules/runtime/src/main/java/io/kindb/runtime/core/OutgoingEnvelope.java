@@ -1,0 +1,33 @@
+package io.kindb.runtime.core;
+
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Bytes;
+import io.kindb.runtime.Codec;
+
+/** What is about to be sent: the unencoded form of an {@link Envelope}. */
+record OutgoingEnvelope<T>(
+    Envelope.Kind kind,
+    int id,
+    int shard,
+    long replyTag,
+    Codec<T> codec,
+    T payload,
+    boolean isDeferrable) {
+  static OutgoingEnvelope<CallFailure> createFailure(long callId, CallFailure failure) {
+    return new OutgoingEnvelope<>(
+        Envelope.Kind.FAILURE, 0, 0, callId, CallFailure.CODEC, failure, false);
+  }
+
+  void write(ByteWriter writer, int formatVersion) {
+    writer.writeFormatVersion(formatVersion);
+    Envelope.KIND_CODEC.write(writer, kind);
+    writer.writeVarInt(id);
+    writer.writeVarInt(shard);
+    writer.writeVarLong(replyTag);
+    writer.writeInt(0);
+    int payloadOffset = writer.getSize();
+    codec.write(writer, payload);
+    Bytes.setInt(
+        writer.getBuffer(), payloadOffset - Integer.BYTES, writer.getSize() - payloadOffset);
+  }
+}

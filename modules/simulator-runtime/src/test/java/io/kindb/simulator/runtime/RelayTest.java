@@ -1,0 +1,176 @@
+package io.kindb.simulator.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.runtime.Messenger;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Relayable;
+import io.kindb.runtime.Service;
+import io.kindb.runtime.UnreachableException;
+import io.kindb.runtime.Witnessed;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 calls node 2. Nodes 3 and 4 are replication peers of both. A hop takes 5 ms. */
+class RelayTest {
+  public record Request(boolean isRelayable, int witnessNodeId, int responseBytes, byte[] padding)
+      implements Relayable {}
+
+  public record Response(Witnessed.@Nullable Claim claim, byte[] padding) implements Witnessed {}
+
+  private static final Service<Request, Response> SERVICE =
+      new Service<>(1, RecordCodec.create(Request.class), RecordCodec.create(Response.class));
+  private static final int NODE_COUNT = 4;
+  private static final int HOP_MILLIS = 5;
+  private static final long CLAIMED_VALUE = 7;
+  private static final Request DIRECT = new Request(false, 0, 0, new byte[0]);
+  private static final Request RELAYABLE = new Request(true, 0, 0, new byte[0]);
+  private static final Request WITNESSED = new Request(false, 3, 0, new byte[0]);
+
+  private final Simulation simulation = new Simulation(1);
+  private final List<Integer> callerNodeIds = new ArrayList<>();
+
+  @BeforeEach
+  void startNodes() {
+    simulation
+        .getNetwork()
+        .setConditions(new NetworkConditions(1_000 * HOP_MILLIS, 1_000 * HOP_MILLIS, 0, 0, 0, 0));
+    for (int count = 0; count < NODE_COUNT; count++) {
+      simulation.addNode(2);
+    }
+    for (int nodeId = 1; nodeId <= NODE_COUNT; nodeId++) {
+      startProcess(nodeId);
+    }
+  }
+
+  @Test
+  void callIsDirectWhileFramesAreCheap() {
+    warmLinks();
+    assertThat(countHops(RELAYABLE)).isEqualTo(2);
+  }
+
+  @Test
+  void onlyRelayableCallPassesThroughACommonPeer() {
+    startPacing();
+    assertThat(countHops(RELAYABLE)).isEqualTo(4);
+    assertThat(callerNodeIds.getLast()).isEqualTo(1);
+    assertThat(countHops(DIRECT)).isEqualTo(2);
+  }
+
+  @Test
+  void largeRequestOrResponseIsDirect() {
+    startPacing();
+    assertThat(countHops(new Request(true, 0, 0, new byte[10_000]))).isEqualTo(2);
+    assertThat(countHops(new Request(true, 0, 10_000, new byte[0]))).isEqualTo(3);
+  }
+
+  @Test
+  void callThroughAPausedRelayIsSentAgainAndLaterCallsAvoidIt() {
+    startPacing();
+    getNode(3).pause();
+    getNode(4).pause();
+    assertThat(countHops(RELAYABLE) * HOP_MILLIS).isBetween(100L, 200L);
+    assertThat(countHops(RELAYABLE)).isEqualTo(2);
+  }
+
+  @Test
+  void relayWithoutALinkToTheCalleeIsReplaced() {
+    for (int relayNodeId : List.of(3, 4)) {
+      simulation.getNetwork().heal();
+      startPacing();
+      simulation.getNetwork().block(getNode(relayNodeId), getNode(2));
+      countHops(RELAYABLE);
+      warmLinks();
+      assertThat(countHops(RELAYABLE)).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void responseReturnsThroughItsWitnessToTheCallingLoop() {
+    getMessenger(3, 0).setClaimVerifier(claim -> claim[0] == CLAIMED_VALUE);
+    assertThat(countHops(WITNESSED)).isEqualTo(3);
+  }
+
+  @Test
+  void refusedClaimFailsTheCall() {
+    getMessenger(3, 0).setClaimVerifier(_ -> false);
+    assertThatThrownBy(() -> countHops(WITNESSED))
+        .isInstanceOf(UnreachableException.class)
+        .hasMessageContaining("the witness nodeId=3 has refused");
+  }
+
+  @Test
+  void witnessHasPassedTheClockOfTheResponderWhenItVerifies() {
+    long timestamp = getNode(2).getProcess().getClock().nextTimestamp() + (1L << 32);
+    getNode(2).getProcess().getClock().observeTimestamp(timestamp);
+    getMessenger(3, 0)
+        .setClaimVerifier(_ -> getNode(3).getProcess().getClock().nextTimestamp() > timestamp);
+    assertThat(simulation.await(call(2, WITNESSED)).claim()).isNotNull();
+  }
+
+  @Test
+  void responseForAnEarlierProcessEndsNoCall() {
+    getMessenger(3, 0).setClaimVerifier(_ -> true);
+    getNode(3).pause();
+    call(2, WITNESSED).onComplete((_, _) -> {});
+    simulation.runFor(4 * HOP_MILLIS);
+    getNode(1).kill();
+    startProcess(1);
+    getNode(4).pause();
+    Promise<Response> unansweredCall = call(4, DIRECT);
+    getNode(3).resume();
+    assertThatThrownBy(() -> simulation.await(unansweredCall)).hasMessageContaining("timeout");
+  }
+
+  private void startProcess(int nodeId) {
+    SimulatedProcess process = getNode(nodeId).start();
+    process.getNetwork().setIdentity(42, nodeId);
+    process.getNetwork().setReplicaSets(List.of(new int[] {1, 3, 4}, new int[] {2, 3, 4}));
+    for (int peerNodeId = 1; peerNodeId <= NODE_COUNT; peerNodeId++) {
+      process.getNetwork().setPeerAddress(peerNodeId, getNode(peerNodeId).getAddress());
+    }
+    process.getMessenger(0).serve(SERVICE, this::handleRequest);
+  }
+
+  private Promise<Response> handleRequest(int sourceNodeId, Request request) {
+    callerNodeIds.add(sourceNodeId);
+    Witnessed.Claim claim =
+        request.witnessNodeId == 0
+            ? null
+            : new Witnessed.Claim(request.witnessNodeId, new long[] {CLAIMED_VALUE});
+    return Promise.of(new Response(claim, new byte[request.responseBytes]));
+  }
+
+  private void startPacing() {
+    simulation.setPacingForced(true);
+    simulation.runFor(200);
+    warmLinks();
+  }
+
+  private void warmLinks() {
+    simulation.await(Promise.all(List.of(call(2, DIRECT), call(3, DIRECT), call(4, DIRECT))));
+  }
+
+  private long countHops(Request request) {
+    long startMillis = simulation.getNowMillis();
+    simulation.await(call(2, request));
+    return (simulation.getNowMillis() - startMillis) / HOP_MILLIS;
+  }
+
+  private Promise<Response> call(int nodeId, Request request) {
+    return getMessenger(1, 1).call(SERVICE, nodeId, 0, request, 1_000);
+  }
+
+  private Messenger getMessenger(int nodeId, int loopIndex) {
+    return getNode(nodeId).getProcess().getMessenger(loopIndex);
+  }
+
+  private SimulatedNode getNode(int nodeId) {
+    return simulation.getNodes().get(nodeId - 1);
+  }
+}
