@@ -134,7 +134,7 @@ final class CaseExecution implements AutoCloseable {
         new AlterationProbe(connections.reference(), statement.sql())
                 .isHiddenViolation(actual.getStatus())
             ? Optional.of(Explanation.SEVERAL_VIOLATIONS)
-            : Explanation.findRefusal(actual);
+            : new RefusalProbe(connections.reference(), connections.experiments(), namePrefix, hasQueriedInTransaction()).findRefusal(statement, actual);
     if (refusal.isPresent()) {
       explanations.add(refusal.get());
       connections.reference().runStatement("SELECT 1 / 0");
@@ -143,6 +143,12 @@ final class CaseExecution implements AutoCloseable {
     Outcome expected = statement.executeOn(connections.reference());
     failedStatementCount += expected instanceof Outcome.Failure ? 1 : 0;
     return expected;
+  }
+
+  /** The comparison after a schema change is a query too. */
+  private boolean hasQueriedInTransaction() {
+    return readsInsideTransactions
+        || !transaction.stream().allMatch(TestStatement.Control.class::isInstance);
   }
 
   /** Reads what the statement can have changed, and updates {@link #state}. */

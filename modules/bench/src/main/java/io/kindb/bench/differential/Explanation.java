@@ -1,9 +1,5 @@
 package io.kindb.bench.differential;
 
-import io.kindb.bench.comparison.Outcome;
-import java.util.Optional;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The rules under which a difference is a documented one, not a defect. */
 public enum Explanation {
@@ -36,39 +32,21 @@ public enum Explanation {
    */
   CASCADE_BEFORE_RESTRICT,
 
-  /** The subject refuses a SET NULL action that could fail after its DELETE has committed. */
-  REFUSED_SET_NULL("ON DELETE SET NULL on"),
-
-  /** The subject refuses a foreign key between two types, such as integer and numeric. */
-  REFUSED_KEY_TYPES("a foreign key from"),
-
-  /** The subject refuses DDL whose backfill a REPEATABLE READ snapshot could not see. */
-  REFUSED_AFTER_SNAPSHOT("after a query under REPEATABLE READ");
-
-  private static final String FEATURE_NOT_SUPPORTED = "0A000";
-
-  private final @Nullable String refusalMessage;
-
-  Explanation() {
-    refusalMessage = null;
-  }
+  /**
+   * The subject refuses a SET NULL action that could fail after its DELETE has committed. In
+   * PostgreSQL's catalog, another constraint depends on a column that such an action clears.
+   */
+  REFUSED_SET_NULL,
 
   /**
-   * @param refusalMessage a part of the message with which the subject gives 0A000
+   * The subject refuses a foreign key between two types, such as integer and numeric. PostgreSQL's
+   * catalog has such a key after the statement.
    */
-  Explanation(String refusalMessage) {
-    this.refusalMessage = refusalMessage;
-  }
+  REFUSED_KEY_TYPES,
 
-  /** Returns the rule for {@code outcome}, if it is a refusal that the documentation lists. */
-  static Optional<Explanation> findRefusal(Outcome outcome) {
-    return Stream.of(values())
-        .filter(
-            rule ->
-                rule.refusalMessage != null
-                    && outcome instanceof Outcome.Failure failure
-                    && failure.sqlState().equals(FEATURE_NOT_SUPPORTED)
-                    && failure.message().contains(rule.refusalMessage))
-        .findFirst();
-  }
+  /**
+   * The subject refuses DDL whose backfill a REPEATABLE READ snapshot could not see. PostgreSQL's
+   * transaction has that isolation level, and has run a query.
+   */
+  REFUSED_AFTER_SNAPSHOT
 }

@@ -1,5 +1,6 @@
 package io.kindb.bench.interleaving;
 
+import java.util.List;
 import io.kindb.bench.comparison.Outcome;
 import java.sql.SQLException;
 import java.util.Map;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Tests a trace against the rules of {@link WaitExplanation}, by replaying it on the reference. */
 record WaitClassifier(ReferenceSystem reference, Trace trace) {
+  @FunctionalInterface
+  private interface Experiment {
+    boolean confirmsRule() throws SQLException;
+  }
+
   /** The usual outcome of a race appears within the first replays, and a rare one may need all. */
   private static final int FIRST_RACE_COUNT = 3;
 
@@ -27,6 +33,9 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     }
     if (ignoresWaitPolicy()) {
       return Optional.of(WaitExplanation.IGNORED_WAIT_POLICY);
+    }
+    if (isOvertakingWaiter()) {
+      return Optional.of(WaitExplanation.OVERTAKING_WAITER);
     }
     if (isCheckOfNewestRows()) {
       return Optional.of(WaitExplanation.CHECK_OF_NEWEST_ROWS);
@@ -52,10 +61,7 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     if (victim.isEmpty()) {
       return false;
     }
-    try (var _ = new CaseRows(reference.sessions(), trace.tables(), trace.keys())) {
-      if (!replayToDifference()) {
-        return false;
-      }
+    return runAtDifference(() -> {
       for (int session = 0; session < SessionGroup.SIZE; session++) {
         if (!reference.sessions().getRunningSessions().contains(session)) {
           reference.sessions().getSession(session).endTransaction();
@@ -68,11 +74,15 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
         }
       }
       return false;
-    }
+    });
+  }
+
+  private boolean hasRace() {
+    return trace.entries().stream().anyMatch(entry -> entry.subject().waitingSessions().size() > 1);
   }
 
   private boolean isReproducedByRace(int replayCount) throws SQLException {
-    if (trace.entries().stream().allMatch(entry -> entry.subject().waitingSessions().size() < 2)) {
+    if (!hasRace()) {
       return false;
     }
     for (int count = 0; count < replayCount; count++) {
@@ -83,12 +93,28 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     return false;
   }
 
-  private boolean ignoresWaitPolicy() {
+  private boolean isOvertakingWaiter() {
+    int lastIndex = trace.entries().size() - 1;
     Trace.Entry last = trace.entries().getLast();
+    Trace.DelayedResponse delayed = findConfirmedDelay(last.reference());
+    if (delayed == null || !hasNoRow(delayed.outcome()) || !last.step().sql().equals("COMMIT")) {
+      return false;
+    }
+    int arrivalIndex = trace.findLastStepIndex(delayed.session(), lastIndex);
+    return trace.entries().get(arrivalIndex).step().sql().contains("AND amount")
+        && last.subject().responses().keySet().stream()
+            .anyMatch(session -> trace.findLastStepIndex(session, lastIndex) < arrivalIndex);
+  }
+
+  private boolean ignoresWaitPolicy() throws SQLException {
+    Trace.Entry last = trace.entries().getLast();
+    Step step = last.step();
+    var stronger = new Step(step.session(), step.kind(), step.sql().replace("KEY SHARE", "SHARE"));
     return last.step().sql().matches(".* FOR KEY SHARE (NOWAIT|SKIP LOCKED)")
         && last.reference()
             .findDelayedSession(last.subject())
-            .equals(OptionalInt.of(last.step().session()));
+            .equals(OptionalInt.of(step.session()))
+        && isReproduced(trace.replaceStep(step, stronger));
   }
 
   private boolean isCheckOfNewestRows() throws SQLException {
@@ -99,7 +125,8 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
       if (last.reference().getStatus(session).equals(SERIALIZATION_FAILURE)
           && !isConflict(response.getValue())
           && (isViolation(response.getValue())
-              || canConflictOnlyInCheck(getLastEntry(session).step()))) {
+              || (canConflictOnlyInCheck(getLastEntry(session).step())
+                  && !mayReferenceReplacedParent(session)))) {
         Step begin = trace.listTransaction(session, trace.entries().size() - 1).getFirst().step();
         readCommitted =
             readCommitted.replaceStep(begin, new Step(session, Step.Kind.LOCK_FREE, "BEGIN"));
@@ -119,6 +146,24 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
         || (changesKey
             && trace.listConcurrentSteps(step.session()).stream()
                 .noneMatch(other -> mayWriteSameRow(step, other)));
+  }
+
+  /** READ COMMITTED accepts a parent that has taken the key of the snapshot's parent. */
+  private boolean mayReferenceReplacedParent(int session) {
+    Step last = getLastEntry(session).step();
+    List<Step> checkedSteps =
+        last.kind() == Step.Kind.CHECKED_COMMIT
+            ? trace.listTransaction(session, trace.entries().size() - 1).stream()
+                .map(Trace.Entry::step)
+                .toList()
+            : List.of(last);
+    return checkedSteps.stream()
+            .anyMatch(
+                step ->
+                    writesChildren(step)
+                        && (step.sql().startsWith("INSERT") || step.sql().contains("SET parent_id")))
+        && trace.listConcurrentSteps(session).stream()
+            .anyMatch(other -> other.freesKey() && !writesChildren(other));
   }
 
   /** A write to a parent may also write its children, by an action. */
@@ -194,10 +239,7 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
       return false;
     }
     SessionGroup sessions = reference.sessions();
-    try (var _ = new CaseRows(sessions, trace.tables(), trace.keys())) {
-      if (!replayToDifference()) {
-        return false;
-      }
+    return runAtDifference(() -> {
       for (int count = 0; count < SessionGroup.SIZE * SessionGroup.SIZE; count++) {
         int session = count % SessionGroup.SIZE;
         if (session != delayed.session() && !sessions.getRunningSessions().contains(session)) {
@@ -211,7 +253,7 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
       return outcome == null
           ? reference.waitUntilSettled().findDeadlockedSessions().contains(delayed.session())
           : (outcome.matchesOutcome(delayed.outcome()) || isConflict(outcome));
-    }
+    });
   }
 
   /** Returns the delayed response, if the other system gave the same one in {@code immediate}. */
@@ -228,8 +270,17 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
         == expected.entries().size();
   }
 
-  private boolean replayToDifference() throws SQLException {
-    return new TraceReplay(reference, trace, Map.of()).replaySteps() == trace.entries().size() - 1;
+  /** Replays the trace up to its difference, and repeats that if a race ends in another way. */
+  private boolean runAtDifference(Experiment experiment) throws SQLException {
+    for (int count = 0; count < (hasRace() ? MAX_RACE_COUNT : 1); count++) {
+      try (var _ = new CaseRows(reference.sessions(), trace.tables(), trace.keys())) {
+        int matchCount = new TraceReplay(reference, trace, Map.of()).replaySteps();
+        if (matchCount >= trace.entries().size() - 1) {
+          return matchCount < trace.entries().size() && experiment.confirmsRule();
+        }
+      }
+    }
+    return false;
   }
 
   private Trace.Entry getLastEntry(int session) {

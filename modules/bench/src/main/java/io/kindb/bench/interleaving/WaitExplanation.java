@@ -28,7 +28,16 @@ public enum WaitExplanation {
    */
   QUEUE_DEADLOCK,
 
-  /** PostgreSQL waits in FOR KEY SHARE despite NOWAIT or SKIP LOCKED, and the subject does not. */
+  /**
+   * A commit wakes two waiters, and falsifies the filter of the later one. The subject serves them
+   * in order, and PostgreSQL lets the later one overtake. It gets no row on either system.
+   */
+  OVERTAKING_WAITER,
+
+  /**
+   * PostgreSQL waits in FOR KEY SHARE despite NOWAIT or SKIP LOCKED. It gives exactly the subject's
+   * trace with FOR SHARE, which obeys them.
+   */
   IGNORED_WAIT_POLICY,
 
   /**
@@ -61,7 +70,8 @@ public enum WaitExplanation {
 
   /**
    * Under REPEATABLE READ, PostgreSQL's constraint check gives 40001 at a row that has changed. The
-   * subject's check fails or passes as PostgreSQL's does in READ COMMITTED.
+   * subject's check fails or passes as PostgreSQL's does in READ COMMITTED. A new reference may
+   * pass only if no concurrent transaction has deleted a parent or changed a parent's key.
    */
   CHECK_OF_NEWEST_ROWS
 }

@@ -159,13 +159,29 @@ class DifferenceClassifierTest {
   }
 
   @Test
-  void onlyListedRefusalsAreExplained() {
-    assertThat(
-            Explanation.findRefusal(
-                new Outcome.Failure("0A000", "a foreign key from integer to numeric", "", "", "")))
-        .contains(Explanation.REFUSED_KEY_TYPES);
-    assertThat(Explanation.findRefusal(new Outcome.Failure("0A000", "DROP COLUMN", "", "", "")))
-        .isEmpty();
+  void refusalIsExplainedOnlyIfTheReferenceConfirmsItsCause() throws Exception {
+    try (var connection = new TestConnection(POSTGRES.getDatabase(), 0);
+        var idleConnection = new TestConnection(POSTGRES.getDatabase(), 0)) {
+      connection.executeSql(
+          "BEGIN; CREATE TABLE refused (id numeric PRIMARY KEY, same numeric, other int CHECK (other > 0))");
+      var probe = new RefusalProbe(connection, idleConnection, "refused", /* hasQueried= */ true);
+
+      assertThat(findRefusal(probe, "other", "a foreign key from")).contains(Explanation.REFUSED_KEY_TYPES);
+      assertThat(findRefusal(probe, "same", "a foreign key from")).isEmpty();
+      assertThat(findRefusal(probe, "other", "ON DELETE SET NULL on")).contains(Explanation.REFUSED_SET_NULL);
+      assertThat(findRefusal(probe, "same", "ON DELETE SET NULL on")).isEmpty();
+      assertThat(findRefusal(probe, "other", "DROP COLUMN")).isEmpty();
+      assertThat(findRefusal(probe, "other", "under REPEATABLE READ")).isEmpty();
+      connection.executeSql("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ");
+      assertThat(findRefusal(probe, "other", "under REPEATABLE READ")).contains(Explanation.REFUSED_AFTER_SNAPSHOT);
+    }
+  }
+
+  private static Optional<Explanation> findRefusal(RefusalProbe probe, String column, String message) throws Exception {
+    return probe.findRefusal(
+        new TestStatement.SchemaChange(
+            "ALTER TABLE refused ADD FOREIGN KEY (%s) REFERENCES refused ON DELETE SET NULL".formatted(column)),
+        new Outcome.Failure("0A000", message, "", "", ""));
   }
 
   private static List<ForeignKeySpec> createDiamond(String action) {

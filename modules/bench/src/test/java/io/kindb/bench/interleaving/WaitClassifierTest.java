@@ -188,6 +188,18 @@ class WaitClassifierTest {
         .isEmpty();
   }
 
+  @Test
+  void referenceMayNotPassUnderAReplacedParent() throws Exception {
+    var steps =
+        List.of(
+            SNAPSHOT,
+            createWrite(3, "DELETE FROM %s WHERE id = 2"),
+            createWrite(3, "INSERT INTO %s VALUES (2, 2, 0)"),
+            createWrite(2, "INSERT INTO %2$s VALUES (9, 2, 0)"));
+
+    assertThat(classifyLastStep(steps, Map.of(2, WRITTEN))).isEmpty();
+  }
+
   private static Step createLock(int session, int key, String strength) {
     return new Step(
         session,
