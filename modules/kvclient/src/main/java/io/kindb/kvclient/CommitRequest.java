@@ -36,6 +36,7 @@ public final class CommitRequest {
   private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
   private int writeCount;
   private boolean isSorted;
+  private boolean outcomeAwaited;
 
   public CommitRequest(FenceTag tag) {
     this(tag, WorkClass.FOREGROUND);
@@ -72,8 +73,13 @@ public final class CommitRequest {
         .add(new Write.RemoveEntry(entryKey));
   }
 
-  /** Makes the partitions participants, which verify that these row locks are still held (I17). */
-  public void requireLocks(Int2LongMap tokensByPartitionId) {
+  /**
+   * Makes the partitions participants, which verify that these row locks are still held (I17).
+   *
+   * @param excludesWriters whether updates may be queued behind one of the locks
+   */
+  public void requireLocks(Int2LongMap tokensByPartitionId, boolean excludesWriters) {
+    outcomeAwaited = excludesWriters;
     lockTokensByPartitionId = new Int2LongOpenHashMap(tokensByPartitionId);
     for (int partitionId : tokensByPartitionId.keySet()) {
       if (!participants.containsKey(partitionId)) {
@@ -95,6 +101,11 @@ public final class CommitRequest {
 
   long getLockToken(int partitionId) {
     return lockTokensByPartitionId.get(partitionId);
+  }
+
+  /** Returns whether the next holder of a row lock may need the outcome in any participant. */
+  boolean isOutcomeAwaited() {
+    return outcomeAwaited;
   }
 
   int getWriteCount() {

@@ -99,6 +99,7 @@ public final class Committer {
     private final int[] participantIds;
     private int responseCount;
     private int yesVoteCount;
+    private boolean outcomeAwaited;
     private long commitTimestamp;
 
     Attempt(TransactionId id, Collection<Participant> participants) {
@@ -113,6 +114,7 @@ public final class Committer {
     }
 
     void sendPrepares(CommitRequest request, TransactionId age) {
+      outcomeAwaited = request.isOutcomeAwaited();
       ResolvedRange resolved = getResolvedRange(id);
       if (participantIds.length > 1) {
         unresolvedTimestamps.add(id.timestamp());
@@ -165,7 +167,8 @@ public final class Committer {
       if (participantIds.length > 1) {
         var acknowledgements = new ArrayList<Promise<PartitionResponse>>(participantIds.length);
         for (Participant participant : participants) {
-          var resolve = new Resolve(id, timestamp, isOutcomeDeferrable(participant));
+          var resolve =
+              new Resolve(id, timestamp, !outcomeAwaited && isOutcomeDeferrable(participant));
           acknowledgements.add(router.send(participant.partitionId(), resolve));
         }
         Promise.all(acknowledgements)

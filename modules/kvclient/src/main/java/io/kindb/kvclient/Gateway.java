@@ -30,7 +30,7 @@ public record Gateway(
         cluster,
         router,
         new Committer(loop, runtime, router),
-        new LockRegistry(loop, router),
+        new LockRegistry(loop, router, followedTerms),
         new EnumMap<>(RetryException.Reason.class));
   }
 

@@ -236,11 +236,8 @@ public final class PartitionHost implements StateMachine.Factory {
   }
 
   private Promise<MergedScan.Answer> handleMergedScan(int sourceNodeId, MergedScan request) {
-    return handleBatch(sourceNodeId, request.createBatch())
-        .map(
-            answers ->
-                new MergedScan.Answer(
-                    answers.loopCount(), request.combinePages(answers.responses())));
+    return new MergedScanner(context.loop(), sourceNodeId, request, this::findLeader)
+        .answerScan(batch -> handleBatch(sourceNodeId, batch));
   }
 
   private @Nullable PartitionLeader findLeader(int partitionId) {

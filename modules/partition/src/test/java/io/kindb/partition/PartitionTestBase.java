@@ -119,7 +119,8 @@ abstract class PartitionTestBase {
   /** Locks a row that is free, and returns the owner's token. */
   long lockRow(TransactionId owner, byte[] key, RowLockMode mode) {
     var request =
-        new PartitionRequest.AcquireLocks(TAG, owner, List.of(new LockRequest(0, key, mode)), 0);
+        new PartitionRequest.AcquireLocks(
+            TAG, owner, List.of(new LockRequest(0, key, mode)), 0, false, 0);
     var response = (PartitionResponse.Locks) partition.call(request);
     assertThat(response.results().getFirst().isLocked()).isTrue();
     return response.token();

@@ -2,8 +2,11 @@ package io.kindb.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.RowCodec;
 import io.kindb.partition.protocol.AbortReason;
+import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.LockRequest;
+import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -53,7 +56,8 @@ class RowLockProtocolTest extends PartitionTestBase {
     long timestamp = prepare(insert);
     partition.replaceLeader();
 
-    Promise<PartitionResponse> lock = partition.send(createLockRequest(RowLockMode.KEY_SHARE));
+    Promise<PartitionResponse> lock =
+        partition.send(createLockRequest(RowLockMode.KEY_SHARE, 0, false));
     assertThat(lock.isDone()).isFalse();
     partition.call(new PartitionRequest.Resolve(insert.id(), timestamp));
 
@@ -70,14 +74,66 @@ class RowLockProtocolTest extends PartitionTestBase {
     assertThat(findLastPossibleMove()).isGreaterThan(deleteTimestamp);
   }
 
-  private long findLastPossibleMove() {
-    var response = (PartitionResponse.Locks) partition.call(createLockRequest(RowLockMode.UPDATE));
-    return response.results().getFirst().lastPossibleMove();
+  @Test
+  void waiterGetsTheCommittedRowBeforeItsOutcomeIsApplied() {
+    Prepare update = runAsHolder(updateParent(WITH_OTHERS, 1, 30));
+    long timestamp = prepare(update);
+    Promise<PartitionResponse> lock =
+        partition.send(createLockRequest(RowLockMode.UPDATE, 100, false));
+    assertThat(lock.isDone()).isFalse();
+
+    Promise<PartitionResponse> outcome =
+        partition.send(new PartitionRequest.Resolve(update.id(), timestamp + 7));
+
+    assertThat(outcome.isDone()).isFalse();
+    byte[] handedValue = ((PartitionResponse.Locks) lock.getValue()).results().getFirst().value();
+    assertThat(RowCodec.getVersion(handedValue)).isEqualTo(timestamp + 7);
+    partition.applyLog();
+    assertThat(requestLock(RowLockMode.KEY_SHARE, false).value()).isEqualTo(handedValue);
   }
 
-  private PartitionRequest createLockRequest(RowLockMode mode) {
+  @Test
+  void waiterIsRefusedIfItsCatalogVersionIsClosedDuringTheWait() {
+    Promise<PartitionResponse> lock =
+        partition.send(createLockRequest(RowLockMode.UPDATE, 100, false));
+    partition.installCatalog(2);
+    partition.call(new PartitionRequest.AdvanceFence(new Fence(1, 2, 2), 0));
+    assertThat(lock.isDone()).isFalse();
+
+    partition.call(
+        new PartitionRequest.ReleaseLocks(
+            holder, 0, PartitionRequest.ReleaseLocks.END_OF_TRANSACTION));
+
+    assertThat(lock.getValue()).isEqualTo(new PartitionResponse.SenderBehind(2));
+  }
+
+  @Test
+  void probeTakesNoLock() {
+    assertThat(requestLock(RowLockMode.SHARE, true).status()).isEqualTo(LockResult.Status.BUSY);
+    commit(runAsHolder(updateParent(ALONE, 1, 30)));
+
+    assertThat(requestLock(RowLockMode.SHARE, true).status()).isEqualTo(LockResult.Status.LOCKED);
+
+    commit(updateParent(ALONE, 1, 40));
+  }
+
+  private LockResult requestLock(RowLockMode mode, boolean probes) {
+    var response = (PartitionResponse.Locks) partition.call(createLockRequest(mode, 0, probes));
+    return response.results().getFirst();
+  }
+
+  private long findLastPossibleMove() {
+    return requestLock(RowLockMode.UPDATE, false).lastPossibleMove();
+  }
+
+  private PartitionRequest createLockRequest(RowLockMode mode, long waitMillis, boolean probes) {
     return new PartitionRequest.AcquireLocks(
-        TAG, partition.createId(), List.of(new LockRequest(0, getParentKey(1), mode)), 0);
+        TAG,
+        partition.createId(),
+        List.of(new LockRequest(0, getParentKey(1), mode)),
+        waitMillis,
+        probes,
+        0);
   }
 
   private Prepare runAsHolder(Prepare request) {

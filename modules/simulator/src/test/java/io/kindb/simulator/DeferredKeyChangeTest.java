@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SqlResult;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +45,24 @@ class DeferredKeyChangeTest extends TwoClientTestBase {
     SqlResult commit = client.awaitResult("COMMIT");
     assertThat((insertsConcurrently ? simulation.await(insert) : commit).getSqlState())
         .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
+    simulation.runFor(120_000);
     assertThat(otherClient.query("SELECT * FROM kindb.check")).isEmpty();
+  }
+
+  @Test
+  void setConstraintsAcceptsAReferenceToARestrictedKeyThatWasInsertedAgain() {
+    client.query("CREATE TABLE projects (id int PRIMARY KEY)");
+    client.query(
+        """
+        CREATE TABLE tasks (id int PRIMARY KEY,
+          project_id int REFERENCES projects ON DELETE RESTRICT DEFERRABLE INITIALLY DEFERRED)""");
+    client.query("INSERT INTO projects VALUES (1)");
+    client.query("BEGIN; DELETE FROM projects WHERE id = 1; INSERT INTO projects VALUES (1)");
+    client.query("INSERT INTO tasks VALUES (11, 1)");
+
+    client.query("SET CONSTRAINTS ALL IMMEDIATE");
+
+    client.query("COMMIT");
+    assertThat(countRows("tasks JOIN projects p ON p.id = project_id")).isEqualTo(1);
   }
 }

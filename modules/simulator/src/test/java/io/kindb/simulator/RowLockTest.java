@@ -115,6 +115,8 @@ class RowLockTest extends RowLockTestBase {
           INSERT INTO projects VALUES (4)                     | UPDATE projects SET counter = 5 WHERE id = 4 | UPDATE 0
           INSERT INTO projects VALUES (4)                     | INSERT INTO tasks VALUES (41, 4) | 23503
           INSERT INTO projects VALUES (1) ON CONFLICT DO NOTHING | DELETE FROM projects WHERE id = 1 | DELETE 1
+          INSERT INTO projects VALUES (1) ON CONFLICT (id) DO UPDATE SET counter = 1 WHERE false | INSERT INTO projects VALUES (1) ON CONFLICT DO NOTHING | INSERT 0 0
+          INSERT INTO projects VALUES (1) ON CONFLICT (id) DO UPDATE SET code = 1 WHERE false | INSERT INTO projects VALUES (1) | 23505
           INSERT INTO holds VALUES (1, 11)                    | UPDATE tasks SET project_id = 2 WHERE id = 11 | UPDATE 1
           SELECT FROM projects WHERE id = 1 FOR UPDATE        | INSERT INTO holds VALUES (1, 11) | INSERT 0 1
           SELECT FROM projects WHERE id = 1 FOR UPDATE        | INSERT INTO projects VALUES (1) | 23505
@@ -207,6 +209,110 @@ class RowLockTest extends RowLockTestBase {
 
     assertThat(client.query("SELECT teams.id FROM members JOIN teams USING (code)"))
         .containsExactly(List.of(2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE projects SET counter = 7", "DELETE FROM projects"})
+  void rowThatFailsItsConditionAfterAWaitStaysLockedButDelaysNoDuplicate(String write) {
+    client.query("BEGIN; UPDATE projects SET counter = 5 WHERE id = 3");
+    Promise<SqlResult> waiter =
+        startBlocked(otherClient, "BEGIN; " + write + " WHERE id = 3 AND counter = 0");
+    client.query("COMMIT");
+    assertThat(format(awaitUnblocked(waiter))).endsWith(" 0");
+
+    assertThat(format(runUnblocked(client, "INSERT INTO projects VALUES (3)"))).isEqualTo("23505");
+    assertThat(format(runUnblocked(client, "SELECT FROM projects WHERE id = 3 FOR SHARE NOWAIT")))
+        .isEqualTo("55P03");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void deleteWaitsForTheMoveOfAChildOnlyIfItsConditionStillHolds(int counter) {
+    client.query("BEGIN; UPDATE projects SET counter = %d WHERE id = 1".formatted(counter));
+    thirdClient.query("BEGIN; UPDATE tasks SET project_id = 2 WHERE id = 11");
+    Promise<SqlResult> delete =
+        startBlocked(otherClient, "BEGIN; DELETE FROM projects WHERE id = 1 AND counter = 0");
+
+    client.query("COMMIT");
+    simulation.runFor(300);
+
+    assertThat(delete.isDone()).isEqualTo(counter != 0);
+    thirdClient.query("COMMIT");
+    assertThat(format(awaitUnblocked(delete))).isEqualTo(counter == 0 ? "DELETE 1" : "DELETE 0");
+    otherClient.query("COMMIT");
+    assertThat(format(client.awaitResult("SELECT id FROM tasks WHERE project_id = 2")))
+        .isEqualTo("[[11]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          NO KEY UPDATE | [[1, 5], [2, 0], [3, 0]]
+          UPDATE        | [[1, 5], [2, 5], [3, 0]]
+          """)
+  void keyShareLockKeepsTheVersionThatItReadUnlessTheWriterExcludedIt(
+      String strength, String expected) {
+    client.query("BEGIN; " + LOCK_PROJECT + "UPDATE");
+    Promise<SqlResult> reader =
+        startBlocked(otherClient, "SELECT id, counter FROM projects ORDER BY id FOR KEY SHARE");
+
+    client.query("SELECT FROM projects WHERE id = 2 FOR " + strength);
+    client.query("UPDATE projects SET counter = 5 WHERE id < 3; COMMIT");
+
+    assertThat(format(awaitUnblocked(reader))).isEqualTo(expected);
+  }
+
+  @Test
+  void parentThatIsReferencedByAUniqueKeyCanGetANewPrimaryKeyTwice() {
+    client.query(
+        "CREATE TABLE links (id int PRIMARY KEY, code int REFERENCES projects (code) ON UPDATE RESTRICT)");
+    client.query("INSERT INTO links VALUES (1, 30)");
+
+    client.query("BEGIN; UPDATE projects SET id = 4 WHERE id = 3");
+    client.query("UPDATE projects SET id = 5 WHERE id = 4");
+    client.query("COMMIT");
+
+    assertThat(
+            format(client.awaitResult("SELECT projects.id FROM projects JOIN links USING (code)")))
+        .isEqualTo("[[5]]");
+  }
+
+  @Test
+  void skipLockedTakesExactlyTheFirstFreeRowsBeyondSeveralProbes() {
+    client.query("INSERT INTO tasks SELECT generate_series(100, 299), 2, 0");
+    client.query("BEGIN; SELECT FROM tasks WHERE id < 200 AND id <> 150 FOR UPDATE");
+    String claim = "SELECT id FROM tasks ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED";
+
+    assertThat(format(otherClient.awaitResult("BEGIN; " + claim))).isEqualTo("[[150], [200]]");
+    assertThat(format(thirdClient.awaitResult(claim))).isEqualTo("[[201], [202]]");
+    assertThat(format(otherClient.awaitResult(claim))).isEqualTo("[[150], [200]]");
+  }
+
+  @Test
+  void insertWaitsForABlockThatHasDeletedItsOwnRowWithThatKey() {
+    client.query("BEGIN; INSERT INTO projects VALUES (4); DELETE FROM projects WHERE id = 4");
+    Promise<SqlResult> insert = startBlocked(otherClient, "INSERT INTO projects VALUES (4)");
+
+    assertThat(
+            format(runUnblocked(client, "INSERT INTO projects VALUES (4) ON CONFLICT DO NOTHING")))
+        .isEqualTo("INSERT 0 1");
+
+    client.query("COMMIT");
+    assertThat(format(awaitUnblocked(insert))).isEqualTo("23505");
+  }
+
+  @Test
+  void deleteOfALockedEmptyProjectRemovesNoAcknowledgedTask() {
+    client.query("BEGIN; SELECT id FROM projects WHERE id = 3 FOR UPDATE");
+    assertThat(client.query("SELECT id FROM tasks WHERE project_id = 3")).isEmpty();
+    Promise<SqlResult> insert = startBlocked(otherClient, "INSERT INTO tasks VALUES (31, 3)");
+
+    client.query("DELETE FROM projects WHERE id = 3; COMMIT");
+
+    assertThat(format(awaitUnblocked(insert))).isEqualTo("23503");
+    assertThat(countRows("tasks WHERE id = 31")).isZero();
   }
 
   @Test

@@ -97,6 +97,12 @@ public interface RowAccess {
   Promise<List<@Nullable Row>> lockRows(List<RowToLock> rows, WaitPolicy policy);
 
   /**
+   * Yields for each of {@code rows} whether {@link #lockRows} would now leave it out under SKIP
+   * LOCKED. It takes no lock, and one round trip for all rows.
+   */
+  Promise<List<Boolean>> findSkippedRows(List<RowToLock> rows);
+
+  /**
    * As {@link #getRows} for one key, whose row is probably passed to {@link #lockRows} in {@code
    * mode} next. The two calls then share one request. The row may be newer than the snapshot.
    */
@@ -135,6 +141,12 @@ public interface RowAccess {
    * start without the round that rules out a restart.
    */
   void allowUncertainScans();
+
+  /** Revokes {@link #allowUncertainScans}, for a scan that will meet concurrent commits. */
+  void forbidUncertainScans();
+
+  /** Takes the snapshot now, and keeps it readable while the body is suspended. */
+  Promise<Unit> pinSnapshot();
 
   /** Ensures that the body is not run again, because it consumes input that cannot be replayed. */
   void disableRetry();

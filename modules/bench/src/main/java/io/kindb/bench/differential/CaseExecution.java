@@ -134,7 +134,12 @@ final class CaseExecution implements AutoCloseable {
         new AlterationProbe(connections.reference(), statement.sql())
                 .isHiddenViolation(actual.getStatus())
             ? Optional.of(Explanation.SEVERAL_VIOLATIONS)
-            : new RefusalProbe(connections.reference(), connections.experiments(), namePrefix, hasQueriedInTransaction()).findRefusal(statement, actual);
+            : new RefusalProbe(
+                    connections.reference(),
+                    connections.experiments(),
+                    namePrefix,
+                    hasQueriedInTransaction())
+                .findRefusal(statement, actual);
     if (refusal.isPresent()) {
       explanations.add(refusal.get());
       connections.reference().runStatement("SELECT 1 / 0");

@@ -1,6 +1,5 @@
 package io.kindb.bench.differential;
 
-
 /** The rules under which a difference is a documented one, not a defect. */
 public enum Explanation {
   /**

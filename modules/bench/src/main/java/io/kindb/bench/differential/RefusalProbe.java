@@ -1,8 +1,8 @@
 package io.kindb.bench.differential;
 
 import io.kindb.bench.comparison.Outcome;
-import io.kindb.bench.comparison.TestConnection;
 import io.kindb.bench.comparison.ResultRow;
+import io.kindb.bench.comparison.TestConnection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,16 +11,14 @@ import org.postgresql.core.TransactionState;
 
 /**
  * Tests on the reference whether the documented cause of a schema change's 0A000 is present. The
- * subject's message only selects the test. It runs before the statement, and undoes all that it does.
+ * subject's message only selects the test. It runs before the statement, and undoes all that it
+ * does.
  *
  * @param idleReference a second connection, which sees the committed constraints
  * @param hasQueried whether the open transaction has run a statement or a comparison on the subject
  */
 record RefusalProbe(
-    TestConnection reference,
-    TestConnection idleReference,
-    String namePrefix,
-    boolean hasQueried) {
+    TestConnection reference, TestConnection idleReference, String namePrefix, boolean hasQueried) {
   private static final String FEATURE_NOT_SUPPORTED = "0A000";
 
   /** The foreign keys between types that are neither both integers nor both unpadded strings. */
@@ -89,7 +87,11 @@ record RefusalProbe(
   }
 
   private boolean hasRepeatableSnapshot() throws SQLException {
-    return reference.queryRows("SHOW transaction_isolation").getFirst().getText(0).equals("repeatable read")
+    return reference
+            .queryRows("SHOW transaction_isolation")
+            .getFirst()
+            .getText(0)
+            .equals("repeatable read")
         && hasQueried;
   }
 

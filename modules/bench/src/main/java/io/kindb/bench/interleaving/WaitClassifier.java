@@ -1,8 +1,8 @@
 package io.kindb.bench.interleaving;
 
-import java.util.List;
 import io.kindb.bench.comparison.Outcome;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -61,20 +61,21 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     if (victim.isEmpty()) {
       return false;
     }
-    return runAtDifference(() -> {
-      for (int session = 0; session < SessionGroup.SIZE; session++) {
-        if (!reference.sessions().getRunningSessions().contains(session)) {
-          reference.sessions().getSession(session).endTransaction();
-          if (reference
-              .waitUntilSettled()
-              .findDeadlockedSessions()
-              .contains(victim.get().getKey())) {
-            return true;
+    return runAtDifference(
+        () -> {
+          for (int session = 0; session < SessionGroup.SIZE; session++) {
+            if (!reference.sessions().getRunningSessions().contains(session)) {
+              reference.sessions().getSession(session).endTransaction();
+              if (reference
+                  .waitUntilSettled()
+                  .findDeadlockedSessions()
+                  .contains(victim.get().getKey())) {
+                return true;
+              }
+            }
           }
-        }
-      }
-      return false;
-    });
+          return false;
+        });
   }
 
   private boolean hasRace() {
@@ -161,7 +162,8 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
             .anyMatch(
                 step ->
                     writesChildren(step)
-                        && (step.sql().startsWith("INSERT") || step.sql().contains("SET parent_id")))
+                        && (step.sql().startsWith("INSERT")
+                            || step.sql().contains("SET parent_id")))
         && trace.listConcurrentSteps(session).stream()
             .anyMatch(other -> other.freesKey() && !writesChildren(other));
   }
@@ -239,21 +241,22 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
       return false;
     }
     SessionGroup sessions = reference.sessions();
-    return runAtDifference(() -> {
-      for (int count = 0; count < SessionGroup.SIZE * SessionGroup.SIZE; count++) {
-        int session = count % SessionGroup.SIZE;
-        if (session != delayed.session() && !sessions.getRunningSessions().contains(session)) {
-          sessions.startStatement(session, "COMMIT");
-          reference.waitUntilSettled();
-        }
-      }
+    return runAtDifference(
+        () -> {
+          for (int count = 0; count < SessionGroup.SIZE * SessionGroup.SIZE; count++) {
+            int session = count % SessionGroup.SIZE;
+            if (session != delayed.session() && !sessions.getRunningSessions().contains(session)) {
+              sessions.startStatement(session, "COMMIT");
+              reference.waitUntilSettled();
+            }
+          }
 
-      Outcome outcome = sessions.getResponses().get(delayed.session());
-      // A session that is deadlocked with this one cannot commit before it.
-      return outcome == null
-          ? reference.waitUntilSettled().findDeadlockedSessions().contains(delayed.session())
-          : (outcome.matchesOutcome(delayed.outcome()) || isConflict(outcome));
-    });
+          Outcome outcome = sessions.getResponses().get(delayed.session());
+          // A session that is deadlocked with this one cannot commit before it.
+          return outcome == null
+              ? reference.waitUntilSettled().findDeadlockedSessions().contains(delayed.session())
+              : (outcome.matchesOutcome(delayed.outcome()) || isConflict(outcome));
+        });
   }
 
   /** Returns the delayed response, if the other system gave the same one in {@code immediate}. */

@@ -166,21 +166,26 @@ class DifferenceClassifierTest {
           "BEGIN; CREATE TABLE refused (id numeric PRIMARY KEY, same numeric, other int CHECK (other > 0))");
       var probe = new RefusalProbe(connection, idleConnection, "refused", /* hasQueried= */ true);
 
-      assertThat(findRefusal(probe, "other", "a foreign key from")).contains(Explanation.REFUSED_KEY_TYPES);
+      assertThat(findRefusal(probe, "other", "a foreign key from"))
+          .contains(Explanation.REFUSED_KEY_TYPES);
       assertThat(findRefusal(probe, "same", "a foreign key from")).isEmpty();
-      assertThat(findRefusal(probe, "other", "ON DELETE SET NULL on")).contains(Explanation.REFUSED_SET_NULL);
+      assertThat(findRefusal(probe, "other", "ON DELETE SET NULL on"))
+          .contains(Explanation.REFUSED_SET_NULL);
       assertThat(findRefusal(probe, "same", "ON DELETE SET NULL on")).isEmpty();
       assertThat(findRefusal(probe, "other", "DROP COLUMN")).isEmpty();
       assertThat(findRefusal(probe, "other", "under REPEATABLE READ")).isEmpty();
       connection.executeSql("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ");
-      assertThat(findRefusal(probe, "other", "under REPEATABLE READ")).contains(Explanation.REFUSED_AFTER_SNAPSHOT);
+      assertThat(findRefusal(probe, "other", "under REPEATABLE READ"))
+          .contains(Explanation.REFUSED_AFTER_SNAPSHOT);
     }
   }
 
-  private static Optional<Explanation> findRefusal(RefusalProbe probe, String column, String message) throws Exception {
+  private static Optional<Explanation> findRefusal(
+      RefusalProbe probe, String column, String message) throws Exception {
     return probe.findRefusal(
         new TestStatement.SchemaChange(
-            "ALTER TABLE refused ADD FOREIGN KEY (%s) REFERENCES refused ON DELETE SET NULL".formatted(column)),
+            "ALTER TABLE refused ADD FOREIGN KEY (%s) REFERENCES refused ON DELETE SET NULL"
+                .formatted(column)),
         new Outcome.Failure("0A000", message, "", "", ""));
   }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class HeldLockSet {
   /** One lock, in a list with the earlier ones on its key. */
   static final class Lock {
-    final LockRequest request;
+    LockRequest request;
     final @Nullable Lock earlier;
 
     /** The value is dropped when the statement ends, since later ones read the same row. */
@@ -56,6 +56,11 @@ final class HeldLockSet {
     var relationIds = new IntLinkedOpenHashSet();
     locks.forEach(lock -> relationIds.add(Keys.getRelationId(lock.request.key())));
     return relationIds;
+  }
+
+  /** Returns whether a lock makes updates of its row wait. */
+  boolean excludesWriters() {
+    return locks.stream().anyMatch(lock -> RowLockMode.UPDATE.isBlockedBy(lock.request.mode()));
   }
 
   /** Returns the tokens of the partitions in which locks are held. */
@@ -108,6 +113,27 @@ final class HeldLockSet {
       }
     }
     return partitionIds;
+  }
+
+  /**
+   * Changes the write locks from {@code startNumber} on to their read modes, unless their key
+   * satisfies {@code isWritten}. Returns the changed requests.
+   */
+  List<LockRequest> downgradeLocks(long startNumber, Predicate<byte[]> isWritten) {
+    var requests = new ArrayList<LockRequest>(0);
+    for (Lock lock : locks.reversed()) {
+      LockRequest request = lock.request;
+      if (request.number() < startNumber) {
+        break;
+      }
+      if (request.mode().getReadMode() != request.mode() && !isWritten.test(request.key())) {
+        lock.request =
+            new LockRequest(request.number(), request.key(), request.mode().getReadMode());
+        readLockCount++;
+        requests.add(lock.request);
+      }
+    }
+    return requests;
   }
 
   /** Drops the rows that came with the locks from {@code startNumber} on. */

@@ -1,8 +1,13 @@
 package io.kindb.kvclient.lock;
 
+import io.kindb.catalog.Keys;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.PartitionRouter;
+import io.kindb.kvclient.RetryException;
+import io.kindb.partition.FollowedTerms;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.HolderQuery;
+import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
@@ -33,14 +38,35 @@ public final class LockRegistry {
 
   private final EventLoop loop;
   private final PartitionRouter router;
+  private final FollowedTerms followedTerms;
   private final Map<TransactionId, TransactionLocks> transactionsByOwner = new LinkedHashMap<>();
 
   /** Must be called on {@code loop} when the node starts, to answer for its earlier runs. */
-  public LockRegistry(EventLoop loop, PartitionRouter router) {
+  public LockRegistry(EventLoop loop, PartitionRouter router, FollowedTerms followedTerms) {
+    this.followedTerms = followedTerms;
     this.loop = loop;
     this.router = router;
     loop.getMessenger().serve(STATUS_SERVICE, (_, query) -> Promise.of(answerStatusQuery(query)));
     loop.getMessenger().serve(HolderQuery.SERVICE, (_, query) -> Promise.of(answerQuery(query)));
+  }
+
+  /**
+   * Sends one request for {@code locks}, which lie in one partition. Fails with {@link
+   * RetryException} if the partition's fence refuses it.
+   */
+  Promise<PartitionResponse.Locks> requestLocks(
+      FenceTag tag, TransactionId owner, List<LockRequest> locks, long waitMillis, boolean probes) {
+    int partitionId = Keys.getPartitionId(locks.getFirst().key());
+    var request =
+        new PartitionRequest.AcquireLocks(
+            tag, owner, locks, waitMillis, probes, followedTerms.getTerm(partitionId));
+    return router
+        .sendOrRefuse(partitionId, request)
+        .map(
+            response -> {
+              RetryException.throwIfFenced(response);
+              return (PartitionResponse.Locks) response;
+            });
   }
 
   /** Yields the sessions that the session {@code processId} of this loop waits for. */

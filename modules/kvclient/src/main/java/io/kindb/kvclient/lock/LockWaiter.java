@@ -9,7 +9,6 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.LockResult;
-import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
@@ -88,18 +87,19 @@ final class LockWaiter {
     context.cancellationCheck().run();
     long remainingMillis =
         Math.min(deadlineMillis, deadlockCheckMillis) - gateway.loop().getMonotonicMillis();
-    var request =
-        new PartitionRequest.AcquireLocks(
+    return gateway
+        .lockRegistry()
+        .requestLocks(
             context.tag(),
             wait.owner(),
             List.of(lock),
-            Math.clamp(remainingMillis, 1, POLL_MILLIS));
-    return gateway.router().sendOrRefuse(wait.partitionId(), request).then(this::handleResponse);
+            Math.clamp(remainingMillis, 1, POLL_MILLIS),
+            /* probes= */ false)
+        .then(this::handleResponse);
   }
 
-  private Promise<Boolean> handleResponse(PartitionResponse answer) {
-    RetryException.throwIfFenced(answer);
-    response = (PartitionResponse.Locks) answer;
+  private Promise<Boolean> handleResponse(PartitionResponse.Locks answer) {
+    response = answer;
     if (response.results().getFirst().status() != LockResult.Status.BUSY) {
       return Promise.of(false);
     }

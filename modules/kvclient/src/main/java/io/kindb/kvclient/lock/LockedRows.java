@@ -60,6 +60,6 @@ final class LockedRows {
     if (row.value() == null && result.isLocked()) {
       throw new RetryException(RetryException.Reason.LOCKS_LOST);
     }
-    return new LockResult(result.status(), row.value());
+    return result.withValue(row.value());
   }
 }

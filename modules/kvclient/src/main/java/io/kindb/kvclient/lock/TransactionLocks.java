@@ -26,7 +26,10 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +127,38 @@ public final class TransactionLocks {
         : runInTurn(() -> new Acquisition(context, targets, onConflict).run());
   }
 
+  /** Yields for each of {@code targets} what an attempt to lock it would, but takes no lock. */
+  public Promise<List<LockResult>> probeLocks(LockContext context, List<LockTarget> targets) {
+    context.cancellationCheck().run();
+    var requests = new ArrayList<LockRequest>(targets.size());
+    for (LockTarget target : targets) {
+      requests.add(new LockRequest(requests.size(), target.key(), target.mode()));
+    }
+    var answers = new Answer[targets.size()];
+    return sendRequests(
+            context,
+            requests,
+            /* probes= */ true,
+            (locks, response) -> Acquisition.storeAnswers(locks, response, 0, answers))
+        .map(_ -> Stream.of(answers).map(Answer::result).toList());
+  }
+
+  /**
+   * Turns the write locks after {@code mark} into read locks of the same strength, unless their key
+   * satisfies {@code isWritten}. An insert of such a key then fails or is skipped without a wait.
+   */
+  public Promise<Unit> downgradeLocks(LockContext context, long mark, Predicate<byte[]> isWritten) {
+    return runInTurn(
+        () ->
+            sendRequests(
+                context,
+                held.downgradeLocks(mark, isWritten),
+                /* probes= */ false,
+                (locks, response) ->
+                    held.checkToken(
+                        Keys.getPartitionId(locks.getFirst().key()), response.token())));
+  }
+
   /** Ends a statement that began at {@code mark}. */
   public void discardValues(long mark) {
     held.discardValues(mark);
@@ -136,7 +171,7 @@ public final class TransactionLocks {
 
   /** Makes {@code request} commit only if no lock has been lost (I17). */
   public void addTokens(CommitRequest request) {
-    request.requireLocks(held.getTokens());
+    request.requireLocks(held.getTokens(), held.excludesWriters());
   }
 
   /** Records that a request with {@link #addTokens} has committed, which releases its locks. */
@@ -206,6 +241,31 @@ public final class TransactionLocks {
     return result;
   }
 
+  /** Sends {@code requests} without waiting for a busy lock, in one batch or more per partition. */
+  private Promise<Unit> sendRequests(
+      LockContext context,
+      List<LockRequest> requests,
+      boolean probes,
+      BiConsumer<List<LockRequest>, PartitionResponse.Locks> responseHandler) {
+    if (requests.isEmpty()) {
+      return Promise.done();
+    }
+    return Parallel.forEach(
+        KeyBatch.groupByPartition(
+            requests.stream().map(LockRequest::key).toList(), MAX_LOCKS_PER_REQUEST),
+        batch -> {
+          List<LockRequest> locks = batch.positions().stream().map(requests::get).toList();
+          return gateway
+              .lockRegistry()
+              .requestLocks(context.tag(), owner, locks, 0, probes)
+              .map(
+                  response -> {
+                    responseHandler.accept(locks, response);
+                    return Unit.VALUE;
+                  });
+        });
+  }
+
   private Promise<Unit> sendReleases(IntSet partitionIds, long startNumber, long endNumber) {
     if (partitionIds.isEmpty()) {
       return Promise.done();
@@ -266,7 +326,6 @@ public final class TransactionLocks {
 
       processId = context.settings().processId();
       var answers = new Answer[window.size()];
-      // A single lock needs no try before its wait, unless its row may be too new to wait for.
       LockTarget single =
           requests.size() == 1
               ? window.get((int) (requests.getFirst().number() - startNumber))
@@ -274,10 +333,15 @@ public final class TransactionLocks {
       boolean waits =
           onConflict == OnConflict.WAIT
               && single != null
-              && (windowSize == 1 || single.maxVersion() == LockTarget.ANY_VERSION);
+              && (windowSize == 1 || !single.needsTry());
       return (waits
-              ? awaitLock(requireNonNull(single), requests.getFirst(), startNumber, answers)
-              : tryLocks(requests, startNumber, answers))
+              ? awaitLock(
+                  requireNonNull(single), requests.getFirst().number(), startNumber, answers)
+              : sendRequests(
+                  context,
+                  requests,
+                  /* probes= */ false,
+                  (locks, response) -> storeAnswers(locks, response, startNumber, answers)))
           .then(_ -> recordAnswers(window, startNumber, answers, partitionIds))
           .recover(
               failure -> {
@@ -289,7 +353,8 @@ public final class TransactionLocks {
     }
 
     private Promise<Unit> awaitLock(
-        LockTarget target, LockRequest request, long startNumber, Answer[] answers) {
+        LockTarget target, long number, long startNumber, Answer[] answers) {
+      var request = new LockRequest(number, target.key(), target.waitMode());
       var waiter = new LockWaiter(gateway, context, owner, target, request);
       currentWait = waiter.getWait();
       return waiter
@@ -302,25 +367,11 @@ public final class TransactionLocks {
           .map(response -> storeAnswers(List.of(request), response, startNumber, answers));
     }
 
-    private Promise<Unit> tryLocks(List<LockRequest> requests, long startNumber, Answer[] answers) {
-      return Parallel.forEach(
-          KeyBatch.groupByPartition(
-              requests.stream().map(LockRequest::key).toList(), MAX_LOCKS_PER_REQUEST),
-          batch -> {
-            List<LockRequest> locks = batch.positions().stream().map(requests::get).toList();
-            return gateway
-                .router()
-                .sendOrRefuse(
-                    batch.partitionId(),
-                    new PartitionRequest.AcquireLocks(context.tag(), owner, locks, 0))
-                .map(response -> storeAnswers(locks, response, startNumber, answers));
-          });
-    }
-
     private static Unit storeAnswers(
-        List<LockRequest> locks, PartitionResponse response, long startNumber, Answer[] answers) {
-      RetryException.throwIfFenced(response);
-      var granted = (PartitionResponse.Locks) response;
+        List<LockRequest> locks,
+        PartitionResponse.Locks granted,
+        long startNumber,
+        Answer[] answers) {
       for (int index = 0; index < locks.size(); index++) {
         LockRequest lock = locks.get(index);
         answers[(int) (lock.number() - startNumber)] =

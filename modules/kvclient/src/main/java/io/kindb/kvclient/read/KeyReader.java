@@ -3,6 +3,7 @@ package io.kindb.kvclient.read;
 import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
@@ -138,6 +139,22 @@ public final class KeyReader {
    * Has every partition confirm the catalog version at {@code time}. Yields the highest timestamp.
    */
   private Promise<Long> observePartitions(ReadTime time) {
+    cancellationCheck.run();
+    byte[] key = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, 0);
+    var emptyScan = new KeyRange(key, key, false, 0).createScan(tag, time, 1, UNRESERVED_BYTES);
+    return gateway
+        .router()
+        .sendMergedScan(emptyScan, 1, null, partitionCount)
+        .then(
+            page -> {
+              versionConfirmed |= page.isPresent();
+              return page.isPresent()
+                  ? Promise.of(page.get().timestamp())
+                  : observeEachPartition(time);
+            });
+  }
+
+  private Promise<Long> observeEachPartition(ReadTime time) {
     var request = new PartitionRequest.GetRows(tag, time, List.of());
     return Parallel.map(
             IntStream.rangeClosed(1, partitionCount).boxed().toList(),
@@ -157,8 +174,8 @@ public final class KeyReader {
   }
 
   /** Lets short scans of all partitions save a round, at the risk of a restart. */
-  public void allowUncertainScans() {
-    uncertainScansAllowed = true;
+  public void setUncertainScansAllowed(boolean allowed) {
+    uncertainScansAllowed = allowed;
   }
 
   /** Returns whether a short scan of many partitions may go ahead without a certain snapshot. */
@@ -310,23 +327,38 @@ public final class KeyReader {
 
   /**
    * Reads up to {@code limit} first keys of a range that spans all partitions. With a projection,
-   * the page is valid only if it ends the range. Yields nothing if that needs a wait, a restart or
-   * a certain snapshot.
+   * the page is valid only if it ends the range, and is read only at an uncertain snapshot. Yields
+   * nothing if it needs a restart, a long wait or a pin.
    */
   Promise<Optional<PartitionResponse.Page>> readFirstKeys(KeyRange range, int limit) {
-    if (scannedPartitionIds != null
-        || !beginUncertainScan()
-        || snapshot == null
-        || !snapshot.hasTimestamp()
-        || restarted) {
+    if (scannedPartitionIds != null || snapshot == null || restarted) {
       return Promise.of(Optional.empty());
     }
+    if (beginUncertainScan()) {
+      return snapshot.hasTimestamp()
+          ? sendMergedScan(range, limit, snapshot.getUnobservedReadTime())
+          : Promise.of(Optional.empty());
+    }
+    if (range.projection() != null) {
+      return Promise.of(Optional.empty());
+    }
+    return requireCertainty()
+        .then(
+            _ ->
+                sendMergedScan(
+                    range,
+                    limit,
+                    new ReadTime.Snapshot(snapshot.getTimestamp(), ReadTime.Snapshot.CERTAIN)));
+  }
+
+  private Promise<Optional<PartitionResponse.Page>> sendMergedScan(
+      KeyRange range, int limit, ReadTime time) {
     cancellationCheck.run();
     int pageSize = MergingCursor.computePageSize(limit, partitionCount);
     return gateway
         .router()
         .sendMergedScan(
-            range.createScan(tag, snapshot.getUnobservedReadTime(), pageSize, UNRESERVED_BYTES),
+            range.createScan(tag, time, pageSize, UNRESERVED_BYTES),
             limit,
             range.projection(),
             partitionCount)

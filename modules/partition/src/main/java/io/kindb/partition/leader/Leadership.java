@@ -53,7 +53,13 @@ final class Leadership {
   final StorageSession storage;
   final LockTable locks = new LockTable();
   final RowLockTable rowLocks;
-  final MovedKeys movedKeys;
+
+  /** The rows with a new primary key or UNIQUE value. */
+  final RecentWrites movedKeys;
+
+  /** The rows that were updated under a lock that blocks key-share locks. */
+  final RecentWrites exclusiveWrites;
+
   final PendingWrites pendingWrites = new PendingWrites();
   final VersionHistory history;
 
@@ -79,7 +85,8 @@ final class Leadership {
     term = replica.getTerm();
     storage = replica.getStorage();
     storage.cacheGroup(getPartitionId());
-    movedKeys = new MovedKeys(nextTimestamp());
+    movedKeys = new RecentWrites(nextTimestamp());
+    exclusiveWrites = new RecentWrites(nextTimestamp());
     rowLocks = new RowLockTable(() -> context.loop().getRandom().nextLong() | 1);
     history = new VersionHistory(context.historyBudget(), nextTimestamp());
   }

@@ -351,6 +351,7 @@ final class Participant {
         () -> finishAttempt(attempt, commitTimestamp));
     if (attempt.mayCommitLazily && commitTimestamp != PartitionRequest.Resolve.ABORT) {
       attempt.owner.runWhenAwaited(leadership::flushProposals);
+      attempt.pending.announceCommit(commitTimestamp);
     } else {
       leadership.flushProposals();
     }

@@ -111,6 +111,7 @@ public final class PartitionLeader {
     openResponses.removeIf(Promise::isDone);
     leadership.history.handleTick();
     leadership.movedKeys.removeExpiredKeys(leadership.getMonotonicMillis());
+    leadership.exclusiveWrites.removeExpiredKeys(leadership.getMonotonicMillis());
     participant.handleTimeouts(Network.NO_NODE);
     tombstones.handleTick();
     sweeper.sweepIfDue();

@@ -191,6 +191,13 @@ final class PendingMutation {
     leadership.pendingWrites.addWrites(mutation, voteTimestamp, owner);
   }
 
+  /** Lets the next holder of a row lock have the row before the known outcome is applied. */
+  void announceCommit(long commitTimestamp) {
+    if (!(mutation.writes() instanceof EncodedList) && mutation.tombstones().isEmpty()) {
+      owner.setCommit(new LockOwner.Commit(commitTimestamp, mutation.writes()));
+    }
+  }
+
   /** Records the applied mutation, starts its cascades and releases its locks. */
   void commit(long commitTimestamp, TombstoneTracker tombstones) {
     boolean insertsRows = false;

@@ -162,6 +162,12 @@ final class PrepareEvaluator {
       leadership.movedKeys.addKey(
           live.key(), leadership.nextTimestamp(), leadership.getMonotonicMillis());
     }
+    if (live.rowLockMode() == RowLockMode.KEY_UPDATE
+        || (live.rowLockMode() == RowLockMode.UPDATE
+            && leadership.rowLocks.isBlocked(live.key(), RowLockMode.KEY_SHARE, null))) {
+      leadership.exclusiveWrites.addKey(
+          live.key(), leadership.nextTimestamp(), leadership.getMonotonicMillis());
+    }
     boolean unchanged =
         (live.version() == Condition.ANY || live.version() == RowCodec.getVersion(storedValue))
             && (live.keyStamp() == Condition.ANY

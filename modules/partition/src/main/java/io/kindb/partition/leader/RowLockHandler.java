@@ -3,13 +3,11 @@ package io.kindb.partition.leader;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
-import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.RowLockClaim;
 import io.kindb.partition.lock.RowLockHolder;
 import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.HeldLocks;
-import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.LockResult.Status;
@@ -19,20 +17,24 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
-import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the requests for row locks.
  *
  * <p>Invariant (I17): a lock is reported only after the commits that passed the row locks before it
- * have been applied. Later ones find the lock and are refused. So the reported row stays the newest
- * one, and a transaction that voted under a lock of an earlier leader has ended.
+ * have been applied, or are known to have committed. Later ones find the lock and are refused. So
+ * the reported row stays the newest one, and a transaction that voted under a lock of an earlier
+ * leader has ended.
+ *
+ * <p>Leadership is confirmed when a request arrives, while it waits. That suffices for the row to
+ * include every commit acknowledged before the request (I6), and a commit verifies the lock itself.
  */
 final class RowLockHandler {
   /** How long a committed cascade waits for a row before it breaks the holders' locks (I11). */
@@ -50,6 +52,7 @@ final class RowLockHandler {
   private final Leadership leadership;
   private final FenceKeeper fence;
   private final RowLockTable table;
+  private final NewestRows rows;
 
   /** Completes when no later leader can adopt the locks that this one has adopted. */
   private final Promise<Unit> handoverConsumed = new Promise<>();
@@ -58,6 +61,7 @@ final class RowLockHandler {
     this.leadership = leadership;
     this.fence = fence;
     table = leadership.rowLocks;
+    rows = new NewestRows(leadership);
     List<HeldLocks> inheritedLocks = leadership.state.getHandedOverLocks();
     inheritedLocks.forEach(held -> table.adoptHolder(held.owner(), held.token(), held.locks()));
     if (inheritedLocks.isEmpty()) {
@@ -87,6 +91,42 @@ final class RowLockHandler {
         && request.locks().stream().map(LockRequest::key).anyMatch(leadership::isClosed)) {
       return getLoop().sleep(CLOSED_RANGE_POLL_MILLIS).then(_ -> acquireLocks(request));
     }
+    Promise<Boolean> confirmation =
+        handoverConsumed.then(
+            _ ->
+                leadership.formsMajorityWith(request.owner().getNodeId(), request.followedTerm())
+                    ? Promise.of(true)
+                    : leadership.confirmLeadership());
+    return (request.probes() ? probeLocks(request) : grantLocks(request))
+        .then(
+            response ->
+                confirmation.map(confirmed -> confirmed ? response : leadership.createNotLeader()));
+  }
+
+  private Promise<PartitionResponse> probeLocks(AcquireLocks request) {
+    return rows.awaitCommits(request.locks())
+        .map(
+            _ -> {
+              PartitionResponse refusal = findRefusal(request.tag());
+              return refusal != null
+                  ? refusal
+                  : new PartitionResponse.Locks(
+                      0,
+                      request.locks().stream()
+                          .map(lock -> probeLock(request.owner(), lock))
+                          .toList());
+            });
+  }
+
+  private LockResult probeLock(TransactionId owner, LockRequest lock) {
+    if (rows.readRow(lock) == null) {
+      return createAbsentResult(lock.key());
+    }
+    boolean blocked = table.isBlocked(lock.key(), lock.mode(), owner);
+    return new LockResult(blocked ? Status.BUSY : Status.LOCKED, null);
+  }
+
+  private Promise<PartitionResponse> grantLocks(AcquireLocks request) {
     RowLockHolder holder = table.getOrAddHolder(request.owner());
     List<RowLockClaim> claims = claimLocks(holder, request);
     if (claims.getFirst().isWaiting()) {
@@ -191,16 +231,21 @@ final class RowLockHandler {
         : awaitCommits(claims).then(_ -> readRows(tag, holder, claims));
   }
 
-  /**
-   * The fence is tested again, since a table may have been rewritten or dropped during the wait.
-   */
+  private Promise<List<Unit>> awaitCommits(List<RowLockClaim> claims) {
+    return rows.awaitCommits(claims.stream().map(RowLockClaim::getRequest).toList());
+  }
+
+  /** Tests the fence again, since a table may have been rewritten or dropped during a wait. */
+  private @Nullable PartitionResponse findRefusal(FenceTag tag) {
+    return leadership.isActive() ? fence.findRefusal(tag) : leadership.createNotLeader();
+  }
+
   private Promise<PartitionResponse> readRows(
       FenceTag tag, RowLockHolder holder, List<RowLockClaim> claims) {
-    PartitionResponse refusal =
-        leadership.isActive() ? fence.findRefusal(tag) : leadership.createNotLeader();
+    PartitionResponse refusal = findRefusal(tag);
     return refusal != null
         ? Promise.of(refusal)
-        : confirmResponse(
+        : Promise.of(
             new PartitionResponse.Locks(
                 holder.getToken(),
                 claims.stream()
@@ -218,30 +263,17 @@ final class RowLockHandler {
     int limitBytes = Math.max(MIN_ROW_LIMIT_BYTES, RESPONSE_BYTES / lockCount);
     return value == null || value.length <= limitBytes || tag.cascadeStep()
         ? result
-        : new LockResult(result.status(), RowCodec.copyHeader(value));
-  }
-
-  /** Waits for every writer, so that the reported value includes each acknowledged commit (I6). */
-  private Promise<List<Unit>> awaitCommits(List<RowLockClaim> claims) {
-    var owners = new ArrayList<LockOwner>(0);
-    for (RowLockClaim claim : claims) {
-      LockRequest lock = claim.getRequest();
-      boolean exclusive = lock.mode().getCommitMode() == LockMode.EXCLUSIVE;
-      owners.addAll(
-          leadership.locks.findConflicts(
-              new RowLock(lock.key(), exclusive ? LockMode.EXCLUSIVE : LockMode.UPDATE)));
-    }
-    return Leadership.awaitReleases(owners);
+        : result.withValue(RowCodec.copyHeader(value));
   }
 
   /** A lock on a row that does not exist is not kept. */
   private LockResult reportClaim(RowLockClaim claim) {
     byte[] key = claim.getRequest().key();
     RowLockMode mode = claim.getRequest().mode();
-    byte[] value = leadership.storage.get(key);
+    byte[] value = rows.readRow(claim.getRequest());
     if (value == null && mode != RowLockMode.INSERT && !claim.isWaiting()) {
       table.releaseClaim(claim);
-      return new LockResult(Status.ABSENT, null, leadership.movedKeys.getLastPossibleMove(key));
+      return createAbsentResult(key);
     }
     if (!claim.isGranted()) {
       return new LockResult(Status.BUSY, value);
@@ -249,8 +281,17 @@ final class RowLockHandler {
     if (mode == RowLockMode.DUPLICATE_CHECK) {
       table.releaseClaim(claim);
     }
+    if (mode == RowLockMode.KEY_SHARE) {
+      RecentWrites writes = leadership.exclusiveWrites;
+      return new LockResult(
+          Status.LOCKED, value, writes.getForgottenTimestamp(), writes.getLastWrite(key));
+    }
     boolean free = mode == RowLockMode.INSERT && value == null && isFree(key);
     return new LockResult(free ? Status.LOCKED_FREE : Status.LOCKED, value);
+  }
+
+  private LockResult createAbsentResult(byte[] key) {
+    return new LockResult(Status.ABSENT, null, leadership.movedKeys.getLastPossibleCommit(key), 0);
   }
 
   private boolean isFree(byte[] key) {

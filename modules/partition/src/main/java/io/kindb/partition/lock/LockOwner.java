@@ -1,9 +1,11 @@
 package io.kindb.partition.lock;
 
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,17 @@ import org.jspecify.annotations.Nullable;
  * owners that arrived before it are released, and then holds all its locks.
  */
 public final class LockOwner {
+  /** Writes that every participant has voted for, and that this partition has yet to apply. */
+  public record Commit(long timestamp, List<Write> writes) {
+    /** Returns the write of {@code key}, or null. */
+    public @Nullable Write findWrite(byte[] key) {
+      return writes.stream()
+          .filter(write -> Arrays.equals(write.key(), key))
+          .findFirst()
+          .orElse(null);
+    }
+  }
+
   final Promise<Unit> granted = new Promise<>();
   final Promise<Unit> released = new Promise<>();
 
@@ -28,6 +41,7 @@ public final class LockOwner {
   LockTable.Claim[] claims = LockTable.NO_CLAIMS;
 
   private boolean awaited;
+  private @Nullable Commit commit;
   private @Nullable Runnable waitListener;
 
   public LockOwner(TransactionId age, List<RowLock> locks) {
@@ -62,6 +76,14 @@ public final class LockOwner {
     } else {
       waitListener = listener;
     }
+  }
+
+  public @Nullable Commit findCommit() {
+    return commit;
+  }
+
+  public void setCommit(Commit commit) {
+    this.commit = commit;
   }
 
   /** Notes that only this partition's log stands between the owner and its release. */

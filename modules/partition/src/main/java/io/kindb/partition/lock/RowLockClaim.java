@@ -16,7 +16,7 @@ public final class RowLockClaim {
   }
 
   final RowLockHolder holder;
-  final LockRequest request;
+  LockRequest request;
 
   /** Whether the claim belongs to a committed cascade, which no other request overtakes. */
   final boolean urgent;

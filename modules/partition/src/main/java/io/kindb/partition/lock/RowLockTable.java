@@ -90,12 +90,18 @@ public final class RowLockTable {
 
   /**
    * Grants {@code request}, or with {@code waits} queues it. Repeating a request returns the same
-   * claim. An {@code urgent} one goes to the head of the queue.
+   * claim, and repeating it in its {@link RowLockMode#getReadMode read mode} downgrades the claim.
+   * An {@code urgent} one goes to the head of the queue.
    */
   public RowLockClaim acquire(
       RowLockHolder holder, LockRequest request, boolean waits, boolean urgent) {
     RowLockClaim claim = holder.claimsByNumber.get(request.number());
     if (claim != null) {
+      if (request.mode() != claim.request.mode()
+          && request.mode() == claim.request.mode().getReadMode()) {
+        claim.request = request;
+        grantWaiters(requireNonNull(queuesByKey.get(request.key())));
+      }
       return claim;
     }
     claim = new RowLockClaim(holder, request, urgent);

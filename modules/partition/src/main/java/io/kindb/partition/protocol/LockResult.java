@@ -8,11 +8,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value the newest stored value of the row, or null if there is none
  * @param lastPossibleMove for an absent row, a timestamp after which it has not got a new primary
- *     key. A row that was read before then may still exist under another key.
+ *     key. A row that was read before then may still exist under another key. For a key-share lock
+ *     that is granted, the timestamp from which on {@code lastExclusiveWrite} is complete.
+ * @param lastExclusiveWrite for a key-share lock that is granted, when a commit that excluded such
+ *     locks last tried to write the row, or 0
  */
-public record LockResult(Status status, byte @Nullable [] value, long lastPossibleMove) {
+public record LockResult(
+    Status status, byte @Nullable [] value, long lastPossibleMove, long lastExclusiveWrite) {
   public LockResult(Status status, byte @Nullable [] value) {
-    this(status, value, 0);
+    this(status, value, 0, 0);
+  }
+
+  public LockResult withValue(byte @Nullable [] otherValue) {
+    return new LockResult(status, otherValue, lastPossibleMove, lastExclusiveWrite);
   }
 
   /** Whether the lock is held. */

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the first keys of one range in all the partitions that one event loop is presumed to lead,
- * and yields them merged. It is a {@link ReadBatch} in short form, with the same rules.
+ * and yields them merged. It is a {@link ReadBatch} in short form, with the same rules, except that
+ * a scan at a certain snapshot briefly waits for prepared writes.
  *
  * @param scan the request for each partition, apart from the partition id in its keys
  * @param limit the most keys in the answer
@@ -34,6 +35,11 @@ public record MergedScan(
   public record Answer(int loopCount, @Nullable Page page) {}
 
   private record Item(byte[] key, byte @Nullable [] value) {}
+
+  public boolean isCertain() {
+    return scan.time() instanceof ReadTime.Snapshot time
+        && time.observedClock() == ReadTime.Snapshot.CERTAIN;
+  }
 
   public ReadBatch createBatch() {
     var items = new ArrayList<ReadBatch.Item>(partitionIds.length);
@@ -66,7 +72,8 @@ public record MergedScan(
 
   /**
    * Merges pages of different partitions into one of at most {@code limit} keys, which ends where
-   * the first unfinished page does. Returns null unless all {@code responses} are pages.
+   * the first unfinished page does, and has their highest timestamp. Returns null unless all {@code
+   * responses} are pages.
    */
   public static @Nullable Page mergePages(
       List<? extends @Nullable PartitionResponse> responses, boolean descending, int limit) {
@@ -101,6 +108,10 @@ public record MergedScan(
       values.add(item.value);
     }
     return new Page(
-        pages.getFirst().timestamp(), 0, keys, values, lastKey != null || limit < items.size());
+        pages.stream().mapToLong(Page::timestamp).max().orElseThrow(),
+        0,
+        keys,
+        values,
+        lastKey != null || limit < items.size());
   }
 }

@@ -258,9 +258,18 @@ public sealed interface PartitionRequest {
    *
    * @param waitMillis 0, or for a single lock how long the response may wait for it. A lock that is
    *     still {@code BUSY} then keeps its position in the queue.
+   * @param probes whether the locks are only tested. A free one is then {@code LOCKED}, but not
+   *     held.
+   * @param followedTerm the term that the replica on the owner's node followed at the request, or 0
    */
   @Tag(9)
-  record AcquireLocks(FenceTag tag, TransactionId owner, List<LockRequest> locks, long waitMillis)
+  record AcquireLocks(
+      FenceTag tag,
+      TransactionId owner,
+      List<LockRequest> locks,
+      long waitMillis,
+      boolean probes,
+      long followedTerm)
       implements PartitionRequest {}
 
   /**

@@ -85,6 +85,15 @@ public enum RowLockMode {
     return strength > 0 && !write;
   }
 
+  /** Returns the mode of the locking read with the strength of this write, or else this mode. */
+  public RowLockMode getReadMode() {
+    return switch (this) {
+      case UPDATE -> FOR_NO_KEY_UPDATE;
+      case KEY_UPDATE, DELETE -> FOR_UPDATE;
+      default -> this;
+    };
+  }
+
   /** Returns the commit lock that stands in for this lock between a vote and its outcome. */
   public LockMode getCommitMode() {
     return switch (this) {

@@ -76,6 +76,47 @@ class PortalTest {
   }
 
   @Test
+  void lockingQueryReadsTheSnapshotOfItsBindAndLocksAtExecute() {
+    client.prepare("lock", "SELECT id FROM t ORDER BY id FOR UPDATE");
+    client.executeQuery("BEGIN");
+    bindPortal("cursor", "lock");
+    simulation.await(session.sync());
+    other.executeQuery("INSERT INTO t VALUES (4)");
+    other.executeQuery("DELETE FROM t WHERE id = 2");
+    client.executeQuery("INSERT INTO t VALUES (5)");
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED")).hasSize(3);
+
+    assertThat(fetchIds("cursor", 0)).containsExactly("1", "3");
+
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED"))
+        .containsExactly(List.of("4"));
+  }
+
+  @Test
+  void lockingLookupIgnoresARowThatIsInsertedAfterBind() {
+    client.prepare("lock", "SELECT id FROM t WHERE id = 4 FOR UPDATE");
+    bindPortal("cursor", "lock");
+    simulation.await(session.flush());
+    other.executeQuery("INSERT INTO t VALUES (4)");
+    assertThat(fetchIds("cursor", 0)).isEmpty();
+  }
+
+  @Test
+  void lockingPortalThatIsNeverExecutedLeavesTheOtherLocksOfItsBlock() {
+    client.prepare("lock", "SELECT id FROM t FOR UPDATE");
+    client.executeQuery("BEGIN; SAVEPOINT s");
+    bindPortal("closed", "lock");
+    client.executeQuery("ROLLBACK TO s");
+    bindPortal("open", "lock");
+    client.executeQuery("DELETE FROM t WHERE id = 1");
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE SKIP LOCKED")).hasSize(2);
+
+    client.executeQuery("COMMIT");
+
+    assertThat(other.executeQuery("SELECT id FROM t FOR UPDATE NOWAIT")).hasSize(2);
+  }
+
+  @Test
   void portalWithSideEffectsRunsOnlyAtExecute() {
     client.executeQuery("CREATE SEQUENCE numbers");
     client.prepare("next", "SELECT nextval('numbers')");

@@ -3,6 +3,7 @@ package io.kindb.sql.execution;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
 import io.kindb.transaction.WaitPolicy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * FOR UPDATE and the weaker locking clauses. Rows are locked in the order of the input, and no more
  * of them than the consumer uses. A row that is skipped or no longer qualifies does not count.
  *
+ * <p>Under SKIP LOCKED, other sessions usually hold the first rows. Once a row has been skipped,
+ * the following ones are therefore probed together, and only a free one costs a round trip of its
+ * own.
+ *
  * @param ordered whether the query has an ORDER BY
  */
 public record LockRows(
@@ -20,6 +25,9 @@ public record LockRows(
     implements Operator {
   /** A sort under a limit keeps this many more rows, and is repeated if they are all dropped. */
   private static final long SPARE_SORTED_ROW_COUNT = 1_024;
+
+  /** How many rows SKIP LOCKED reads beyond its limit, and how many it probes at once. */
+  private static final int EXPECTED_SKIPPED_ROW_COUNT = 32;
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
@@ -31,8 +39,16 @@ public record LockRows(
     if (rowLimit == NO_LIMIT && !ordered) {
       return locker.openInKeyOrder(frame, input, mode);
     }
-    if (!(input instanceof Sort) || rowLimit >= NO_LIMIT - SPARE_SORTED_ROW_COUNT) {
+    if (rowLimit >= NO_LIMIT - SPARE_SORTED_ROW_COUNT) {
       return locker.openInput(frame, input, mode, rowLimit);
+    }
+    boolean skipsRows = policy == WaitPolicy.SKIP_LOCKED;
+    if (skipsRows) {
+      frame.getRowAccess().forbidUncertainScans();
+    }
+    if (!(input instanceof Sort)) {
+      return locker.openInput(
+          frame, input, mode, rowLimit + (skipsRows ? EXPECTED_SKIPPED_ROW_COUNT : 0));
     }
     long keptCount = rowLimit + SPARE_SORTED_ROW_COUNT;
     long[] readCount = {0};
@@ -66,6 +82,10 @@ public record LockRows(
     private final RowSource source;
     private List<@Nullable Object[]> unlockedRows = List.of();
     private long remainingCount;
+    private boolean hasSkippedRow;
+
+    /** How many of the first {@code unlockedRows} were free when they were probed. */
+    private int probedCount;
 
     Run(Frame frame, RowSource source, long rowLimit) {
       this.frame = frame;
@@ -78,7 +98,28 @@ public record LockRows(
         return Promise.of(Optional.empty());
       }
       return (unlockedRows.isEmpty() ? source.readBatch() : Promise.of(unlockedRows))
-          .then(batch -> batch.isEmpty() ? Promise.of(Optional.empty()) : lockFirstRows(batch));
+          .then(
+              batch -> {
+                if (batch.isEmpty()) {
+                  return Promise.of(Optional.empty());
+                }
+                return hasSkippedRow && probedCount == 0 && batch.size() > remainingCount
+                    ? probeFirstRows(batch)
+                    : lockFirstRows(batch);
+              });
+    }
+
+    private Promise<Optional<RowSource>> probeFirstRows(List<@Nullable Object[]> batch) {
+      int rowCount = (int) Math.min(remainingCount + EXPECTED_SKIPPED_ROW_COUNT, batch.size());
+      return locker
+          .removeSkippedRows(frame, batch.subList(0, rowCount), mode)
+          .map(
+              freeRows -> {
+                probedCount = freeRows.size();
+                unlockedRows = new ArrayList<>(freeRows);
+                unlockedRows.addAll(batch.subList(rowCount, batch.size()));
+                return Optional.of(RowSource.EMPTY);
+              });
     }
 
     private Promise<Optional<RowSource>> lockFirstRows(List<@Nullable Object[]> batch) {
@@ -89,6 +130,8 @@ public record LockRows(
           .map(
               rows -> {
                 remainingCount -= rows.size();
+                probedCount = Math.max(0, probedCount - rowCount);
+                hasSkippedRow |= policy == WaitPolicy.SKIP_LOCKED && rows.size() < rowCount;
                 return Optional.of(frame.createSource(rows.iterator()));
               });
     }

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,6 +103,24 @@ public record RowLocker(
       tables.forEach(table -> targets.add(new RowToLock(table.table, table.getHandle(row), mode)));
     }
     return lockTargets(frame, rows, targets, policy);
+  }
+
+  /** Yields {@code rows} without those that SKIP LOCKED would now leave out. Takes no lock. */
+  Promise<List<@Nullable Object[]>> removeSkippedRows(
+      Frame frame, List<@Nullable Object[]> rows, RowLockMode mode) {
+    LockedTable first = tables.getFirst();
+    return frame
+        .getRowAccess()
+        .findSkippedRows(
+            rows.stream()
+                .map(row -> new RowToLock(first.table, first.getHandle(row), mode))
+                .toList())
+        .map(
+            skipped ->
+                IntStream.range(0, rows.size())
+                    .filter(index -> !skipped.get(index))
+                    .mapToObj(rows::get)
+                    .toList());
   }
 
   /**

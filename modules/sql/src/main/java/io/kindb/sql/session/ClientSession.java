@@ -164,6 +164,9 @@ final class ClientSession implements Session {
     if (!syncFollows || (statement instanceof Statement.Copy copy && copy.from())) {
       block.beginImplicit();
     }
+    if (portal.isAwaitingExecute()) {
+      portal.setSavepointNumber(block.getLastSavepointNumber());
+    }
     return portal.sendRows(rowLimit, () -> startPortal(portal));
   }
 
@@ -215,7 +218,7 @@ final class ClientSession implements Session {
   private Promise<Unit> startQuery(Portal portal) {
     block.beginImplicit();
     return portal
-        .startOnce(() -> startPortal(portal))
+        .startQuery(() -> startPortal(portal))
         .handle(
             _ -> Promise.done(),
             failure ->

@@ -63,7 +63,7 @@ final class NamedObjects {
     return portal;
   }
 
-  /** Returns a portal of a pure query that has not started, other than {@code excluded}. */
+  /** Returns a portal of a query that has not started, other than {@code excluded}. */
   @Nullable Portal findUnstartedQuery(@Nullable Portal excluded) {
     for (Portal portal : portals.values()) {
       if (portal.isUnstartedQuery() && !portal.equals(excluded)) {

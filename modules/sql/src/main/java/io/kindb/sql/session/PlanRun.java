@@ -35,6 +35,11 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   /** Supplies the plan for an attempt's catalog version. */
   interface PlanResolver {
     ResolvedPlan resolvePlan(Supplier<Schema> schemaSupplier);
+
+    /** Completes when an attempt may run its plan. */
+    default Promise<Unit> awaitExecute(RowAccess rows) {
+      return Promise.done();
+    }
   }
 
   record ResolvedPlan(CachedPlan cached, @Nullable Object[] parameters) {}
@@ -87,6 +92,10 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   @Override
   public Promise<Unit> run(RowAccess rows) {
+    return resolver.awaitExecute(rows).then(_ -> runPlan(rows));
+  }
+
+  private Promise<Unit> runPlan(RowAccess rows) {
     ResolvedPlan resolved = resolver.resolvePlan(rows::getSchema);
     Plan plan = resolved.cached.plan();
     state.checkReadable();

@@ -2,7 +2,9 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.Schema;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.Statement;
+import io.kindb.transaction.RowAccess;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,11 @@ final class Portal implements PlanRun.PlanResolver {
   private final short[] resultFormats;
   private final Interruption interruption = new Interruption();
   private @Nullable Promise<ResultSender> sender;
+
+  /** Not null while the statement has started, but may only take its snapshot. */
+  private @Nullable Promise<Unit> snapshotTaken;
+
+  private @Nullable Promise<Unit> executeReceived;
   private boolean producingRows;
   private boolean runnable = true;
 
@@ -46,7 +53,7 @@ final class Portal implements PlanRun.PlanResolver {
   }
 
   boolean isUnstartedQuery() {
-    return sender == null && statement.isPureQuery();
+    return sender == null && statement.getKind() != PreparedStatement.Kind.OTHER;
   }
 
   /** Returns false after a failure, and after the end of a statement that returns no rows. */
@@ -54,8 +61,39 @@ final class Portal implements PlanRun.PlanResolver {
     return runnable;
   }
 
+  /** Returns whether the statement has neither produced rows nor had an effect. */
+  boolean isAwaitingExecute() {
+    return sender == null || snapshotTaken != null;
+  }
+
+  /** Starts a query before its Execute. Completes when it has taken its snapshot. */
+  Promise<Unit> startQuery(Supplier<Promise<ResultSender>> starter) {
+    var started = new Promise<Unit>();
+    if (statement.getKind() == PreparedStatement.Kind.QUERY_WITH_EFFECTS) {
+      snapshotTaken = started;
+    }
+    startOnce(starter).map(_ -> Unit.VALUE).forwardTo(started);
+    return started;
+  }
+
+  @Override
+  public Promise<Unit> awaitExecute(RowAccess rows) {
+    Promise<Unit> taken = snapshotTaken;
+    if (taken == null) {
+      return Promise.done();
+    }
+    return rows.pinSnapshot()
+        .then(
+            unit -> {
+              Promise<Unit> received = interruption.createWait();
+              executeReceived = received;
+              taken.complete(unit);
+              return received;
+            });
+  }
+
   /** Runs the statement with {@code starter}, on the first call. Later calls share its outcome. */
-  Promise<ResultSender> startOnce(Supplier<Promise<ResultSender>> starter) {
+  private Promise<ResultSender> startOnce(Supplier<Promise<ResultSender>> starter) {
     if (sender == null) {
       sender =
           Promise.start(starter)
@@ -71,6 +109,10 @@ final class Portal implements PlanRun.PlanResolver {
   /** Sends up to {@code rowLimit} rows. Yields true if rows may remain. */
   Promise<Boolean> sendRows(int rowLimit, Supplier<Promise<ResultSender>> starter) {
     runnable = false;
+    snapshotTaken = null;
+    if (executeReceived != null) {
+      executeReceived.complete(Unit.VALUE);
+    }
     return startOnce(starter)
         .then(
             started ->
@@ -90,9 +132,9 @@ final class Portal implements PlanRun.PlanResolver {
     return statement.getReportedText();
   }
 
-  /** Stops the statement if it is still producing rows. */
+  /** Stops the statement if it is still producing rows, or waits for its Execute. */
   void close() {
-    if (producingRows) {
+    if (producingRows || snapshotTaken != null) {
       interruption.cancel("closing its portal");
     }
   }

@@ -19,9 +19,19 @@ import org.jspecify.annotations.Nullable;
  * misread the rows.
  */
 final class PreparedStatement {
+  /** What a portal of the statement does between its Bind and its first Execute. */
+  enum Kind {
+    /** It may run. */
+    PURE_QUERY,
+    /** It locks rows or has a side effect, so it only takes its snapshot. */
+    QUERY_WITH_EFFECTS,
+    /** It does nothing. */
+    OTHER
+  }
+
   private final boolean named;
   private final String reportedText;
-  private final boolean pureQuery;
+  private final Kind kind;
   private final StatementDescription description;
   private final List<SqlType> parameterTypes;
   private @Nullable CachedStatement source;
@@ -34,10 +44,10 @@ final class PreparedStatement {
       @Nullable CachedStatement source,
       List<SqlType> parameterTypes,
       @Nullable List<ResultColumn> columns,
-      boolean pureQuery) {
+      Kind kind) {
     this.named = named;
     reportedText = SessionActivity.truncateQuery(sql);
-    this.pureQuery = pureQuery;
+    this.kind = kind;
     this.source = source;
     this.parameterTypes = parameterTypes;
     description = new StatementDescription(parameterTypes, columns);
@@ -51,9 +61,8 @@ final class PreparedStatement {
     return description;
   }
 
-  /** Returns whether this is a SELECT that locks no row and has no side effect. */
-  boolean isPureQuery() {
-    return pureQuery;
+  Kind getKind() {
+    return kind;
   }
 
   @Nullable Statement findStatement() {

@@ -13,7 +13,7 @@ import io.kindb.sql.activity.ActivityMonitor;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.expression.ParameterTypes;
-import io.kindb.sql.plan.Command;
+import io.kindb.sql.plan.Plan;
 import io.kindb.sql.plan.Planner;
 import io.kindb.sql.role.Privileges;
 import io.kindb.transaction.StatementSettings;
@@ -160,7 +160,7 @@ public final class SqlEngine implements SessionFactory {
               source,
               new ParameterTypes(parameterTypeOids).getResolvedTypes(),
               columns,
-              /* pureQuery= */ false));
+              PreparedStatement.Kind.OTHER));
     }
     Schema schema =
         stagedSchema != null ? stagedSchema : requireNonNull(schemas.findLatestSchema());
@@ -181,6 +181,17 @@ public final class SqlEngine implements SessionFactory {
                     source,
                     cached.plan().parameterTypes(),
                     cached.plan().copyFormat() == null ? cached.columns() : null,
-                    cached.plan().command() == Command.SELECT && !cached.plan().hasSideEffects()));
+                    selectKind(cached.plan())));
+  }
+
+  private static PreparedStatement.Kind selectKind(Plan plan) {
+    return switch (plan.command()) {
+      case SELECT ->
+          plan.hasSideEffects()
+              ? PreparedStatement.Kind.QUERY_WITH_EFFECTS
+              : PreparedStatement.Kind.PURE_QUERY;
+      case SELECT_FOR_UPDATE -> PreparedStatement.Kind.QUERY_WITH_EFFECTS;
+      default -> PreparedStatement.Kind.OTHER;
+    };
   }
 }

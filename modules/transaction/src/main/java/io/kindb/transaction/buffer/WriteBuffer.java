@@ -73,6 +73,11 @@ public final class WriteBuffer {
     return liveRowCount > 0;
   }
 
+  /** Returns how many statements have begun to write, including those that were undone. */
+  public int getStatementCount() {
+    return statementCount;
+  }
+
   /** Later changes belong to a new statement. */
   public void beginStatement() {
     statementNumber = ++statementCount;
@@ -212,6 +217,12 @@ public final class WriteBuffer {
     return change;
   }
 
+  /** Returns the key that {@code row} had before the transaction's primary-key updates. */
+  public byte[] findOriginKey(Row row) {
+    RowChange change = findChange(row);
+    return change == null || change.originKey() == null ? row.key() : change.originKey();
+  }
+
   /** Returns the tables in which the commit would create tombstones. */
   public Set<Integer> getTombstoneTableIds() {
     return tombstoneCountsByTableId.keySet();
@@ -235,10 +246,7 @@ public final class WriteBuffer {
 
   /** Appends the row that a primary-key update has removed from its old key. */
   public void appendMove(RowWrite.Put put, List<Integer> keptForeignKeyIds) {
-    Row oldRow = requireNonNull(put.oldRow());
-    RowChange oldChange = findChange(oldRow);
-    byte[] originKey =
-        oldChange == null || oldChange.originKey() == null ? oldRow.key() : oldChange.originKey();
+    byte[] originKey = findOriginKey(requireNonNull(put.oldRow()));
     appendChange(
         Kind.PUT,
         put.table().getId(),

@@ -10,6 +10,7 @@ import io.kindb.kvclient.lock.TransactionLocks.OnConflict;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -56,6 +57,16 @@ public final class AttemptLocks {
   /** See {@link TransactionLocks#acquireLocks}. */
   public Promise<List<LockResult>> acquireLocks(List<LockTarget> targets, OnConflict onConflict) {
     return locks.get().acquireLocks(context, targets, onConflict);
+  }
+
+  /** See {@link TransactionLocks#probeLocks}. */
+  public Promise<List<LockResult>> probeLocks(List<LockTarget> targets) {
+    return locks.get().probeLocks(context, targets);
+  }
+
+  /** See {@link TransactionLocks#downgradeLocks}. */
+  public Promise<Unit> downgradeLocks(long mark, Predicate<byte[]> isWritten) {
+    return locks.get().downgradeLocks(context, mark, isWritten);
   }
 
   /**

@@ -205,7 +205,7 @@ final class RemovedKeyCheck {
         !key.edge.getForeignKey().referencesPrimaryKey()
             && Arrays.equals(
                 requireNonNull(scope.buffer().findChange(successor.key())).originKey(),
-                key.row.key());
+                scope.buffer().findOriginKey(key.row));
     if (parentMoved || key.behavior == DeleteBehavior.NO_ACTION) {
       return true;
     }
@@ -217,9 +217,12 @@ final class RemovedKeyCheck {
         : isReferencedAfterRelease(key, child);
   }
 
-  /** Returns whether {@code child} got its reference after the stored row had lost the key. */
+  /**
+   * Returns whether {@code child} got its reference after the stored row had lost the key. Only a
+   * check of the whole buffer, as by COMMIT or SET CONSTRAINTS, is about stored rows.
+   */
   private boolean isReferencedAfterRelease(RemovedKey key, Row child) {
-    return request.isCommit()
+    return request.startPosition() == 0
         && findReferenceStart(key, child)
             > BlockHistory.findStoredKeyRelease(key.edge, key.delta.change());
   }

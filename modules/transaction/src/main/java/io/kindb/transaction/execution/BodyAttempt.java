@@ -51,6 +51,7 @@ final class BodyAttempt implements RowAccess {
   private final KeyReader keys;
   private final RowReader reader;
   private final StatementWrites writes;
+  private final int earlierStatementCount;
   private @Nullable ConflictFinder conflictFinder;
   private Write.@Nullable PatchRow patch;
   private @Nullable BodyLocks locks;
@@ -74,6 +75,7 @@ final class BodyAttempt implements RowAccess {
         new KeyReader(
             state.getGateway(), schema, snapshot, state.createCancellationCheck(cancellation));
     reader = new RowReader(keys, state.getBuffer());
+    earlierStatementCount = state.getBuffer().getStatementCount();
     writes = new StatementWrites(state.getBuffer(), this::createInsertPlan);
   }
 
@@ -225,15 +227,19 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
+  public Promise<List<Boolean>> findSkippedRows(List<RowToLock> rows) {
+    return getLocks().findSkippedRows(rows, state.getRepeatableSnapshot() != null);
+  }
+
+  @Override
   public Promise<List<@Nullable Row>> getRowToLock(
       TableSchema table, @Nullable Object[] keyValues, RowLockMode mode) {
     byte[] key = table.getPrimaryKeyCodec().encodePrefix(keyValues);
     if (key == null) {
       return getRows(table, List.<Object[]>of(keyValues));
     }
-    var target =
-        new LockTarget(
-            key, sharesPatchLock() ? RowLockMode.PATCH : mode, LockTarget.ANY_VERSION, 0);
+    RowLockMode triedMode = sharesPatchLock() ? RowLockMode.PATCH : mode;
+    var target = new LockTarget(key, triedMode, triedMode, LockTarget.ANY_VERSION, 0);
     return prepareRead(table)
         .then(
             _ ->
@@ -285,8 +291,18 @@ final class BodyAttempt implements RowAccess {
   @Override
   public void allowUncertainScans() {
     if (state.getRepeatableSnapshot() == null) {
-      keys.allowUncertainScans();
+      keys.setUncertainScansAllowed(true);
     }
+  }
+
+  @Override
+  public void forbidUncertainScans() {
+    keys.setUncertainScansAllowed(false);
+  }
+
+  @Override
+  public Promise<Unit> pinSnapshot() {
+    return keys.pinSnapshot();
   }
 
   @Override
@@ -309,7 +325,7 @@ final class BodyAttempt implements RowAccess {
 
   Promise<BodyAttempt> finishBody() {
     endLockWaits();
-    return locks == null ? Promise.of(this) : locks.releaseTentativeLock().map(_ -> this);
+    return locks == null ? Promise.of(this) : locks.finishBody(writes::isWritten).map(_ -> this);
   }
 
   /** Stops the lock requests of reads that the body has abandoned. */
@@ -374,7 +390,12 @@ final class BodyAttempt implements RowAccess {
               throw new SqlException(SqlState.QUERY_CANCELED, "the statement has ended");
             }
           };
-      locks = new BodyLocks(state, state.createAttemptLocks(schema, cancellationCheck), snapshot);
+      locks =
+          new BodyLocks(
+              state,
+              state.createAttemptLocks(schema, cancellationCheck),
+              snapshot,
+              earlierStatementCount);
     }
     return locks;
   }

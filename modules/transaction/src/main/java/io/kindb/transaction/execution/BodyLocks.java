@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A statement that reads one row by key tries its lock on that same request. The lock is
  * <i>tentative</i> until the statement asks for it, since the row may fail the statement's
  * condition.
+ *
+ * <p>A row may also fail the condition after a wait. So a delete waits only for the holders that
+ * block FOR UPDATE, and for those of ancestor locks (I10) once its checks begin. A write lock on a
+ * row that the body does not write ends as a read lock.
  */
 final class BodyLocks {
   private record TentativeLock(LockTarget target, long mark) {}
@@ -36,18 +42,24 @@ final class BodyLocks {
   private final TransactionState state;
   private final AttemptLocks locks;
   private final Snapshot snapshot;
+  private final long startMark;
+  private final int earlierStatementCount;
   private @Nullable TentativeLock tentativeLock;
   private boolean hasLockedRows;
 
-  BodyLocks(TransactionState state, AttemptLocks locks, Snapshot snapshot) {
+  BodyLocks(
+      TransactionState state, AttemptLocks locks, Snapshot snapshot, int earlierStatementCount) {
+    this.earlierStatementCount = earlierStatementCount;
     this.snapshot = snapshot;
     this.state = state;
     this.locks = locks;
+    startMark = state.getLockMark();
   }
 
   /** Returns whether {@link #readAndTryLock} may replace the read of {@code target}. */
   boolean canLockOnRead(LockTarget target) {
     return state.getRepeatableSnapshot() == null
+        && !snapshot.isCertain()
         && !hasLockedRows
         && tentativeLock == null
         && state.getBuffer().findChange(target.key()) == null
@@ -60,8 +72,18 @@ final class BodyLocks {
     return locks.acquireLocks(List.of(target), OnConflict.SKIP).map(List::getFirst);
   }
 
+  /** Ends the body, which has written the rows whose keys satisfy {@code isWritten}. */
+  Promise<Unit> finishBody(Predicate<byte[]> isWritten) {
+    return releaseTentativeLock()
+        .then(
+            _ ->
+                locks.downgradeLocks(
+                    startMark,
+                    key -> isWritten.test(key) || state.getBuffer().findChange(key) != null));
+  }
+
   /** Releases a tentative lock that the statement has not asked for. */
-  Promise<Unit> releaseTentativeLock() {
+  private Promise<Unit> releaseTentativeLock() {
     TentativeLock released = tentativeLock;
     tentativeLock = null;
     return released == null ? Promise.done() : state.releaseStatementLocks(released.mark);
@@ -83,6 +105,7 @@ final class BodyLocks {
             new LockTarget(
                 row.row().key(),
                 row.mode(),
+                row.mode() == RowLockMode.DELETE ? RowLockMode.FOR_UPDATE : row.mode(),
                 needsVersion ? row.row().version() : LockTarget.ANY_VERSION,
                 row.row().version()));
       }
@@ -109,6 +132,38 @@ final class BodyLocks {
         .map(results -> selectVersions(rows, results.iterator(), policy, repeatable));
   }
 
+  /** See {@link RowAccess#findSkippedRows}. */
+  Promise<List<Boolean>> findSkippedRows(List<RowToLock> rows, boolean repeatable) {
+    return locks
+        .probeLocks(rows.stream().map(row -> new LockTarget(row.row().key(), row.mode())).toList())
+        .map(
+            results ->
+                IntStream.range(0, rows.size())
+                    .mapToObj(
+                        index ->
+                            isStored(rows.get(index).row())
+                                && isSkipped(results.get(index), repeatable))
+                    .toList());
+  }
+
+  /** Under REPEATABLE READ, only the lock request tells whether a row fails the statement. */
+  private boolean isSkipped(LockResult probe, boolean repeatable) {
+    return !repeatable
+        && (probe.status() == LockResult.Status.BUSY
+            || (probe.status() == LockResult.Status.ABSENT && !mayHaveMoved(probe)));
+  }
+
+  /** Without a timestamp, the statement has only looked up this primary key. */
+  private boolean mayHaveMoved(LockResult absent) {
+    return snapshot.getTimestamp() != 0 && snapshot.getTimestamp() < absent.lastPossibleMove();
+  }
+
+  /** As in PostgreSQL, a portal skips the rows that its transaction has written since its start. */
+  private boolean isWrittenLater(Row row) {
+    RowChange change = state.getBuffer().findChange(row.key());
+    return change != null && change.statementNumber() > earlierStatementCount;
+  }
+
   private List<@Nullable Row> selectVersions(
       List<RowToLock> rows, Iterator<LockResult> results, WaitPolicy policy, boolean repeatable) {
     var versions = new ArrayList<@Nullable Row>(rows.size());
@@ -122,7 +177,8 @@ final class BodyLocks {
             "could not obtain lock on row in relation \"%s\""
                 .formatted(row.table().getTable().name()));
       }
-      versions.add(result == null ? row.row() : selectVersion(row, result, repeatable));
+      Row version = result == null ? row.row() : selectVersion(row, result, repeatable);
+      versions.add(isWrittenLater(row.row()) ? null : version);
     }
     return versions;
   }
@@ -139,21 +195,27 @@ final class BodyLocks {
       return row;
     }
     Row newest = value == null ? null : target.table().getRowCodec().decodeRow(row.key(), value);
-
-    // Without a timestamp, the statement has only looked up this primary key.
-    if (!repeatable
-        && snapshot.getTimestamp() != 0
-        && snapshot.getTimestamp() < result.lastPossibleMove()) {
+    if (!repeatable && value == null && mayHaveMoved(result)) {
       throw new RetryException(RetryException.Reason.KEY_CONFLICT);
+    }
+    if (target.mode() == RowLockMode.KEY_SHARE
+        && RowToLock.hasSameIdentity(target.table(), row, newest)
+        && (repeatable || !mayFollowExclusiveWrite(row, result))) {
+      return row;
     }
     if (!repeatable) {
       return newest;
     }
-    if (target.mode() == RowLockMode.KEY_SHARE
-        && RowToLock.hasSameIdentity(target.table(), row, newest)) {
-      return row;
-    }
     throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+  }
+
+  /**
+   * As in PostgreSQL, a key-share lock keeps the version that was read, unless a writer that
+   * excluded key-share locks has replaced it.
+   */
+  private boolean mayFollowExclusiveWrite(Row row, LockResult result) {
+    return row.version() < result.lastExclusiveWrite()
+        || snapshot.getTimestamp() < result.lastPossibleMove();
   }
 
   /** No other transaction sees a row that this one has inserted. */
