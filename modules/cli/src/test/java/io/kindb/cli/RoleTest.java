@@ -53,6 +53,7 @@ class RoleTest {
         "SELECT * FROM tasks FOR UPDATE",
         "SELECT nextval('tasks_id_seq')",
         "SELECT setval('tasks_id_seq', 1)",
+        "EXPLAIN ANALYZE DELETE FROM tasks",
         "TRUNCATE tasks",
         "DROP TABLE tasks",
         "CREATE TABLE other (id int)",

@@ -43,7 +43,7 @@ public record Aggregate(
       groups.put(List.of(), createGroup(frame, Frame.EMPTY_ROW, Frame.EMPTY_ROW));
     }
     Promise<Unit> grouped =
-        input.open(frame, NO_LIMIT).forEachBatch(batch -> addBatch(frame, groups, batch));
+        input.openMeasured(frame, NO_LIMIT).forEachBatch(batch -> addBatch(frame, groups, batch));
     return RowSource.defer(
         grouped.map(_ -> frame.createSource(groups.values(), this::finishGroup)));
   }

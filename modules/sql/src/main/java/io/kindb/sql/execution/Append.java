@@ -6,7 +6,7 @@ import java.util.List;
 public record Append(List<Operator> inputs) implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    return ConcatenatedSource.of(inputs, input -> input.open(frame, rowLimit));
+    return ConcatenatedSource.of(inputs, input -> input.openMeasured(frame, rowLimit));
   }
 
   @Override

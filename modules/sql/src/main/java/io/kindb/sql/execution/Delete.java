@@ -25,7 +25,7 @@ public record Delete(Operator input, RowLocker locker, TableSchema table) implem
                 .openInKeyOrder(frame, input, RowLockMode.DELETE)
                 .mapBatches(
                     batch -> locker.lockRows(frame, batch, RowLockMode.DELETE, WaitPolicy.WAIT))
-            : input.open(frame, NO_LIMIT);
+            : input.openMeasured(frame, NO_LIMIT);
     return source.mapRows(
         row -> {
           frame.getRowAccess().deleteRow(table, (Row) row[handleIndex]);
@@ -35,7 +35,7 @@ public record Delete(Operator input, RowLocker locker, TableSchema table) implem
 
   @Override
   public PlanDescription describe() {
-    return describeDelete(table, input.describe());
+    return describeDelete(table, input.describeMeasured());
   }
 
   /** Describes a delete from {@code table}, with every constraint that it can cross. */

@@ -11,7 +11,7 @@ public record Distinct(Operator input, List<BoundColumn> columns) implements Ope
   public RowSource open(Frame frame, long rowLimit) {
     var seenKeys = new HashSet<List<@Nullable Object>>();
     return input
-        .open(frame, NO_LIMIT)
+        .openMeasured(frame, NO_LIMIT)
         .mapBatches(
             batch ->
                 frame.evaluateRows(

@@ -20,7 +20,7 @@ public record Filter(Operator input, BoundExpression predicate) implements Opera
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    RowSource source = input.openExpecting(frame, rowLimit);
+    RowSource source = input.openMeasuredExpecting(frame, rowLimit);
     if (rowLimit == NO_LIMIT || !frame.hasSideEffects(predicate)) {
       return source.mapBatches(batch -> filterBatch(frame, batch, predicate));
     }

@@ -29,12 +29,18 @@ public record FullJoin(
   public RowSource open(Frame frame, long rowLimit) {
     List<Promise<Operator>> sides =
         Stream.of(left, right.input())
-            .map(side -> side.open(frame, NO_LIMIT).readAll(frame).<Operator>map(StoredRows::new))
+            .map(
+                side ->
+                    side.openMeasured(frame, NO_LIMIT)
+                        .readAll(frame)
+                        .<Operator>map(StoredRows::new))
             .toList();
     return RowSource.defer(
         Promise.all(sides)
             .map(
-                stored -> combineSides(stored.getFirst(), stored.getLast()).open(frame, rowLimit)));
+                stored ->
+                    combineSides(stored.getFirst(), stored.getLast())
+                        .openMeasured(frame, rowLimit)));
   }
 
   private Operator combineSides(Operator leftRows, Operator rightRows) {

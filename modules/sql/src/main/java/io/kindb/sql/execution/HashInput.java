@@ -55,7 +55,7 @@ public record HashInput(
           return Unit.VALUE;
         };
     return input
-        .open(frame, Operator.NO_LIMIT)
+        .openMeasured(frame, Operator.NO_LIMIT)
         .forEachBatch(
             batch ->
                 frame
@@ -86,6 +86,6 @@ public record HashInput(
 
   @Override
   public PlanDescription describe() {
-    return input.describe();
+    return input.describeMeasured();
   }
 }

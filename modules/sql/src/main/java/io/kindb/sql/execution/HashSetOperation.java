@@ -32,11 +32,11 @@ public record HashSetOperation(
         };
     return RowSource.defer(
         right
-            .open(frame, NO_LIMIT)
+            .openMeasured(frame, NO_LIMIT)
             .forEachRow(countRow)
             .map(
                 _ ->
-                    left.open(frame, NO_LIMIT)
+                    left.openMeasured(frame, NO_LIMIT)
                         .mapBatches(batch -> frame.evaluateRows(batch, matchRow))));
   }
 

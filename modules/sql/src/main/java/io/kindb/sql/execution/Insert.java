@@ -5,7 +5,7 @@ public record Insert(Operator input, RowConstraints constraints) implements Oper
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     return constraints
-        .validateRows(frame, input.open(frame, NO_LIMIT))
+        .validateRows(frame, input.openMeasured(frame, NO_LIMIT))
         .mapRows(
             row -> {
               frame.getRowAccess().insertRow(constraints.table(), row);

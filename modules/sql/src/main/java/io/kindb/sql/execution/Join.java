@@ -50,7 +50,7 @@ public record Join(Type type, Operator left, Input right, BoundExpression condit
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     Matcher matcher = right.open(frame);
-    RowSource leftRows = left.openExpecting(frame, rowLimit);
+    RowSource leftRows = left.openMeasuredExpecting(frame, rowLimit);
     var window = new RowWindow(frame.getConcurrentRowCount(), right.isKeyLookup());
     return leftRows.flatMapBatches(
         batch -> window.processRows(batch, rows -> joinRows(frame, matcher, rows)));

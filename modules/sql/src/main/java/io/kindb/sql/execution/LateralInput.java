@@ -15,7 +15,9 @@ public record LateralInput(Operator input, List<BoundExpression> arguments, Colu
   private RowSource openForRow(Frame frame, @Nullable Object[] leftRow) {
     Frame child = frame.openChild(frame.evaluateAll(arguments, leftRow));
     RowSource source =
-        input.open(child, Operator.NO_LIMIT).mapRows(row -> columns.mergeRow(leftRow, row, 0));
+        input
+            .openMeasured(child, Operator.NO_LIMIT)
+            .mapRows(row -> columns.mergeRow(leftRow, row, 0));
     RowSource closingSource =
         () ->
             source
@@ -37,6 +39,6 @@ public record LateralInput(Operator input, List<BoundExpression> arguments, Colu
 
   @Override
   public PlanDescription describe() {
-    return input.describe();
+    return input.describeMeasured();
   }
 }

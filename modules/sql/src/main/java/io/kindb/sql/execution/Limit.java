@@ -30,7 +30,7 @@ public record Limit(Operator input, BoundExpression count, BoundExpression offse
       return RowSource.EMPTY;
     }
     long end = skipCount + Math.min(Math.min(rowCount, rowLimit), NO_LIMIT - skipCount);
-    RowSource source = truncateSource(input.open(frame, end), end);
+    RowSource source = truncateSource(input.openMeasured(frame, end), end);
     return skipCount == 0 ? source : skipRows(source, skipCount);
   }
 

@@ -24,7 +24,7 @@ public record Materialize(String name, Operator input) implements Operator {
     loop.execute(
         () -> {
           Promise<List<@Nullable Object[]>> rows =
-              Promise.start(() -> input.open(root, NO_LIMIT).readAll(root));
+              Promise.start(() -> input.openMeasured(root, NO_LIMIT).readAll(root));
           rows.onComplete((_, _) -> loop.execute(() -> rows.forwardTo(delivered)));
         });
     return delivered;

@@ -13,4 +13,26 @@ public interface Operator {
   }
 
   PlanDescription describe();
+
+  /** As {@link #open}, for the operator above. EXPLAIN ANALYZE measures the run. */
+  default RowSource openMeasured(Frame frame, long rowLimit) {
+    OperatorProfile profile = frame.getExecution().findProfile();
+    return profile == null
+        ? open(frame, rowLimit)
+        : profile.measureRun(this, () -> open(frame, rowLimit));
+  }
+
+  /** As {@link #openExpecting}, for the operator above. */
+  default RowSource openMeasuredExpecting(Frame frame, long expectedRowCount) {
+    OperatorProfile profile = frame.getExecution().findProfile();
+    return profile == null
+        ? openExpecting(frame, expectedRowCount)
+        : profile.measureRun(this, () -> openExpecting(frame, expectedRowCount));
+  }
+
+  /** As {@link #describe}, for a node that shows the measurements of this operator. */
+  default PlanDescription describeMeasured() {
+    PlanDescription node = describe();
+    return new PlanDescription(node.title(), node.details(), node.children(), this);
+  }
 }

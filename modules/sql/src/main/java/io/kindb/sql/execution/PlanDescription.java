@@ -2,27 +2,37 @@ package io.kindb.sql.execution;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A node of the tree that EXPLAIN prints. */
-public record PlanDescription(String title, List<String> details, List<PlanDescription> children) {
+public record PlanDescription(
+    String title,
+    List<String> details,
+    List<PlanDescription> children,
+    @Nullable Operator operator) {
+  public PlanDescription(String title, List<String> details, List<PlanDescription> children) {
+    this(title, details, children, null);
+  }
+
   static PlanDescription of(String title, Operator... inputs) {
     return new PlanDescription(
-        title, List.of(), Stream.of(inputs).map(Operator::describe).toList());
+        title, List.of(), Stream.of(inputs).map(Operator::describeMeasured).toList());
   }
 
   /** Returns this node with {@code child} as its last child. */
   public PlanDescription addChild(PlanDescription child) {
     return new PlanDescription(
-        title, details, Stream.concat(children.stream(), Stream.of(child)).toList());
+        title, details, Stream.concat(children.stream(), Stream.of(child)).toList(), operator);
   }
 
-  /** Formats the tree in PostgreSQL's layout. */
-  public List<String> formatLines() {
-    var lines = new ArrayList<>(List.of(title));
+  /** Formats the tree in PostgreSQL's layout. {@code annotator} supplies each title's suffix. */
+  public List<String> formatLines(Function<@Nullable Operator, String> annotator) {
+    var lines = new ArrayList<>(List.of(title + annotator.apply(operator)));
     details.forEach(detail -> lines.add("  " + detail));
     for (PlanDescription child : children) {
-      List<String> childLines = child.formatLines();
+      List<String> childLines = child.formatLines(annotator);
       lines.add("  ->  " + childLines.getFirst());
       childLines.stream().skip(1).forEach(line -> lines.add("      " + line));
     }

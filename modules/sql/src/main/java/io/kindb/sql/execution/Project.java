@@ -23,7 +23,7 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    RowSource source = input.open(frame, rowLimit);
+    RowSource source = input.openMeasured(frame, rowLimit);
     if (copiesColumns()) {
       return source.mapRows(row -> frame.evaluateAll(expressions, row));
     }
@@ -51,6 +51,6 @@ public record Project(Operator input, List<BoundExpression> expressions) impleme
 
   @Override
   public PlanDescription describe() {
-    return input.describe();
+    return input.describeMeasured();
   }
 }

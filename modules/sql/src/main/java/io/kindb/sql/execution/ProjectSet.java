@@ -23,7 +23,7 @@ public record ProjectSet(
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     return input
-        .open(frame, NO_LIMIT)
+        .openMeasured(frame, NO_LIMIT)
         .flatMapBatches(
             batch ->
                 RowSource.defer(

@@ -38,7 +38,7 @@ public record SetMembership(BoundExpression value, Operator query, BoundExpressi
             frame.reserveRow(row);
           }
         };
-    return query.open(frame, Operator.NO_LIMIT).forEachRow(addKey).map(_ -> keys);
+    return query.openMeasured(frame, Operator.NO_LIMIT).forEachRow(addKey).map(_ -> keys);
   }
 
   private Optional<Object> testMembership(

@@ -11,7 +11,7 @@ public record Sort(Operator input, RowOrder order) implements Operator {
     var sorter = new RowSorter(frame, order, rowLimit);
     return RowSource.defer(
         input
-            .open(frame, NO_LIMIT)
+            .openMeasured(frame, NO_LIMIT)
             .forEachRow(sorter::addRow)
             .map(_ -> frame.createSource(sorter.finish())));
   }

@@ -24,6 +24,7 @@ public final class StatementExecution {
   private @Nullable IdentityHashMap<Object, Promise<?>> sharedResults;
   private @Nullable StatementMemory sortMemory;
   private @Nullable StatementMemory scanMemory;
+  private @Nullable OperatorProfile profile;
   private long turnWork;
   private @Nullable Promise<Unit> nextTurn;
   private boolean closed;
@@ -57,6 +58,15 @@ public final class StatementExecution {
 
   ExecutionServices getServices() {
     return services;
+  }
+
+  OperatorProfile startProfile() {
+    profile = new OperatorProfile(services.loop());
+    return profile;
+  }
+
+  @Nullable OperatorProfile findProfile() {
+    return profile;
   }
 
   Invocation getInvocation() {

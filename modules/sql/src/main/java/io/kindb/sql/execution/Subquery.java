@@ -33,14 +33,15 @@ public record Subquery(Kind kind, Operator query, List<BoundExpression> operands
 
   private Promise<Optional<Object>> runQuery(Frame frame) {
     return switch (kind) {
-      case EXISTS -> query.open(frame, 1).readBatch().map(batch -> Optional.of(!batch.isEmpty()));
+      case EXISTS ->
+          query.openMeasured(frame, 1).readBatch().map(batch -> Optional.of(!batch.isEmpty()));
       case SCALAR ->
-          Limit.truncateSource(query.open(frame, 2), 2)
+          Limit.truncateSource(query.openMeasured(frame, 2), 2)
               .readAll(frame)
               .map(Subquery::getSingleValue);
       case ARRAY ->
           query
-              .open(frame, Operator.NO_LIMIT)
+              .openMeasured(frame, Operator.NO_LIMIT)
               .readAll(frame)
               .map(rows -> Optional.of(rows.stream().map(row -> row[0]).toList()));
     };

@@ -29,7 +29,7 @@ public record Update(
     ColumnFill fill = frame.getRowAccess().beginFill(constraints.table(), this::isAssigned);
     if (fill != null) {
       return input
-          .open(frame, NO_LIMIT)
+          .openMeasured(frame, NO_LIMIT)
           .mergeBatches(frame, ColumnFill.ROUND_ROW_COUNT)
           .mapBatches(batch -> fillRows(frame, fill, batch));
     }
@@ -38,7 +38,7 @@ public record Update(
           .openInKeyOrder(frame, input, RowLockMode.UPDATE)
           .mapBatches(batch -> lockAndUpdate(frame, batch));
     }
-    RowSource source = input.open(frame, NO_LIMIT);
+    RowSource source = input.openMeasured(frame, NO_LIMIT);
     return () ->
         source
             .readBatch()

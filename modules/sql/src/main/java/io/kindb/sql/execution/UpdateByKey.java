@@ -39,7 +39,7 @@ public record UpdateByKey(
   public RowSource open(Frame frame, long rowLimit) {
     return submitPatch(frame)
         ? RowSource.ofBatch(Promise.of(DeleteByKey.ONE_ROW))
-        : fallback.open(frame, rowLimit);
+        : fallback.openMeasured(frame, rowLimit);
   }
 
   private boolean submitPatch(Frame frame) {

@@ -38,7 +38,7 @@ public record Upsert(
   @Override
   public RowSource open(Frame frame, long rowLimit) {
     return constraints
-        .validateRows(frame, input.open(frame, NO_LIMIT))
+        .validateRows(frame, input.openMeasured(frame, NO_LIMIT))
         .mapBatches(batch -> applyBatch(frame, batch));
   }
 
@@ -152,6 +152,6 @@ public record Upsert(
     return new PlanDescription(
         "Insert on " + constraints.table().getTable().name(),
         List.of("Conflict Resolution: " + (action == null ? "NOTHING" : "UPDATE")),
-        List.of(input.describe()));
+        List.of(input.describeMeasured()));
   }
 }

@@ -12,12 +12,12 @@ public record Widen(Operator input, ColumnRange range, int columnCount) implemen
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    return widenRows(input.open(frame, rowLimit));
+    return widenRows(input.openMeasured(frame, rowLimit));
   }
 
   @Override
   public RowSource openExpecting(Frame frame, long expectedRowCount) {
-    return widenRows(input.openExpecting(frame, expectedRowCount));
+    return widenRows(input.openMeasuredExpecting(frame, expectedRowCount));
   }
 
   private RowSource widenRows(RowSource source) {
@@ -27,6 +27,6 @@ public record Widen(Operator input, ColumnRange range, int columnCount) implemen
 
   @Override
   public PlanDescription describe() {
-    return input.describe();
+    return input.describeMeasured();
   }
 }

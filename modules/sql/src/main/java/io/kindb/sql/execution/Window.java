@@ -31,7 +31,7 @@ public record Window(
     var sorter = new RowSorter(frame, order, NO_LIMIT);
     return RowSource.defer(
         input
-            .open(frame, NO_LIMIT)
+            .openMeasured(frame, NO_LIMIT)
             .mapBatches(batch -> frame.evaluateRows(batch, row -> createEntry(frame, row)))
             .forEachRow(sorter::addRow)
             .map(_ -> frame.createSource(new ResultIterator(frame, this, sorter.finish()))));

@@ -10,12 +10,14 @@ public enum Command {
   COPY_FROM("COPY ", true),
   COPY_TO("COPY ", false),
   EXPLAIN("", false),
+  /** EXPLAIN ANALYZE of a statement that writes or locks. */
+  EXPLAIN_WRITE("", true),
   VACUUM("", false),
   ANALYZE("", false);
 
   private final String tagPrefix;
   private final boolean write;
-  private final String operationName = name().replace('_', ' ');
+  private final String operationName = name().replace("_WRITE", "").replace('_', ' ');
 
   /** An empty {@code tagPrefix} means that the tag is the command's name, with no count. */
   Command(String tagPrefix, boolean write) {

@@ -30,7 +30,7 @@ final class CommonTable {
   }
 
   PlanDescription describe() {
-    return new PlanDescription("CTE " + name, List.of(), List.of(definition.describe()));
+    return new PlanDescription("CTE " + name, List.of(), List.of(definition.describeMeasured()));
   }
 
   String getName() {

@@ -8,7 +8,6 @@ import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.FromItem;
-import io.kindb.sql.ast.Option;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.SelectItem;
@@ -17,6 +16,7 @@ import io.kindb.sql.ast.Statement;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.copy.CopyFormatBuilder;
 import io.kindb.sql.execution.CopyFrom;
+import io.kindb.sql.execution.ExplainAnalyze;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.PlanDescription;
 import io.kindb.sql.execution.Slot;
@@ -28,7 +28,6 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one statement, by its kind. */
@@ -158,9 +157,9 @@ final class StatementPlanner {
   }
 
   private Plan planExplain(Statement.Explain explain) {
-    explain.options().forEach(StatementPlanner::checkExplainOption);
+    ExplainOptions options = ExplainOptions.parseOptions(explain.options());
     Plan explained = planStatement(explain.statement());
-    PlanDescription description = explained.root().describe();
+    PlanDescription description = explained.root().describeMeasured();
     for (CommonTable table : context.getCommonTables()) {
       description = description.addChild(table.describe());
     }
@@ -169,29 +168,24 @@ final class StatementPlanner {
         String title = subquery.operands().isEmpty() ? "InitPlan" : "SubPlan";
         description =
             description.addChild(
-                new PlanDescription(title, List.of(), List.of(subquery.query().describe())));
+                new PlanDescription(
+                    title, List.of(), List.of(subquery.query().describeMeasured())));
       }
     }
+    var columns = List.of(OutputColumn.of("QUERY PLAN", new BoundColumn(0, SqlType.TEXT, -1)));
+    if (options.analyzes()) {
+      return createPlan(
+          explained.command().isWrite() ? Command.EXPLAIN_WRITE : Command.EXPLAIN,
+          new ExplainAnalyze(
+              explained.root(), description, options.showsTimes(), options.showsSummary()),
+          columns,
+          null);
+    }
     List<List<BoundExpression>> rows =
-        description.formatLines().stream()
+        description.formatLines(_ -> "").stream()
             .map(line -> List.<BoundExpression>of(new BoundConstant(line, SqlType.TEXT)))
             .toList();
-    return createPlan(
-        Command.EXPLAIN,
-        new Values(rows),
-        List.of(OutputColumn.of("QUERY PLAN", new BoundColumn(0, SqlType.TEXT, -1))),
-        null);
-  }
-
-  /** Accepts the options that ask for nothing beyond the plan as text. */
-  private static void checkExplainOption(Option option) {
-    String value = String.join(" ", option.values()).toLowerCase(Locale.ROOT);
-    if (!(option.name().equals("format")
-        ? value.equals("text")
-        : List.of("off", "false", "0").contains(value))) {
-      throw SqlException.createUnsupported(
-          ("EXPLAIN " + option.name() + " " + value).strip().toUpperCase(Locale.ROOT));
-    }
+    return createPlan(Command.EXPLAIN, new Values(rows), columns, null);
   }
 
   private Plan createPlan(
