@@ -39,10 +39,13 @@ At first any other exception of a write handler stopped the node, since it may h
 Each leadership gets a `GuardedLoop`, so a task or timer that a handler starts is covered without a call at its site. The replica appends an empty entry,
 and creates the next leader when that is applied, 100 ms later at the earliest. Row locks are lost, as in a failover.
 
+A level of the cascade driver serves tombstones of several partitions, so its exception discards the level and restarts each of their leaderships.
+
 The metadata leader restarts in the same way, but after 5 s. Its job is durable, so each leader would meet the same defect, and an immediate restart would also
 starve the membership duties and the request that cancels the job. A statement's metadata request is no longer repeated after a handler's failure; a background duty's is, after a second.
 
-What still stops a node is an exception while a log entry is applied, in Raft or in the storage, and a violated invariant.
+What still stops a node is an exception while a log entry is applied, in Raft or in the storage, a violated invariant, and an exception in a plain task of
+the gateway, outside any statement's promises.
 
 The stress test then logged a defect that no seed could find. A retry sorted its writes again, in place, while a leader on another thread of the same node still
 evaluated the aborted attempt. The writes are now sorted once.

@@ -48,3 +48,5 @@ Bulk work waited for the store, but client writes could still reach RocksDB's li
 | Turn RocksDB's limits off, and delay the log's next sync at the same limits (chosen) | The node then behaves as with a slow disk, which is simulated and measured: it accepts 32 MiB more, holds its commits, and gives its leaderships away |
 
 The memtables can so exceed their budget by about 32 MiB. `WriteBacklogTest` writes with flushes stopped. The effect on latency was not measured.
+
+The log on standard error was the last write from a loop. It now goes through a queue. The simulator fails any test in which a loop of a started node touches its disk.

@@ -35,7 +35,7 @@ public final class CommitRequest {
   private final Int2ObjectMap<Participant> participants = new Int2ObjectLinkedOpenHashMap<>(3);
   private Int2LongMap lockTokensByPartitionId = Int2LongMaps.EMPTY_MAP;
   private int writeCount;
-  private boolean isSorted;
+  private int sortedCount;
   private boolean outcomeAwaited;
 
   public CommitRequest(FenceTag tag) {
@@ -89,13 +89,16 @@ public final class CommitRequest {
   }
 
   /**
-   * Sorts each participant's writes, which every replica then inserts at about half the cost. Only
-   * the first call changes them: a leader on another thread may still read an earlier attempt's.
+   * Sorts the writes of {@code participant}, which every replica then inserts at about half the
+   * cost. Only the first call changes them: a leader on another thread may still read an earlier
+   * attempt's.
+   *
+   * @param index the position of {@code participant}; each attempt passes them in order
    */
-  void sortWrites() {
-    if (!isSorted) {
-      isSorted = true;
-      participants.values().forEach(participant -> participant.writes().sort(Write.KEY_ORDER));
+  void sortWrites(Participant participant, int index) {
+    if (index == sortedCount) {
+      sortedCount++;
+      participant.writes().sort(Write.KEY_ORDER);
     }
   }
 

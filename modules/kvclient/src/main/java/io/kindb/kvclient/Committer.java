@@ -6,6 +6,7 @@ import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.ParticipantLists;
 import io.kindb.partition.protocol.PartitionRequest.Prepare;
+import io.kindb.partition.protocol.PartitionRequest.RecoverVote;
 import io.kindb.partition.protocol.PartitionRequest.Resolve;
 import io.kindb.partition.protocol.PartitionRequest.ResolvedRange;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -13,8 +14,9 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.UnreachableException;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * sent to the participants, which recover the outcome among themselves.
  */
 public final class Committer {
+  private static final long PING_TIMEOUT_MILLIS = 2_000;
+
+  /** An overloaded partition keeps an outcome for the three timeouts that this allows. */
+  private static final int MAX_VOTE_RECOVERY_COUNT = 2;
 
   private final EventLoop loop;
   private final NodeRuntime runtime;
@@ -60,8 +66,8 @@ public final class Committer {
 
   /** Makes one attempt to commit {@code request}, which must not be empty. Never fails. */
   public Promise<CommitOutcome> commit(CommitRequest request, TransactionId age) {
-    var attempt = new Attempt(createTransactionId(), request.getParticipants());
-    attempt.sendPrepares(request, age);
+    var attempt = new Attempt(createTransactionId(), request);
+    attempt.sendPrepares(age);
     return attempt.outcome;
   }
 
@@ -95,46 +101,85 @@ public final class Committer {
   private final class Attempt {
     final Promise<CommitOutcome> outcome = new Promise<>();
     private final TransactionId id;
-    private final Collection<Participant> participants;
+    private final CommitRequest request;
     private final int[] participantIds;
+    private int sentCount;
     private int responseCount;
     private int yesVoteCount;
-    private boolean outcomeAwaited;
     private long commitTimestamp;
 
-    Attempt(TransactionId id, Collection<Participant> participants) {
+    Attempt(TransactionId id, CommitRequest request) {
       this.id = id;
-      this.participants = participants;
-      participantIds = new int[participants.size()];
+      this.request = request;
+      participantIds = new int[request.getParticipantCount()];
       int index = 0;
-      for (Participant participant : participants) {
+      for (Participant participant : request.getParticipants()) {
         participantIds[index++] = participant.partitionId();
       }
       ParticipantLists.selectPrimary(participantIds, loop.getRandom());
     }
 
-    void sendPrepares(CommitRequest request, TransactionId age) {
-      outcomeAwaited = request.isOutcomeAwaited();
+    void sendPrepares(TransactionId age) {
       ResolvedRange resolved = getResolvedRange(id);
       if (participantIds.length > 1) {
         unresolvedTimestamps.add(id.timestamp());
       }
-      request.sortWrites();
-      for (Participant participant : participants) {
-        var prepare =
-            new Prepare(
-                id,
-                age,
-                request.getLockToken(participant.partitionId()),
-                request.getTag(),
-                ParticipantLists.createList(participantIds, participant.partitionId()),
-                participant.conditions(),
-                participant.writes(),
-                resolved);
-        router
-            .send(participant.partitionId(), prepare, request.getWorkClass())
-            .onComplete((response, _) -> handleVote(participant, response));
+      ParticipantWindow.sendRequests(
+          loop, request, participant -> sendPrepare(participant, age, resolved));
+    }
+
+    private Promise<?> sendPrepare(
+        Participant participant, TransactionId age, ResolvedRange resolved) {
+      if (outcome.isDone()) {
+        return outcome;
       }
+      request.sortWrites(participant, sentCount++);
+      var prepare =
+          new Prepare(
+              id,
+              age,
+              request.getLockToken(participant.partitionId()),
+              request.getTag(),
+              ParticipantLists.createList(participantIds, participant.partitionId()),
+              participant.conditions(),
+              participant.writes(),
+              resolved);
+      return awaitVote(
+          participant, router.send(participant.partitionId(), prepare, request.getWorkClass()), 0);
+    }
+
+    private Promise<?> awaitVote(
+        Participant participant, Promise<PartitionResponse> vote, int recoveryCount) {
+      vote.onComplete(
+          (response, failure) -> {
+            if (failure instanceof UnreachableException
+                && recoveryCount < MAX_VOTE_RECOVERY_COUNT
+                && !outcome.isDone()) {
+              recoverVote(participant, recoveryCount + 1);
+            } else {
+              handleVote(participant, response);
+            }
+          });
+      return vote;
+    }
+
+    /**
+     * A leader that still answers a ping is only overloaded. It is asked for the vote, which is no
+     * unless it has voted already, so that the client gets a result or a refusal.
+     */
+    private void recoverVote(Participant participant, int recoveryCount) {
+      int partitionId = participant.partitionId();
+      router
+          .send(partitionId, PartitionRoute.PING, loop.getMonotonicMillis() + PING_TIMEOUT_MILLIS)
+          .onComplete(
+              (pong, _) -> {
+                if (pong == null) {
+                  handleVote(participant, null);
+                } else {
+                  awaitVote(
+                      participant, router.send(partitionId, new RecoverVote(id)), recoveryCount);
+                }
+              });
     }
 
     private void handleVote(Participant participant, @Nullable PartitionResponse response) {
@@ -166,15 +211,27 @@ public final class Committer {
     private void commit(long timestamp, boolean mayCascade) {
       if (participantIds.length > 1) {
         var acknowledgements = new ArrayList<Promise<PartitionResponse>>(participantIds.length);
-        for (Participant participant : participants) {
-          var resolve =
-              new Resolve(id, timestamp, !outcomeAwaited && isOutcomeDeferrable(participant));
-          acknowledgements.add(router.send(participant.partitionId(), resolve));
-        }
+        ParticipantWindow.sendRequests(
+            loop, request, participant -> sendCommit(participant, timestamp, acknowledgements));
+      }
+      outcome.complete(new CommitOutcome.Committed(timestamp, mayCascade));
+    }
+
+    private Promise<?> sendCommit(
+        Participant participant,
+        long timestamp,
+        List<Promise<PartitionResponse>> acknowledgements) {
+      boolean isDeferrable =
+          !request.isOutcomeAwaited()
+              && !ParticipantWindow.isUsedFor(request)
+              && isOutcomeDeferrable(participant);
+      acknowledgements.add(
+          router.send(participant.partitionId(), new Resolve(id, timestamp, isDeferrable)));
+      if (acknowledgements.size() == participantIds.length) {
         Promise.all(acknowledgements)
             .onComplete((_, failure) -> finishTracking(id, failure == null));
       }
-      outcome.complete(new CommitOutcome.Committed(timestamp, mayCascade));
+      return acknowledgements.getLast();
     }
 
     private void abort(Participant refusingParticipant, CommitOutcome.Aborted aborted) {

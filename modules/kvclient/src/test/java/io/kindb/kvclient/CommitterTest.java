@@ -15,12 +15,14 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Promise;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** What the gateway concludes from each combination of votes (I5). */
 class CommitterTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
   private boolean acknowledgesResolve = true;
+  private @Nullable PartitionResponse recoveredVote;
 
   @Test
   void commitsAtGreatestVoteAndResolvesEveryParticipant() {
@@ -101,6 +103,16 @@ class CommitterTest {
   }
 
   @Test
+  void overdueVoteIsRecoveredFromALeaderThatAnswersPings() {
+    var refusal = new PartitionResponse.Aborted(AbortReason.ALREADY_ABORTED, -1);
+    recoveredVote = refusal;
+    assertThat(commit(new Prepared(5), null))
+        .isEqualTo(new CommitOutcome.Aborted(AbortReason.ALREADY_ABORTED, null));
+    recoveredVote = new Prepared(8);
+    assertThat(commit(new Prepared(5), null)).isEqualTo(new CommitOutcome.Committed(8, true));
+  }
+
+  @Test
   void resolvedRangeCoversOnlyAcknowledgedTransactions() {
     commit(new Prepared(5), new Prepared(5));
     long acknowledged = listRequests(Prepare.class).getLast().id().timestamp();
@@ -123,6 +135,9 @@ class CommitterTest {
   private CommitOutcome commit(PartitionResponse... votes) {
     cluster.leaderScript =
         received -> {
+          if (received.request() instanceof PartitionRequest.RecoverVote) {
+            return recoveredVote == null ? new Promise<>() : Promise.of(recoveredVote);
+          }
           PartitionResponse acknowledgement = acknowledgesResolve ? PartitionResponse.DONE : null;
           PartitionResponse response =
               received.request() instanceof Prepare

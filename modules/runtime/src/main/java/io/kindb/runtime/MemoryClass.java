@@ -14,7 +14,7 @@ public enum MemoryClass {
   /** The rows that statements sort, hash and buffer. */
   SORTS(0.125, false),
   /** The uncommitted writes of this node's clients. */
-  WRITE_BUFFERS(1.0 / 3, false),
+  WRITE_BUFFERS(0.375, false),
   /** The responses to the reads that this node has sent. */
   READS(0.125, true),
   /** The commits and patches of one partition, from their evaluation until they are applied. */

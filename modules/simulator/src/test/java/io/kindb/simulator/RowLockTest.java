@@ -376,7 +376,7 @@ class RowLockTest extends RowLockTestBase {
 
   @Test
   void lockedRowsOfAllStatementsCountTowardsTheTransactionLimit() {
-    IntStream.range(1, 7)
+    IntStream.range(1, 8)
         .forEach(
             part ->
                 client.query(
@@ -386,7 +386,7 @@ class RowLockTest extends RowLockTestBase {
 
     SqlResult result =
         client.awaitResult(
-            IntStream.range(2, 7)
+            IntStream.range(2, 8)
                 .mapToObj("SELECT FROM tasks WHERE state = %d FOR SHARE;"::formatted)
                 .collect(Collectors.joining()));
 
@@ -398,10 +398,10 @@ class RowLockTest extends RowLockTestBase {
     client.query(
         "CREATE TABLE codes (id int PRIMARY KEY, a int UNIQUE, b int UNIQUE, c int UNIQUE, d int UNIQUE, e int UNIQUE)");
 
-    client.query("BEGIN; INSERT INTO codes (id) SELECT generate_series(1, 12000); ROLLBACK");
+    client.query("BEGIN; INSERT INTO codes (id) SELECT generate_series(1, 14000); ROLLBACK");
     SqlResult result =
         client.awaitResult(
-            "BEGIN; INSERT INTO codes SELECT n, n, n, n, n, n FROM generate_series(1, 12000) n");
+            "BEGIN; INSERT INTO codes SELECT n, n, n, n, n, n FROM generate_series(1, 14000) n");
 
     assertThat(format(result)).isEqualTo("54000");
   }

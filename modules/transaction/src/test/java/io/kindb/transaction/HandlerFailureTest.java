@@ -15,6 +15,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.Committer;
+import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.AbortReason;
 import io.kindb.partition.protocol.Condition;
 import io.kindb.partition.protocol.FenceTag;
@@ -26,10 +27,13 @@ import io.kindb.partition.protocol.Write;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.HandlerException;
 import io.kindb.runtime.Promise;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that make their leader throw, such as a read of a column that does not exist. */
 class HandlerFailureTest extends IntegrityTestBase {
@@ -116,6 +120,33 @@ class HandlerFailureTest extends IntegrityTestBase {
     assertThat(selectAll("projects")).as("with the insert that was prepared").hasSize(3);
     client.execute(insertRow("projects", 13, 1));
     assertThat(selectAll("projects")).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"takeFirstPages", "computePriority", "addRowCount", "finishTombstone"})
+  void cascadeCompletesAfterAnExceptionInItsDriver(String methodName) {
+    cluster.simulation.setDefectListener((_, defect) -> defects.add(defect));
+    cluster.handleDecorator = handle -> failOnce(handle, methodName);
+
+    client.execute(Statements.deleteRow("workspaces", 1));
+
+    assertThat(defects).isNotEmpty().hasOnlyElementsOfType(IllegalStateException.class);
+    assertThat(selectAll("projects")).hasSize(1);
+    assertThat(selectAll("tasks")).isEmpty();
+  }
+
+  /** Returns a handle whose method {@code methodName} throws until a defect has been reported. */
+  private TombstoneHandle failOnce(TombstoneHandle handle, String methodName) {
+    return (TombstoneHandle)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {TombstoneHandle.class},
+            (_, method, arguments) -> {
+              if (defects.isEmpty() && method.getName().equals(methodName)) {
+                throw new IllegalStateException("planted in " + methodName);
+              }
+              return method.invoke(handle, arguments);
+            });
   }
 
   private Promise<PartitionResponse> sendDefectiveRead(long projectId) {

@@ -9,12 +9,16 @@ import io.kindb.kvclient.PartitionRouter;
 import io.kindb.kvclient.recovery.ParticipantRecovery;
 import io.kindb.partition.FollowedTerms;
 import io.kindb.partition.PartitionHost;
+import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.replication.ReplicationNode;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.simulator.runtime.SimulatedNode;
 import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
@@ -25,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -42,6 +47,9 @@ final class TestCluster {
 
   /** Carries the requests of the cascade drivers. */
   final RequestGate cascadeGate = new RequestGate();
+
+  /** Wraps each tombstone before a cascade driver gets it. */
+  UnaryOperator<TombstoneHandle> handleDecorator = UnaryOperator.identity();
 
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Map<Integer, PartitionHost> hostsByNodeId = new TreeMap<>();
@@ -78,7 +86,7 @@ final class TestCluster {
     AuditWorker.serveSlices(loop, new Auditor(gateway, TestClient.EVALUATOR));
     var services =
         new PartitionHost.Services(
-            _ -> {}, new ParticipantRecovery(gateway), new CascadeDriver(gateway), followedTerms);
+            _ -> {}, new ParticipantRecovery(gateway), createDriver(gateway), followedTerms);
     var host = new PartitionHost(process, loop, schemas, services, CascadeThresholds.DEFAULT);
 
     hostsByNodeId.put(nodeId, host);
@@ -192,5 +200,20 @@ final class TestCluster {
     public void requestRefresh() {
       localSchemas.install(getSchema().getCatalog(), null, PARTITION_COUNT);
     }
+  }
+
+  private CascadeExecutor createDriver(Gateway gateway) {
+    var driver = new CascadeDriver(gateway);
+    return new CascadeExecutor() {
+      @Override
+      public void driveTombstone(TombstoneHandle handle) {
+        driver.driveTombstone(handleDecorator.apply(handle));
+      }
+
+      @Override
+      public Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys) {
+        return driver.removeEntries(partitionId, entryKeys);
+      }
+    };
   }
 }

@@ -10,6 +10,7 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
 import io.kindb.kvclient.Parallel;
 import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.Slices;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.LockResult.Status;
@@ -305,8 +306,16 @@ public final class TransactionLocks {
     }
 
     Promise<List<LockResult>> run() {
-      return Promise.repeatWhile(() -> runWindow().map(_ -> results.size() < targets.size()))
+      return Promise.repeatWhile(() -> runWindow().then(_ -> awaitNextWindow()))
           .then(_ -> LockedRows.completeRows(gateway, context, targets, results));
+    }
+
+    /** Yields whether another window follows. Windows of held locks would share one task. */
+    private Promise<Boolean> awaitNextWindow() {
+      boolean continues = results.size() < targets.size();
+      return continues && windowSize == MAX_WINDOW_SIZE
+          ? Slices.awaitNextTurn(gateway.loop()).map(_ -> true)
+          : Promise.of(continues);
     }
 
     private Promise<Unit> runWindow() {

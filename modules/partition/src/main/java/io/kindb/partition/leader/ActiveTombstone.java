@@ -141,6 +141,11 @@ final class ActiveTombstone implements TombstoneHandle {
   }
 
   @Override
+  public void restartLeadership(RuntimeException defect) {
+    leadership.handleFailure(defect);
+  }
+
+  @Override
   public boolean isActive() {
     return leadership.isActive();
   }

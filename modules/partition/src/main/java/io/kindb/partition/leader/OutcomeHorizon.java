@@ -11,21 +11,63 @@ public final class OutcomeHorizon {
   /** How long a gateway can repeat a request and still learn its outcome. */
   static final long RETENTION_MILLIS = 5_000;
 
-  private record ClockSample(long monotonicMillis, long timestamp) {}
+  /** The retention of an overloaded loop, whose requests take longer to arrive and to commit. */
+  private static final long EXTENDED_RETENTION_MILLIS = 30_000;
+
+  /** An attempt of this age, at its arrival or its end, shows an overload. */
+  private static final long LATE_ATTEMPT_MILLIS = 2_000;
+
+  /** Bounds the memory of the extended retention. */
+  private static final long MAX_EXTENDED_ATTEMPT_COUNT = 50_000;
+
+  private record ClockSample(long monotonicMillis, long timestamp, long attemptCount) {}
 
   private final ArrayDeque<ClockSample> samples = new ArrayDeque<>();
   private final Map<Integer, PartitionRequest.ResolvedRange> resolvedByOrigin = new HashMap<>();
   private long watermark;
+  private long attemptCount;
+
+  /** The hybrid clock of {@link #LATE_ATTEMPT_MILLIS} ago. */
+  private long lateTimestamp;
+
+  private long extensionEndMillis = Long.MIN_VALUE;
 
   /**
-   * Advances the watermark to the hybrid clock of {@link #RETENTION_MILLIS} ago. Subtracting from
-   * the current clock instead would expire the requests in flight whenever some node's clock jumps.
+   * Advances the watermark to the hybrid clock of one retention ago. Subtracting from the current
+   * clock instead would expire the requests in flight whenever some node's clock jumps.
    */
   public void sampleClock(long monotonicMillis, long timestamp) {
-    samples.add(new ClockSample(monotonicMillis, timestamp));
-    while (monotonicMillis - samples.getFirst().monotonicMillis >= RETENTION_MILLIS) {
+    samples.add(new ClockSample(monotonicMillis, timestamp, attemptCount));
+    while (isExpired(samples.getFirst(), monotonicMillis)) {
       watermark = samples.remove().timestamp;
     }
+    for (ClockSample sample : samples.reversed()) {
+      if (monotonicMillis - sample.monotonicMillis >= LATE_ATTEMPT_MILLIS) {
+        lateTimestamp = sample.timestamp;
+        break;
+      }
+    }
+  }
+
+  /** Counts an attempt that has ended, and extends the retention if it is late. */
+  void recordAttempt(TransactionId id) {
+    attemptCount++;
+    recordRequest(id);
+  }
+
+  /** Extends the retention if a request for the attempt {@code id} is late. */
+  void recordRequest(TransactionId id) {
+    if (id.timestamp() < lateTimestamp) {
+      extensionEndMillis = samples.getLast().monotonicMillis + EXTENDED_RETENTION_MILLIS;
+    }
+  }
+
+  private boolean isExpired(ClockSample sample, long nowMillis) {
+    boolean isExtended =
+        nowMillis < extensionEndMillis
+            && attemptCount - sample.attemptCount <= MAX_EXTENDED_ATTEMPT_COUNT;
+    return nowMillis - sample.monotonicMillis
+        >= (isExtended ? EXTENDED_RETENTION_MILLIS : RETENTION_MILLIS);
   }
 
   long getWatermark() {

@@ -67,6 +67,7 @@ final class Participant {
 
   Promise<PartitionResponse> prepare(int gatewayNodeId, PartitionRequest.Prepare request) {
     leadership.context.outcomeHorizon().recordResolved(request.id().origin(), request.resolved());
+    leadership.context.outcomeHorizon().recordRequest(request.id());
     Promise<PartitionResponse> earlierVote = findVote(request.id());
     if (earlierVote != null) {
       return earlierVote;
@@ -371,6 +372,7 @@ final class Participant {
 
   private void finishAttempt(Attempt attempt, long commitTimestamp) {
     attemptsById.remove(attempt.id);
+    leadership.context.outcomeHorizon().recordAttempt(attempt.id);
     if (commitTimestamp == PartitionRequest.Resolve.ABORT) {
       attempt.pending.release();
     } else {

@@ -21,6 +21,9 @@ public interface TombstoneHandle {
   /** Returns false once leadership is lost. The next leader then starts the work again. */
   boolean isActive();
 
+  /** Reports an exception of the driver, and has a new leader start the work again. */
+  void restartLeadership(RuntimeException defect);
+
   /** Returns, once, what is already read of each child range. The list may be empty. */
   List<EntryPage> takeFirstPages();
 

@@ -7,6 +7,7 @@ import io.kindb.runtime.UnknownFormatException;
 import io.kindb.server.Node;
 import io.kindb.sql.parser.SqlParser;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ public final class NodeProcess {
 
   private final ServerOptions options;
   private final DataDirectory directory;
+  private final QueuedOutputStream log = new QueuedOutputStream(System.err);
   private final CompletableFuture<Unit> shutdownRequest = new CompletableFuture<>();
   private final CompletableFuture<Integer> exitStatus = new CompletableFuture<>();
 
@@ -71,6 +73,8 @@ public final class NodeProcess {
   }
 
   private void runUntilStopped() {
+    PrintStream standardError = System.err;
+    System.setErr(new PrintStream(log, /* autoFlush= */ true, standardError.charset()));
     Runtime.getRuntime().addShutdownHook(new Thread(this::requestShutdown, "shutdown"));
     Thread.ofPlatform().daemon().name("parser-warm-up").start(SqlParser::warmUp);
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
@@ -90,8 +94,11 @@ public final class NodeProcess {
         storeValid = runServer();
       } while (!storeValid && !shutdownRequest.isDone());
       LOGGER.info("stopped");
+      log.drain();
       exitStatus.complete(0);
     } finally {
+      log.drain();
+      System.setErr(standardError);
       exitStatus.complete(FATAL_ERROR_EXIT_STATUS);
     }
   }
@@ -163,6 +170,7 @@ public final class NodeProcess {
         markStoreInvalid(String.valueOf(corruption.getMessage()));
       }
     } finally {
+      log.drain();
       Runtime.getRuntime().halt(FATAL_ERROR_EXIT_STATUS);
     }
   }

@@ -1,5 +1,7 @@
 package io.kindb.simulator.runtime;
 
+import static io.kindb.runtime.Invariants.checkInvariant;
+
 import io.kindb.runtime.Disk;
 import java.util.List;
 import java.util.NavigableMap;
@@ -21,6 +23,7 @@ final class SimulatedDisk implements Disk {
   private final RandomGenerator random;
   private final NavigableMap<String, SimulatedFile> filesByName = new TreeMap<>();
   private long remainingOperationCount = Long.MAX_VALUE;
+  private boolean accessForbidden;
 
   SimulatedDisk(RandomGenerator random) {
     this.random = random;
@@ -28,6 +31,7 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public DiskFile openFile(String name) {
+    checkAccess();
     return filesByName.computeIfAbsent(name, _ -> createFile(new byte[0]));
   }
 
@@ -39,6 +43,7 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public List<String> listFiles(String directory) {
+    checkAccess();
     String prefix = directory.isEmpty() || directory.endsWith("/") ? directory : directory + "/";
     return filesByName.keySet().stream()
         .filter(name -> name.startsWith(prefix) && name.indexOf('/', prefix.length()) < 0)
@@ -98,7 +103,17 @@ final class SimulatedDisk implements Disk {
     }
   }
 
+  /** While set, any access is a defect: an event loop of a started node would wait for it. */
+  void setAccessForbidden(boolean forbidden) {
+    accessForbidden = forbidden;
+  }
+
+  void checkAccess() {
+    checkInvariant(!accessForbidden, "an event loop accesses the disk outside executeBlocking");
+  }
+
   void countOperation() {
+    checkAccess();
     if (remainingOperationCount-- <= 0) {
       throw new ProcessStoppedError();
     }

@@ -52,6 +52,7 @@ final class SimulatedFile implements Disk.DiskFile {
 
   @Override
   public byte[] read(long position, int length) {
+    disk.checkAccess();
     return Arrays.copyOfRange(
         content, (int) Math.min(position, size), (int) Math.min(position + length, size));
   }

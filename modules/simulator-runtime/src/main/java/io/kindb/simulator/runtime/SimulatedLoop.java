@@ -115,10 +115,13 @@ final class SimulatedLoop extends AbstractEventLoop {
     if (stalled) {
       return;
     }
-    while (!inputs.isEmpty()) {
-      inputs.remove().run();
-    }
-    finishTurn();
+    process.runTurn(
+        () -> {
+          while (!inputs.isEmpty()) {
+            inputs.remove().run();
+          }
+          finishTurn();
+        });
     turnPending = false;
     busyUntilNanos = getMonotonicNanos() + getRandom().nextLong(MIN_TURN_NANOS, MAX_TURN_NANOS);
     if (hasQueuedWork()) {

@@ -29,6 +29,7 @@ public final class SimulatedProcess implements NodeContext {
   private final List<Runnable> tasksOnResume = new ArrayList<>();
   private boolean running = true;
   private boolean paused;
+  private boolean started;
 
   SimulatedProcess(
       Simulation simulation,
@@ -116,6 +117,21 @@ public final class SimulatedProcess implements NodeContext {
   /** Stops or resumes the tasks of one loop, as an endless loop or a blocked system call does. */
   public void setLoopStalled(int loopIndex, boolean stalled) {
     ((SimulatedLoop) loops.get(loopIndex)).setStalled(stalled);
+  }
+
+  /** Ends the start-up, after which a loop that accesses the disk fails the simulation. */
+  public void finishStartUp() {
+    started = true;
+  }
+
+  /** Runs one {@code turn} of a loop. */
+  void runTurn(Runnable turn) {
+    disk.setAccessForbidden(started);
+    try {
+      turn.run();
+    } finally {
+      disk.setAccessForbidden(false);
+    }
   }
 
   /** Runs {@code task} now, or when a pause ends, or never if the process has stopped. */

@@ -245,7 +245,18 @@ public final class SimulatedCluster {
         .node
         .getExit()
         .onValue(exit -> simulation.schedule(0, () -> handleExit(nodeIndex, running, exit)));
-    process.getEventLoop(0).execute(() -> running.node.start().onValue(_ -> running.ready = true));
+    process
+        .getEventLoop(0)
+        .execute(
+            () ->
+                running
+                    .node
+                    .start()
+                    .onValue(
+                        _ -> {
+                          running.ready = true;
+                          process.finishStartUp();
+                        }));
   }
 
   /** Cuts a machine's power. */

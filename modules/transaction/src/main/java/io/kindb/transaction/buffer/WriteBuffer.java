@@ -9,6 +9,7 @@ import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.Slices;
 import io.kindb.kvclient.read.KeyRange;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
@@ -38,8 +39,6 @@ import org.jspecify.annotations.Nullable;
  * holds the entries of the live rows among them, for the indexes that have been searched so far.
  */
 public final class WriteBuffer {
-  private static final long YIELD_MILLIS = 2;
-
   private final EventLoop loop;
   private final TransactionSize transactionSize;
   private final List<RowChange> log = new ArrayList<>();
@@ -118,9 +117,9 @@ public final class WriteBuffer {
     }
   }
 
-  /** Completes after the event loop has had a turn for its timers and its other tasks. */
-  public Promise<Unit> yieldLoop() {
-    return loop.sleep(YIELD_MILLIS);
+  /** Runs a pass over the transaction's rows or locks, in {@link Slices} if they are many. */
+  public <T> Promise<Unit> runPass(List<T> items, Consumer<T> action) {
+    return Slices.forEach(loop, items, action);
   }
 
   /** Returns false if the buffer has no change of the table, and possibly true otherwise. */
@@ -328,18 +327,28 @@ public final class WriteBuffer {
    */
   public List<RowDelta> collectDeltas(Schema schema, int size) {
     var deltas = new ArrayList<RowDelta>(log.size() - size);
-    boolean keysAreDistinct = log.size() == latestChanges.size();
-    for (RowChange change : log.subList(size, log.size())) {
-      TableSchema table = schema.findTable(change.tableId());
-      if (table != null
-          && (keysAreDistinct
-              || requireNonNull(latestChanges.get(change.key())).position() == change.position())) {
-        RowChange earlier = findChange(change.key(), size);
-        Row oldRow = earlier == null ? change.base() : earlier.row();
-        deltas.add(new RowDelta(table, oldRow, change));
-      }
-    }
+    log.subList(size, log.size()).forEach(change -> addDelta(schema, size, change, deltas));
     return deltas;
+  }
+
+  /**
+   * As {@link #collectDeltas}, in a {@link #runPass pass}. The buffer must not change meanwhile.
+   */
+  public Promise<List<RowDelta>> collectDeltasInSlices(Schema schema, int size) {
+    List<RowDelta> deltas = new ArrayList<>(log.size() - size);
+    return runPass(log.subList(size, log.size()), change -> addDelta(schema, size, change, deltas))
+        .map(_ -> deltas);
+  }
+
+  private void addDelta(Schema schema, int size, RowChange change, List<RowDelta> deltas) {
+    TableSchema table = schema.findTable(change.tableId());
+    boolean keysAreDistinct = log.size() == latestChanges.size();
+    if (table != null
+        && (keysAreDistinct
+            || requireNonNull(latestChanges.get(change.key())).position() == change.position())) {
+      RowChange earlier = findChange(change.key(), size);
+      deltas.add(new RowDelta(table, earlier == null ? change.base() : earlier.row(), change));
+    }
   }
 
   /**
@@ -371,19 +380,49 @@ public final class WriteBuffer {
         .values();
   }
 
+  /**
+   * Builds the lookup that {@link #findRows} needs for {@code index}, in a {@link #runPass pass}.
+   * The buffer must not change meanwhile.
+   */
+  public Promise<Unit> prepareSearch(TableSchema table, IndexSchema index) {
+    return isSearched(table, index)
+        ? Promise.done()
+        : runPass(listLiveRows(table), row -> updateEntry(index, row, true))
+            .andFinally(() -> markSearched(table, index));
+  }
+
   private void addSearchedIndex(TableSchema table, IndexSchema index) {
-    List<IndexSchema> indexes =
-        searchedIndexesByTableId.computeIfAbsent(table.getId(), _ -> new ArrayList<>());
-    for (IndexSchema searched : indexes) {
+    if (!isSearched(table, index)) {
+      listLiveRows(table).forEach(row -> updateEntry(index, row, true));
+      markSearched(table, index);
+    }
+  }
+
+  private boolean isSearched(TableSchema table, IndexSchema index) {
+    for (IndexSchema searched : searchedIndexesByTableId.getOrDefault(table.getId(), List.of())) {
       if (searched.getIndex().id() == index.getIndex().id()) {
-        return;
+        return true;
       }
     }
-    indexes.add(index);
-    byte[] tablePrefix = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, table.getId());
-    for (Row row : findRows(table, null, KeyRange.forPrefix(tablePrefix, 0)).values()) {
-      updateEntry(index, row, true);
+    return false;
+  }
+
+  private void markSearched(TableSchema table, IndexSchema index) {
+    if (!isSearched(table, index)) {
+      searchedIndexesByTableId.computeIfAbsent(table.getId(), _ -> new ArrayList<>()).add(index);
     }
+  }
+
+  private List<Row> listLiveRows(TableSchema table) {
+    byte[] tablePrefix = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, table.getId());
+    KeyRange range = KeyRange.forPrefix(tablePrefix, 0);
+    var rows = new ArrayList<Row>();
+    for (RowChange change : latestChanges.subMap(range.startKey(), range.endKey()).values()) {
+      if (change.row() != null) {
+        rows.add(change.row());
+      }
+    }
+    return rows;
   }
 
   private void updateLookups(@Nullable RowChange change, boolean present) {

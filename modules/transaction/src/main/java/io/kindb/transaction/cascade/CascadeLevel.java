@@ -56,6 +56,8 @@ final class CascadeLevel {
   private static final long RETRY_DELAY_MILLIS = 20;
   private static final long FAILURE_RETRY_DELAY_MILLIS = 5_000;
 
+  final LevelGuard guard;
+
   private final Gateway gateway;
   private final Id id;
   private final CascadeOverlaps overlaps;
@@ -81,6 +83,7 @@ final class CascadeLevel {
     this.overlaps = overlaps;
     catalogVersion = id.catalogVersion;
     this.onIdle = onIdle;
+    guard = new LevelGuard(onIdle);
     windowWeight =
         Math.clamp(
             (long) WINDOW_WEIGHT_PER_PARTITION * gateway.getLatestSchema().getPartitionCount(),
@@ -89,6 +92,7 @@ final class CascadeLevel {
   }
 
   void addTombstone(TombstoneHandle handle) {
+    guard.addHandle(handle);
     unscannedHandles.add(handle);
     refillWindow();
   }
@@ -117,7 +121,16 @@ final class CascadeLevel {
 
   /** Reading is cheap and bounded by the window, and must stay ahead of the steps. */
   private void scheduleScan() {
-    gateway.loop().getScheduler().submitTask(WorkPriority.FOREGROUND, this::scanPages);
+    gateway.loop().getScheduler().submitTask(WorkPriority.FOREGROUND, this::runScan);
+  }
+
+  private int runScan() {
+    try {
+      return scanPages();
+    } catch (RuntimeException defect) {
+      guard.handleFailure(defect);
+      return 0;
+    }
   }
 
   /** Returns the cost of the task. */
@@ -133,7 +146,8 @@ final class CascadeLevel {
       if (!pageSize.isDone()) {
         // The first steps of a long range are not sent alone, to thousands of partitions.
         scheduleSubmission();
-        pageSize.onValue(_ -> scheduleScan());
+        pageSize.onComplete(
+            (_, _) -> guard.runGuarded(() -> pageSize.onValue(_ -> scheduleScan())));
         return computeScanCost(entryCount);
       }
       entryCount += pageSize.getValue() + PAGE_OVERHEAD;
@@ -187,7 +201,7 @@ final class CascadeLevel {
               RETRY_DELAY_MILLIS,
               () -> {
                 submissionScheduled = false;
-                submitOutboxes();
+                guard.runGuarded(this::submitOutboxes);
               });
     }
   }
@@ -243,8 +257,13 @@ final class CascadeLevel {
         .reportDefect(gateway.loop(), "a request for cascade steps")
         .onComplete(
             (response, failure) ->
-                handleResults(
-                    outbox, steps, workClass, convertResponse(response, failure, steps.count())));
+                guard.runGuarded(
+                    () ->
+                        handleResults(
+                            outbox,
+                            steps,
+                            workClass,
+                            convertResponse(response, failure, steps.count()))));
     return result;
   }
 
@@ -313,17 +332,19 @@ final class CascadeLevel {
     SetNullTransaction.clearReference(gateway, catalogVersion, partitionId, step, rowBytes)
         .reportDefect(gateway.loop(), "a SET NULL transaction")
         .onComplete(
-            (done, failure) -> {
-              String description = describeDefect(failure);
-              if (Boolean.TRUE.equals(done)) {
-                finishStep(page);
-              } else if (description != null) {
-                retryFailedStep(partitionId, step, page, description);
-              } else {
-                retryStep(partitionId, step, page);
-              }
-              refillWindow();
-            });
+            (done, failure) ->
+                guard.runGuarded(
+                    () -> {
+                      String description = describeDefect(failure);
+                      if (Boolean.TRUE.equals(done)) {
+                        finishStep(page);
+                      } else if (description != null) {
+                        retryFailedStep(partitionId, step, page, description);
+                      } else {
+                        retryStep(partitionId, step, page);
+                      }
+                      refillWindow();
+                    }));
   }
 
   private void retryFailedStep(

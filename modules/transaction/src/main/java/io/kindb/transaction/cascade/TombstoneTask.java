@@ -119,13 +119,19 @@ final class TombstoneTask {
               handle.finishOtherCascades();
               return overlapWaits.awaitOverlaps(List.of(ownCascade));
             })
-        .onValue(
-            _ -> {
-              if (handle.isActive()) {
-                deferredRemovals.forEach(Runnable::run);
-                handle.finishTombstone();
+        .onComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                level.guard.handleFailure(failure);
+              } else if (handle.isActive()) {
+                level.guard.runGuarded(this::finishTombstone);
               }
             });
+  }
+
+  private void finishTombstone() {
+    deferredRemovals.forEach(Runnable::run);
+    handle.finishTombstone();
   }
 
   /**

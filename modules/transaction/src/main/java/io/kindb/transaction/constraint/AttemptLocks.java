@@ -43,10 +43,12 @@ public final class AttemptLocks {
     return locking;
   }
 
-  /** Returns how many locks the transaction holds once it has acquired {@code targets}. */
-  long countLocksWith(List<LockTarget> targets) {
-    TransactionLocks held = locks.get();
-    return held.getLockCount() + targets.stream().filter(target -> !held.isHeld(target)).count();
+  int getLockCount() {
+    return locks.get().getLockCount();
+  }
+
+  boolean isHeld(LockTarget target) {
+    return locks.get().isHeld(target);
   }
 
   /** Returns whether an earlier attempt at the statement has waited for a writer of the row. */

@@ -1,6 +1,5 @@
 package io.kindb.transaction.constraint;
 
-import io.kindb.catalog.Schema;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.Condition;
@@ -9,8 +8,10 @@ import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.KeyMap;
+import io.kindb.runtime.Promise;
 import io.kindb.transaction.buffer.KeyMatches;
 import io.kindb.transaction.buffer.RowDelta;
+import io.kindb.transaction.buffer.WriteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,13 +79,19 @@ final class CommitPlan {
     staleEntryKeys.addAll(matches.getStaleEntryKeys());
   }
 
-  CommitRequest createRequest(Schema schema, List<RowDelta> deltas) {
-    var request = new CommitRequest(FenceTag.forTransaction(schema.getVersion()));
+  Promise<CommitRequest> createRequest(WriteScope scope, List<RowDelta> deltas) {
+    var request = new CommitRequest(FenceTag.forTransaction(scope.schema().getVersion()));
     // The conditions go first, so that an entry's removal finds all participants that they make.
-    keyShareConditions.values().forEach(request::addCondition);
-    rangeConditions.forEach(request::addCondition);
-    deltas.forEach(delta -> RowConditions.addDelta(request, delta));
-    staleEntryKeys.forEach(key -> request.addWrite(new Write.RemoveEntry(key)));
-    return request;
+    var conditions = new ArrayList<>(keyShareConditions.values());
+    conditions.addAll(rangeConditions);
+    WriteBuffer buffer = scope.buffer();
+    return buffer
+        .runPass(conditions, request::addCondition)
+        .then(_ -> buffer.runPass(deltas, delta -> RowConditions.addDelta(request, delta)))
+        .map(
+            _ -> {
+              staleEntryKeys.forEach(key -> request.addWrite(new Write.RemoveEntry(key)));
+              return request;
+            });
   }
 }

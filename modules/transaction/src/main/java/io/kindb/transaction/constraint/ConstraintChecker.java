@@ -13,7 +13,6 @@ import io.kindb.transaction.buffer.RowChange.Kind;
 import io.kindb.transaction.buffer.RowDelta;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * references.
  */
 public final class ConstraintChecker {
-  private static final int MIN_YIELDING_DELTA_COUNT = 10_000;
-
   private final WriteScope scope;
   private final CheckRequest request;
 
@@ -32,10 +29,9 @@ public final class ConstraintChecker {
   private final CommitPlan plan = new CommitPlan();
   private @Nullable PendingCascades ownCascades;
 
-  public ConstraintChecker(WriteScope scope, CheckRequest request) {
+  private ConstraintChecker(WriteScope scope, CheckRequest request, List<RowDelta> deltas) {
     this.scope = scope;
-
-    deltas = scope.buffer().collectDeltas(scope.schema(), request.startPosition());
+    this.deltas = deltas;
     history =
         request.isCommit() && scope.buffer().hasSeveralStatements()
             ? new BlockHistory(deltas)
@@ -43,6 +39,13 @@ public final class ConstraintChecker {
     // A probe is expensive enough to be run once, so nothing is assumed beside it.
     boolean verifies = request.isOptimistic() && hasProbeRoot();
     this.request = verifies ? request.withMode(CheckMode.VERIFIED_COMMIT) : request;
+  }
+
+  public static Promise<ConstraintChecker> create(WriteScope scope, CheckRequest request) {
+    return scope
+        .buffer()
+        .collectDeltasInSlices(scope.schema(), request.startPosition())
+        .map(deltas -> new ConstraintChecker(scope, request, deltas));
   }
 
   public List<RowDelta> getDeltas() {
@@ -64,29 +67,21 @@ public final class ConstraintChecker {
     if (!scope.locks().isLocking()) {
       return checkInParallel();
     }
-    var locks = new WriteLocks(scope, request, deltas);
-    return runPass(locks::tryLockAll)
+    var locks = new WriteLocks(scope, request);
+    return scope
+        .buffer()
+        .runPass(deltas, locks::addDelta)
+        .then(_ -> locks.tryLockAll())
         .then(locked -> locked ? checkInParallel() : checkInTurn(locks));
-  }
-
-  /**
-   * Runs {@code pass}, which visits every delta. If there are many, the event loop first runs its
-   * other tasks. All passes in one task would stall it until the node lost its leaderships, and the
-   * transaction its locks.
-   */
-  public <T> Promise<T> runPass(Supplier<Promise<T>> pass) {
-    return deltas.size() < MIN_YIELDING_DELTA_COUNT
-        ? Promise.start(pass)
-        : scope.buffer().yieldLoop().then(_ -> pass.get());
   }
 
   private Promise<Unit> checkInParallel() {
     return Promise.all(
             List.of(
-                runPass(this::checkUniqueKeys),
-                runPass(this::checkRemovals),
+                Promise.start(this::checkUniqueKeys),
+                Promise.start(this::checkRemovals),
                 SnapshotParentCheck.checkDeltas(scope, request, deltas)
-                    .then(_ -> runPass(this::checkReferences))))
+                    .then(_ -> checkReferences())))
         .map(_ -> Unit.VALUE);
   }
 
@@ -112,9 +107,9 @@ public final class ConstraintChecker {
     return new ReferenceCheck(scope, request, plan).checkDeltas(deltas, history);
   }
 
-  /** Returns the transaction's commit, after {@link #checkConstraints} has succeeded. */
-  public CommitRequest createCommitRequest() {
-    return plan.createRequest(scope.schema(), deltas);
+  /** Yields the transaction's commit, after {@link #checkConstraints} has succeeded. */
+  public Promise<CommitRequest> createCommitRequest() {
+    return plan.createRequest(scope, deltas);
   }
 
   /** A delete never crosses an edge while two actions are in force on it (I16). */
@@ -176,13 +171,21 @@ public final class ConstraintChecker {
   private Promise<Unit> checkRemovals() {
     var probeRoots = new ArrayList<RowDelta>(0);
     var removedKeys = new RemovedKeyCheck(scope, request, plan, deltas, history);
-    for (RowDelta delta : deltas) {
-      if (isProbeRoot(delta, request.isOptimistic())) {
-        probeRoots.add(delta);
-      } else {
-        removedKeys.addDelta(delta);
-      }
-    }
+    return scope
+        .buffer()
+        .runPass(
+            deltas,
+            delta -> {
+              if (isProbeRoot(delta, request.isOptimistic())) {
+                probeRoots.add(delta);
+              } else {
+                removedKeys.addDelta(delta);
+              }
+            })
+        .then(_ -> checkRemovals(probeRoots, removedKeys));
+  }
+
+  private Promise<Unit> checkRemovals(List<RowDelta> probeRoots, RemovedKeyCheck removedKeys) {
     if (probeRoots.isEmpty() && !removedKeys.hasEdge(this::mayBeExcused)) {
       return removedKeys.checkKeys();
     }

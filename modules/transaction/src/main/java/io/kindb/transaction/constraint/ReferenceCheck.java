@@ -45,12 +45,20 @@ final class ReferenceCheck {
   }
 
   Promise<Unit> checkDeltas(List<RowDelta> deltas, BlockHistory history) {
-    for (RowDelta delta : deltas) {
-      Kind kind = delta.change().kind();
-      if ((kind == Kind.PUT || kind == Kind.REMOVE) && delta.changesKeyColumns()) {
-        addDelta(delta);
-      }
-    }
+    return scope
+        .buffer()
+        .runPass(
+            deltas,
+            delta -> {
+              Kind kind = delta.change().kind();
+              if ((kind == Kind.PUT || kind == Kind.REMOVE) && delta.changesKeyColumns()) {
+                addDelta(delta);
+              }
+            })
+        .then(_ -> checkReferences(history));
+  }
+
+  private Promise<Unit> checkReferences(BlockHistory history) {
     history.forEachTransientReference(
         (edge, parentKey) -> addTransientReference(edge, parentKey, history));
     AncestorGraph neededGraph = graph;

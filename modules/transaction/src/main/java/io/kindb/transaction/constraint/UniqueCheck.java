@@ -1,5 +1,7 @@
 package io.kindb.transaction.constraint;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
@@ -18,6 +20,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +41,46 @@ final class UniqueCheck {
 
   Promise<Unit> checkDeltas(List<RowDelta> deltas) {
     var claims = new ArrayList<Claim>();
-    for (RowDelta delta : deltas) {
-      Row row = delta.getNewRow();
-      if (row != null && delta.changesKeyColumns()) {
-        addClaims(delta, row, claims);
+    return scope
+        .buffer()
+        .runPass(deltas, delta -> addClaims(delta, claims))
+        .then(_ -> claims.isEmpty() ? Promise.done() : checkClaims(claims));
+  }
+
+  private Promise<Unit> checkClaims(List<Claim> claims) {
+    var claimsToRead = new ArrayList<Claim>(0);
+    return prepareSearches(claims)
+        .then(_ -> scope.buffer().runPass(claims, claim -> requireOrRead(claim, claimsToRead)))
+        .then(_ -> readClaims(claimsToRead));
+  }
+
+  private Promise<Unit> prepareSearches(List<Claim> claims) {
+    if (scope.buffer().getSize() == 1) {
+      return Promise.done();
+    }
+    var claimsByIndexId = new TreeMap<Integer, Claim>();
+    for (Claim claim : claims) {
+      if (claim.index != null) {
+        claimsByIndexId.putIfAbsent(claim.index.getIndex().id(), claim);
       }
     }
+    return Parallel.forEach(
+        List.copyOf(claimsByIndexId.values()),
+        claim -> scope.buffer().prepareSearch(claim.delta.table(), requireNonNull(claim.index)));
+  }
+
+  /** A UNIQUE key that is assumed to be free needs only a condition of the commit. */
+  private void requireOrRead(Claim claim, List<Claim> claimsToRead) {
+    if (claim.index != null
+        && assumesFree(claim.key)
+        && countOwnRows(claim.delta.table(), claim.index, claim.key) == 1) {
+      plan.requireNoEntries(claim.key, List.of());
+    } else {
+      claimsToRead.add(claim);
+    }
+  }
+
+  private Promise<Unit> readClaims(List<Claim> claims) {
     if (claims.isEmpty()) {
       return Promise.done();
     }
@@ -66,18 +103,18 @@ final class UniqueCheck {
             });
   }
 
-  /** Adds the claims that need a read. The condition on a new row covers its primary key. */
-  private void addClaims(RowDelta delta, Row row, List<Claim> claims) {
+  /** The condition on a new row covers a primary key that is assumed to be free. */
+  private void addClaims(RowDelta delta, List<Claim> claims) {
+    Row row = delta.getNewRow();
+    if (row == null || !delta.changesKeyColumns()) {
+      return;
+    }
     if (delta.oldRow() == null && delta.change().base() == null && !assumesFree(row.key())) {
       claims.add(new Claim(delta, row, null, row.key()));
     }
     for (IndexSchema index : delta.table().getIndexes()) {
       byte[] prefix = RowConditions.computeNewUniqueKey(index, delta);
-      if (prefix != null
-          && assumesFree(prefix)
-          && countOwnRows(delta.table(), index, prefix) == 1) {
-        plan.requireNoEntries(prefix, List.of());
-      } else if (prefix != null) {
+      if (prefix != null) {
         claims.add(new Claim(delta, row, index, prefix));
       }
     }

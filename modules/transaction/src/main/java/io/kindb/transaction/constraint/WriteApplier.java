@@ -147,14 +147,17 @@ public final class WriteApplier {
     return Promise.repeatWhile(
             () -> {
               var actions = new ArrayList<Action>(0);
-              wave.forEach(write -> freeOldKey(write, actions));
               // Rows that keep their keys go first, so that a row that takes one meets the
               // duplicate.
-              putRows(false, actions);
-              putRows(true, actions);
-              return actions.isEmpty() || needsFullExpansion
-                  ? Promise.of(false)
-                  : planNextWave(actions);
+              return buffer
+                  .runPass(wave, write -> freeOldKey(write, actions))
+                  .then(_ -> putRows(false, actions))
+                  .then(_ -> putRows(true, actions))
+                  .then(
+                      _ ->
+                          actions.isEmpty() || needsFullExpansion
+                              ? Promise.of(false)
+                              : planNextWave(actions));
             })
         .then(_ -> needsFullExpansion ? Promise.done() : blockerCheck.checkReferences());
   }
@@ -201,13 +204,15 @@ public final class WriteApplier {
         && table.getParentEdges().stream().anyMatch(Edge::isCascadeForWriters);
   }
 
-  private void putRows(boolean takesKey, List<Action> actions) {
-    for (RowWrite write : wave) {
-      if (write instanceof RowWrite.Put put
-          && takesKey == (put.oldRow() == null || put.changesPrimaryKey())) {
-        putRow(put, takesKey, actions);
-      }
-    }
+  private Promise<Unit> putRows(boolean takesKey, List<Action> actions) {
+    return buffer.runPass(
+        wave,
+        write -> {
+          if (write instanceof RowWrite.Put put
+              && takesKey == (put.oldRow() == null || put.changesPrimaryKey())) {
+            putRow(put, takesKey, actions);
+          }
+        });
   }
 
   private void putRow(RowWrite.Put put, boolean takesKey, List<Action> actions) {

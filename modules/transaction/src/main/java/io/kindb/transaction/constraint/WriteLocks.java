@@ -24,25 +24,28 @@ import java.util.stream.Stream;
  */
 final class WriteLocks {
   private final WriteScope scope;
+  private final CheckRequest request;
   private final List<Row> replacedRows = new ArrayList<>();
   private final List<LockTarget> rowTargets = new ArrayList<>();
   private final List<LockTarget> keyTargets = new ArrayList<>();
   private final List<LockTarget> parentTargets = new ArrayList<>();
   private final Set<byte[]> parentKeys = KeyMap.createLookupSet();
 
-  WriteLocks(WriteScope scope, CheckRequest request, List<RowDelta> deltas) {
+  WriteLocks(WriteScope scope, CheckRequest request) {
     this.scope = scope;
-    for (RowDelta delta : deltas) {
-      Row base = delta.change().base();
-      if (base != null) {
-        replacedRows.add(base);
-        rowTargets.add(new LockTarget(base.key(), delta.getRowLockMode()));
-      }
-      Row row = delta.getNewRow();
-      if (row != null && delta.changesKeyColumns()) {
-        addKeys(delta, row);
-        addParents(request, delta, row);
-      }
+    this.request = request;
+  }
+
+  void addDelta(RowDelta delta) {
+    Row base = delta.change().base();
+    if (base != null) {
+      replacedRows.add(base);
+      rowTargets.add(new LockTarget(base.key(), delta.getRowLockMode()));
+    }
+    Row row = delta.getNewRow();
+    if (row != null && delta.changesKeyColumns()) {
+      addKeys(delta, row);
+      addParents(delta, row);
     }
   }
 
@@ -50,10 +53,15 @@ final class WriteLocks {
   Promise<Boolean> tryLockAll() {
     List<LockTarget> targets =
         Stream.of(rowTargets, keyTargets, parentTargets).flatMap(List::stream).toList();
-    scope.buffer().reserveLocks(scope.locks().countLocksWith(targets));
+    long[] lockCount = {scope.locks().getLockCount()};
     return scope
-        .locks()
-        .acquireLocks(targets, OnConflict.STOP)
+        .buffer()
+        .runPass(targets, target -> lockCount[0] += scope.locks().isHeld(target) ? 0 : 1)
+        .then(
+            _ -> {
+              scope.buffer().reserveLocks(lockCount[0]);
+              return scope.locks().acquireLocks(targets, OnConflict.STOP);
+            })
         .map(
             results -> {
               boolean complete =
@@ -98,7 +106,7 @@ final class WriteLocks {
     }
   }
 
-  private void addParents(CheckRequest request, RowDelta delta, Row row) {
+  private void addParents(RowDelta delta, Row row) {
     for (Edge edge : delta.table().getParentEdges()) {
       byte[] parentKey =
           edge.getForeignKey().referencesPrimaryKey() && request.checksNewReference(edge, delta)

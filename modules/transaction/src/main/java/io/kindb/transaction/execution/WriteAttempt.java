@@ -66,9 +66,9 @@ final class WriteAttempt {
               scope.buffer().beginStatement();
               return WriteApplier.applyWrites(scope, writes);
             })
+        .then(_ -> ConstraintChecker.create(scope, createCheckRequest(body, optimistic)))
         .then(
-            _ -> {
-              var check = new ConstraintChecker(scope, createCheckRequest(body, optimistic));
+            check -> {
               checker = check;
               return check
                   .checkConstraints()
@@ -78,12 +78,11 @@ final class WriteAttempt {
   }
 
   private Promise<Unit> commitChecked(ConstraintChecker check) {
-    return check.runPass(
-        () -> {
-          CommitRequest request =
-              state.getTransactionSchema().completeRequest(check.createCommitRequest());
-          return check.runPass(() -> commit(request, check.getDeltas()));
-        });
+    return check
+        .createCommitRequest()
+        .then(
+            request ->
+                commit(state.getTransactionSchema().completeRequest(request), check.getDeltas()));
   }
 
   /** Commits a statement that consists of {@code patch}, which needs no buffer and no checks. */
