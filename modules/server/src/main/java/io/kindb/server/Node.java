@@ -124,7 +124,7 @@ public final class Node implements AutoCloseable {
   }
 
   public StatusCollector createStatusCollector() {
-    return new StatusCollector(control, gateways, partitionHosts, engines);
+    return new StatusCollector(control, storage, gateways, partitionHosts, engines);
   }
 
   /** Passes every leadership to another node, so that a shutdown causes no election. On loop 0. */

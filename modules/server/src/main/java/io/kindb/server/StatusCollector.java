@@ -1,5 +1,7 @@
 package io.kindb.server;
 
+import io.kindb.storage.Storage;
+import io.kindb.storage.ReadStatistics;
 import io.kindb.catalog.Catalog;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.PartitionStatus;
@@ -33,19 +35,22 @@ public final class StatusCollector {
       List<Long> cascadeAgesMillis,
       StatementStatistics statements,
       Map<RetryException.Reason, Long> retryCounts,
-      int queuedStatementCount) {}
+      int queuedStatementCount, ReadStatistics storage) {}
 
   private final ControlNode control;
+  private final Storage storage;
   private final List<Gateway> gateways;
   private final List<PartitionHost> partitionHosts;
   private final List<SqlLayer.LoopEngine> engines;
 
   StatusCollector(
       ControlNode control,
+      Storage storage,
       List<Gateway> gateways,
       List<PartitionHost> partitionHosts,
       List<SqlLayer.LoopEngine> engines) {
     this.control = control;
+    this.storage = storage;
     this.gateways = gateways;
     this.partitionHosts = partitionHosts;
     this.engines = engines;
@@ -63,7 +68,8 @@ public final class StatusCollector {
         host.listCascadeAgesMillis(),
         engine.monitor().copyStatistics(),
         Map.copyOf(gateway.retryCounts()),
-        engine.database().getQueuedStatementCount());
+        engine.database().getQueuedStatementCount(),
+ storage.getSession(loop).getStatistics());
   }
 
   /** Asks every node. Called on {@code loop}, once the node serves SQL. */

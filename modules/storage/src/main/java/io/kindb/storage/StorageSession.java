@@ -38,6 +38,8 @@ public interface StorageSession extends StorageReader, StorageWriter {
 
   void evictGroup(int groupId);
 
+  ReadStatistics getStatistics();
+
   private static <T> Promise<T> repeatEvaluation(
       NonBlockingReader reader, Function<NonBlockingReader, T> evaluation) {
     T result = evaluation.apply(reader);

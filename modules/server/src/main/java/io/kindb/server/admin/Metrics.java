@@ -1,5 +1,6 @@
 package io.kindb.server.admin;
 
+import io.kindb.storage.ReadStatistics;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.runtime.MemoryBudget;
@@ -101,6 +102,7 @@ final class Metrics {
         "kindb_fence_refusals",
         "Requests that this node's partitions have refused for their catalog version.",
         sumValues(loops, LoopStatistics::fenceRefusalCount));
+    addStorageMetrics(loops.stream().map(LoopStatistics::storage).toList());
     List<Long> agesMillis =
         loops.stream().flatMap(loop -> loop.cascadeAgesMillis().stream()).toList();
     addGauge(
@@ -123,6 +125,14 @@ final class Metrics {
         "kindb_stale_index_entries",
         "Index entries that wait for removal, in this node's replicas.",
         sumValues(loops, loop -> loop.backlog().staleEntryCount()));
+  }
+
+  private void addStorageMetrics(List<ReadStatistics> sessions) {
+    addGauge("kindb_memory_tier_used_bytes", "Used pages of the memory tier.", sumValues(sessions, ReadStatistics::tierUsedBytes));
+    addGauge("kindb_memory_tier_max_bytes", "Capacity of the memory tier.", sumValues(sessions, ReadStatistics::tierCapacityBytes));
+    addCounter("kindb_memory_tier_hits", "Gets and scans that the memory tier has answered alone.", sumValues(sessions, ReadStatistics::tierHitCount));
+    addCounter("kindb_memory_tier_misses", "Gets and scans that the memory tier has passed to RocksDB.", sumValues(sessions, ReadStatistics::tierMissCount));
+    addCounter("kindb_storage_loads", "Tasks that have read RocksDB's files on a worker thread.", sumValues(sessions, ReadStatistics::loadCount));
   }
 
   private void addClusterMetrics(ClusterState state, int localNodeId) {

@@ -34,7 +34,6 @@ final class DateTimeParser {
   }
 
   private static final int MICROSECOND_DIGITS = 6;
-  private static final int MAX_OFFSET_HOURS = 15;
   private static final long MICROS_PER_HALF_DAY = DateTimes.MICROS_PER_DAY / 2;
 
   private final SqlType type;
@@ -62,6 +61,15 @@ final class DateTimeParser {
   }
 
   long parseValue(ZoneId sessionZone) {
+    IsoDateTime iso = IsoDateTime.tryParse(originalText);
+    if (iso != null) {
+      setYear(iso.year(), /* digitCount= */ 4);
+      setMonth(iso.month());
+      setDay(iso.day());
+      timeMicros = iso.timeMicros();
+      offset = iso.offset();
+      return computeValue(sessionZone);
+    }
     List<Token> tokens = DateTimeTokenizer.splitText(type, originalText);
     return switch (tokens.size() == 1 ? tokens.getFirst().text() : "") {
       case "infinity" -> convertTimestamp(Long.MAX_VALUE);
@@ -241,7 +249,7 @@ final class DateTimeParser {
       minutes = hours % 100;
       hours /= 100;
     }
-    if (hours > MAX_OFFSET_HOURS || minutes > 59 || seconds > 59) {
+    if (hours > IsoDateTime.MAX_OFFSET_HOURS || minutes > 59 || seconds > 59) {
       throw new SqlException(
           SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
           "time zone displacement out of range: \"" + originalText + "\"");

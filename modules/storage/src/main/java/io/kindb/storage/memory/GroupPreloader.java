@@ -21,6 +21,10 @@ final class GroupPreloader {
 
   private static final int SLICE_PAIR_COUNT = 512;
   private static final int SLICE_BYTES = 256 << 10;
+
+  /** Follows each slice, which takes about 0.3 ms, while the loop serves clients. */
+  private static final long PAUSE_MILLIS = 1;
+
   private static final int PAIRS_PER_COST = 2;
 
   /** The keys of a group end before its prefix and this many bytes of 0xFF. */
@@ -88,7 +92,7 @@ final class GroupPreloader {
   }
 
   private int scanSlice(NonBlockingReader reader) {
-    if (cursorsByGroupId.isEmpty() || pool.getUsedFraction() >= MAX_USED_FRACTION) {
+    if (cursorsByGroupId.isEmpty() || pool.getUsedBytes() >= MAX_USED_FRACTION * pool.getCapacityBytes()) {
       cursorsByGroupId.clear();
       isRunning = false;
       return 0;
@@ -106,7 +110,11 @@ final class GroupPreloader {
       if (!cursor.isSliceFull()) {
         cursorsByGroupId.removeFirst();
       }
-      submitSlice(readerFactory.get());
+      if (cursor.isSliceFull() && loop.getScheduler().isServingClients()) {
+        loop.schedule(PAUSE_MILLIS, () -> submitSlice(readerFactory.get()));
+      } else {
+        submitSlice(readerFactory.get());
+      }
     }
     return 1 + cursor.pairCount / PAIRS_PER_COST;
   }

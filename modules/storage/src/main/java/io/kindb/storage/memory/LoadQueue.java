@@ -40,11 +40,16 @@ final class LoadQueue {
   private final int maxRunningCount;
   private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
   private int runningCount;
+  private long loadCount;
 
   LoadQueue(EventLoop loop, StorageReader loader, int maxRunningCount) {
     this.loop = loop;
     this.loader = loader;
     this.maxRunningCount = maxRunningCount;
+  }
+
+  long getLoadCount() {
+    return loadCount;
   }
 
   /** Completes when all {@code loads} have run, and their results are in {@code loadedHashes}. */
@@ -64,6 +69,7 @@ final class LoadQueue {
         waitingRequests.add(request);
       }
       runningCount++;
+      loadCount++;
       loop.executeBlocking(() -> load.run(loader)).onValue(hashes -> finishLoad(request, hashes));
     }
   }

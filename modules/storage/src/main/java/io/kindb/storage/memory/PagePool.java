@@ -47,8 +47,12 @@ final class PagePool {
     return usedCount < maxPageCount;
   }
 
-  double getUsedFraction() {
-    return (double) usedCount / maxPageCount;
+  long getUsedBytes() {
+    return (long) usedCount * pageBytes;
+  }
+
+  long getCapacityBytes() {
+    return (long) maxPageCount * pageBytes;
   }
 
   /** Returns whether a record fits. Any two that do so fit in one page. */

@@ -1,5 +1,6 @@
 package io.kindb.storage.memory;
 
+import io.kindb.storage.ReadStatistics;
 import static io.kindb.storage.DiskSession.MISS;
 
 import io.kindb.runtime.Bytes;
@@ -28,6 +29,8 @@ public final class TieredSession implements StorageSession {
   private final GroupPreloader preloader;
   private @Nullable GroupCache[] cachesByGroupId = {};
   private boolean isWritingBatch;
+  private long readCount;
+  private long missCount;
 
   /**
    * @param capacityBytes the size of the tier, which it takes from {@code allocator} as it fills
@@ -65,6 +68,16 @@ public final class TieredSession implements StorageSession {
       cache.tree.releasePages();
       preloader.removeGroup(groupId);
     }
+  }
+
+  @Override
+  public ReadStatistics getStatistics() {
+    return new ReadStatistics(
+        pool.getUsedBytes(),
+        pool.getCapacityBytes(),
+        readCount - missCount,
+        missCount,
+        loadQueue.getLoadCount());
   }
 
   @Override
@@ -147,8 +160,10 @@ public final class TieredSession implements StorageSession {
    */
   byte @Nullable [] findValue(byte[] key, boolean mayBlock, boolean mayCache) {
     GroupCache cache = findCache(key);
+    readCount++;
     byte[] value = cache == null ? MISS : cache.findValue(key);
     if (DiskSession.isMiss(value)) {
+      missCount++;
       value = store.get(key, mayBlock);
       if (mayCache
           && cache != null
@@ -170,7 +185,9 @@ public final class TieredSession implements StorageSession {
     }
     GroupCache cache =
         Storage.getGroupId(startKey) == Storage.getGroupId(endKey) ? findCache(startKey) : null;
+    readCount++;
     if (cache == null) {
+      missCount++;
       return store.scan(startKey, endKey, scan.descending, mayBlock, scan);
     }
     if (scan.visitTier(cache.tree)) {
@@ -181,6 +198,7 @@ public final class TieredSession implements StorageSession {
     if (Bytes.ORDER.compare(startKey, endKey) >= 0) {
       return true;
     }
+    missCount++;
     var recorder = new ScanRecorder(cache, scan);
     boolean isComplete = store.scan(startKey, endKey, scan.descending, mayBlock, recorder);
     if (isComplete && !scan.isStopped()) {

@@ -58,8 +58,8 @@ final class RocksConfiguration implements AutoCloseable {
         .setTableFormatConfig(createTableConfiguration(cacheBytes))
         .useFixedLengthPrefixExtractor(Storage.FILTER_PREFIX_LENGTH)
         .setWriteBufferSize(memtableBytes)
-        .setMemtablePrefixBloomSizeRatio(0.03)
-        .setMemtableWholeKeyFiltering(true)
+        // Each insert pays a cache miss for this filter, and only misses of the memory tier gain.
+        .setMemtablePrefixBloomSizeRatio(0.01)
         .setMemtableMaxRangeDeletions(MAX_RANGE_DELETIONS_PER_MEMTABLE)
         .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
         .setMaxBytesForLevelBase(Math.max(64 * MIB, LEVEL_0_FILE_COUNT * memtableBytes))

@@ -1,5 +1,6 @@
 package io.kindb.storage.rocksdb;
 
+import java.util.concurrent.TimeUnit;
 import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.UnknownFormatException;
@@ -31,6 +32,9 @@ public final class RocksStorage implements Storage {
   /** Bounds the time for which an event loop submits all of its batches. */
   private static final long MAX_SESSION_BATCH_BYTES = 4 << 20;
 
+  /** A check takes RocksDB's mutex three times, which costs as much as a small sync of the log. */
+  private static final long BACKLOG_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final int CACHE_LINE_BYTES = 64;
 
   /** The reads from the disk that all loops together run at once. */
@@ -47,6 +51,7 @@ public final class RocksStorage implements Storage {
   private final int loopCount;
   private final Arena tierArena = Arena.ofShared();
   private final Map<Integer, LoopSession> sessionsByLoopIndex = new ConcurrentHashMap<>();
+  private volatile long backlogCheckNanos = System.nanoTime();
 
   private RocksStorage(
       RocksConfiguration configuration, RocksDB database, long tierBytes, int loopCount)
@@ -105,7 +110,10 @@ public final class RocksStorage implements Storage {
 
   @Override
   public void awaitBacklogReduction() {
-    WriteBacklog.blockWhileCritical(database);
+    if (System.nanoTime() - backlogCheckNanos >= BACKLOG_CHECK_INTERVAL_NANOS) {
+      WriteBacklog.blockWhileCritical(database);
+      backlogCheckNanos = System.nanoTime();
+    }
   }
 
   /** Closes the store. No other thread may be using it. */
