@@ -1,7 +1,5 @@
 package io.kindb.server;
 
-import io.kindb.storage.Storage;
-import io.kindb.storage.ReadStatistics;
 import io.kindb.catalog.Catalog;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.PartitionStatus;
@@ -14,6 +12,8 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.LatencyHistory;
 import io.kindb.sql.activity.StatementStatistics;
+import io.kindb.storage.ReadStatistics;
+import io.kindb.storage.Storage;
 import io.kindb.transaction.cascade.CascadeLister;
 import io.kindb.transaction.cascade.RunningCascade;
 import java.util.List;
@@ -35,7 +35,8 @@ public final class StatusCollector {
       List<Long> cascadeAgesMillis,
       StatementStatistics statements,
       Map<RetryException.Reason, Long> retryCounts,
-      int queuedStatementCount, ReadStatistics storage) {}
+      int queuedStatementCount,
+      ReadStatistics storage) {}
 
   private final ControlNode control;
   private final Storage storage;
@@ -69,7 +70,7 @@ public final class StatusCollector {
         engine.monitor().copyStatistics(),
         Map.copyOf(gateway.retryCounts()),
         engine.database().getQueuedStatementCount(),
- storage.getSession(loop).getStatistics());
+        storage.getSession(loop).getStatistics());
   }
 
   /** Asks every node. Called on {@code loop}, once the node serves SQL. */

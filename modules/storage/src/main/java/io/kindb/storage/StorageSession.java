@@ -32,11 +32,12 @@ public interface StorageSession extends StorageReader, StorageWriter {
 
   /**
    * Keeps the keys of {@code groupId} in the memory tier, as far as they fit. No other session may
-   * write to the group until {@link #evictGroup}.
+   * write to the group afterwards.
    */
   void cacheGroup(int groupId);
 
-  void evictGroup(int groupId);
+  /** Drops the group from the memory tier after a while, unless it is cached again by then. */
+  void releaseGroup(int groupId);
 
   ReadStatistics getStatistics();
 

@@ -117,7 +117,7 @@ final class Leadership {
 
   void end() {
     active = false;
-    storage.evictGroup(getPartitionId());
+    storage.releaseGroup(getPartitionId());
     List.copyOf(reservations).forEach(this::closeReservation);
   }
 

@@ -1,12 +1,12 @@
 package io.kindb.server.admin;
 
-import io.kindb.storage.ReadStatistics;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.runtime.MemoryBudget;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.server.ClusterState;
 import io.kindb.server.StatusCollector.LoopStatistics;
+import io.kindb.storage.ReadStatistics;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -128,11 +128,26 @@ final class Metrics {
   }
 
   private void addStorageMetrics(List<ReadStatistics> sessions) {
-    addGauge("kindb_memory_tier_used_bytes", "Used pages of the memory tier.", sumValues(sessions, ReadStatistics::tierUsedBytes));
-    addGauge("kindb_memory_tier_max_bytes", "Capacity of the memory tier.", sumValues(sessions, ReadStatistics::tierCapacityBytes));
-    addCounter("kindb_memory_tier_hits", "Gets and scans that the memory tier has answered alone.", sumValues(sessions, ReadStatistics::tierHitCount));
-    addCounter("kindb_memory_tier_misses", "Gets and scans that the memory tier has passed to RocksDB.", sumValues(sessions, ReadStatistics::tierMissCount));
-    addCounter("kindb_storage_loads", "Tasks that have read RocksDB's files on a worker thread.", sumValues(sessions, ReadStatistics::loadCount));
+    addGauge(
+        "kindb_memory_tier_used_bytes",
+        "Used pages of the memory tier.",
+        sumValues(sessions, ReadStatistics::tierUsedBytes));
+    addGauge(
+        "kindb_memory_tier_max_bytes",
+        "Capacity of the memory tier.",
+        sumValues(sessions, ReadStatistics::tierCapacityBytes));
+    addCounter(
+        "kindb_memory_tier_hits",
+        "Gets and scans that the memory tier has answered alone.",
+        sumValues(sessions, ReadStatistics::tierHitCount));
+    addCounter(
+        "kindb_memory_tier_misses",
+        "Gets and scans that the memory tier has passed to RocksDB.",
+        sumValues(sessions, ReadStatistics::tierMissCount));
+    addCounter(
+        "kindb_storage_loads",
+        "Tasks that have read RocksDB's files on a worker thread.",
+        sumValues(sessions, ReadStatistics::loadCount));
   }
 
   private void addClusterMetrics(ClusterState state, int localNodeId) {

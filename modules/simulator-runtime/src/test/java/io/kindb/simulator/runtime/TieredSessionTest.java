@@ -158,6 +158,24 @@ class TieredSessionTest {
   }
 
   @Test
+  void releasedGroupStaysCurrentForAWhileAndThenFreesItsPages() {
+    openSession(1 << 20);
+    simulation.runFor(10);
+    session.releaseGroup(GROUP_ID);
+    session.put(createKey(1), ROW);
+    simulation.runFor(20_000);
+    session.cacheGroup(GROUP_ID);
+    simulation.runFor(60_000);
+    store.readCount = 0;
+
+    assertThat(session.get(createKey(1))).isEqualTo(ROW);
+    assertThat(store.readCount).isZero();
+    session.releaseGroup(GROUP_ID);
+    simulation.runFor(60_000);
+    assertThat(session.getStatistics().tierUsedBytes()).isZero();
+  }
+
+  @Test
   void listInAFullTierIsAnsweredFromMemoryAcrossWrites() {
     openFullSession();
     for (int count = 0; count < 2; count++) {
@@ -277,6 +295,8 @@ class TieredSessionTest {
   private void applyRandomWrite(RandomGenerator random, byte[] key) {
     int choice = random.nextInt(10_000);
     if (choice == 0) {
+      session.releaseGroup(GROUP_ID);
+      simulation.runFor(random.nextInt(60_000));
       session.cacheGroup(GROUP_ID);
     } else if (choice == 1 && key[1] == GROUP_ID) {
       session.deleteRange(key, new byte[] {0, GROUP_ID + 1, 1});

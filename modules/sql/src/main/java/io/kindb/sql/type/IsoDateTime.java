@@ -52,7 +52,9 @@ record IsoDateTime(int year, int month, int day, long timeMicros, @Nullable Zone
             ? readField(text, start + 3, ':', 59)
             : length == "+hh".length() ? 0 : -1;
     int seconds = (hours * 60 + minutes) * 60;
-    return (hours | minutes) < 0 ? null : ZoneOffset.ofTotalSeconds(isNegative ? -seconds : seconds);
+    return (hours | minutes) < 0
+        ? null
+        : ZoneOffset.ofTotalSeconds(isNegative ? -seconds : seconds);
   }
 
   /** Returns the two digits that follow {@code separator} at {@code position}, or -1. */

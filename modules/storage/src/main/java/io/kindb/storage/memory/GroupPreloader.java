@@ -92,7 +92,8 @@ final class GroupPreloader {
   }
 
   private int scanSlice(NonBlockingReader reader) {
-    if (cursorsByGroupId.isEmpty() || pool.getUsedBytes() >= MAX_USED_FRACTION * pool.getCapacityBytes()) {
+    if (cursorsByGroupId.isEmpty()
+        || pool.getUsedBytes() >= MAX_USED_FRACTION * pool.getCapacityBytes()) {
       cursorsByGroupId.clear();
       isRunning = false;
       return 0;

@@ -1,6 +1,5 @@
 package io.kindb.storage.memory;
 
-import io.kindb.storage.ReadStatistics;
 import static io.kindb.storage.DiskSession.MISS;
 
 import io.kindb.runtime.Bytes;
@@ -9,11 +8,14 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.DiskSession;
 import io.kindb.storage.NonBlockingReader;
+import io.kindb.storage.ReadStatistics;
 import io.kindb.storage.Storage;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +24,16 @@ import org.jspecify.annotations.Nullable;
  * so snapshots, checkpoints and crashes involve only the store.
  */
 public final class TieredSession implements StorageSession {
+  /** A leader that steps aside while its node is degraded usually returns within this time. */
+  private static final long RETENTION_MILLIS = 30_000;
+
+  private final EventLoop loop;
   private final DiskSession store;
   private final PagePool pool;
   private final AdmissionFilter admissionFilter;
   private final LoadQueue loadQueue;
   private final GroupPreloader preloader;
+  private final Map<Integer, EventLoop.Timer> evictionsByGroupId = new HashMap<>();
   private @Nullable GroupCache[] cachesByGroupId = {};
   private boolean isWritingBatch;
   private long readCount;
@@ -42,6 +49,7 @@ public final class TieredSession implements StorageSession {
       long capacityBytes,
       IntFunction<ByteBuffer> allocator,
       int maxLoadCount) {
+    this.loop = loop;
     this.store = store;
     pool = new PagePool(capacityBytes, allocator);
     admissionFilter = new AdmissionFilter(capacityBytes);
@@ -51,23 +59,21 @@ public final class TieredSession implements StorageSession {
 
   @Override
   public void cacheGroup(int groupId) {
-    evictGroup(groupId);
+    cancelEviction(groupId);
     if (groupId >= cachesByGroupId.length) {
       cachesByGroupId = Arrays.copyOf(cachesByGroupId, 2 * groupId + 1);
     }
-    cachesByGroupId[groupId] =
-        new GroupCache(pool, admissionFilter, Storage.createGroupPrefix(groupId));
-    preloader.addGroup(groupId);
+    if (cachesByGroupId[groupId] == null) {
+      cachesByGroupId[groupId] =
+          new GroupCache(pool, admissionFilter, Storage.createGroupPrefix(groupId));
+      preloader.addGroup(groupId);
+    }
   }
 
   @Override
-  public void evictGroup(int groupId) {
-    GroupCache cache = findCache(groupId);
-    if (cache != null) {
-      cachesByGroupId[groupId] = null;
-      cache.tree.releasePages();
-      preloader.removeGroup(groupId);
-    }
+  public void releaseGroup(int groupId) {
+    cancelEviction(groupId);
+    evictionsByGroupId.put(groupId, loop.schedule(RETENTION_MILLIS, () -> evictGroup(groupId)));
   }
 
   @Override
@@ -205,6 +211,23 @@ public final class TieredSession implements StorageSession {
       recorder.finishRange();
     }
     return isComplete;
+  }
+
+  private void cancelEviction(int groupId) {
+    EventLoop.Timer eviction = evictionsByGroupId.remove(groupId);
+    if (eviction != null) {
+      eviction.cancel();
+    }
+  }
+
+  private void evictGroup(int groupId) {
+    evictionsByGroupId.remove(groupId);
+    GroupCache cache = findCache(groupId);
+    if (cache != null) {
+      cachesByGroupId[groupId] = null;
+      cache.tree.releasePages();
+      preloader.removeGroup(groupId);
+    }
   }
 
   private @Nullable GroupCache findCache(byte[] key) {

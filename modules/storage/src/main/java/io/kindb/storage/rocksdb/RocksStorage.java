@@ -1,6 +1,5 @@
 package io.kindb.storage.rocksdb;
 
-import java.util.concurrent.TimeUnit;
 import io.kindb.runtime.CorruptDataException;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.UnknownFormatException;
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.NativeLibraryLoader;
