@@ -1,5 +1,7 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Since;
+import org.jspecify.annotations.Nullable;
 import io.kindb.runtime.Tag;
 import java.util.List;
 
@@ -10,7 +12,9 @@ import java.util.List;
  * referenced key. Both are partitioned by the first column, so its entries lie beside the parent.
  *
  * @param name empty for a reverse index that no CREATE INDEX has named
+ * @param columnIds the key columns or, with {@code expressions}, all columns that the index reads
  * @param constraint true if the index was declared as a UNIQUE constraint
+ * @param expressions null unless the index has a predicate or an expression in its key
  */
 public record Index(
     int id,
@@ -18,7 +22,11 @@ public record Index(
     Kind kind,
     List<Integer> columnIds,
     boolean constraint,
-    ElementState state) {
+    ElementState state, @Since(3) @Nullable IndexExpressions expressions) {
+
+/** Creates a plain index. */
+public Index(int id, String name, Kind kind, List<Integer> columnIds, boolean constraint, ElementState state) { this(id, name, kind, columnIds, constraint, state, null); }
+
 
   /** How entries are placed and constrained. */
   public enum Kind {
@@ -33,4 +41,14 @@ public record Index(
     @Tag(3)
     REVERSE
   }
+
+/** Returns whether the key is {@code columnIds} and covers all rows. A foreign key uses no other index, at either end. */
+public boolean isPlain() { return expressions == null; }
+
+/** Returns the column of each part of the key, or {@link IndexExpressions#NO_COLUMN}. */
+public List<Integer> listKeyColumnIds() { return expressions == null ? columnIds : expressions.keys().stream().map(IndexExpressions.Key::columnId).toList(); }
+
+public Index withName(String newName) { return new Index(id, newName, kind, columnIds, constraint, state, expressions); }
+
+public Index withExpressions(IndexExpressions newExpressions) { return new Index(id, name, kind, columnIds, constraint, state, newExpressions); }
 }

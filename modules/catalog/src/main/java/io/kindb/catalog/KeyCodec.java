@@ -26,14 +26,16 @@ public final class KeyCodec {
   private final DataType[] dataTypes;
   private final boolean nullable;
   private final boolean local;
+ private final @Nullable ComputedKey computedKey;
 
-  KeyCodec(
-      int relationId, List<Column> columns, boolean nullable, boolean local, int partitionCount) {
+  /** {@code columnIds} are the columns that the key reads. Without {@code computedKey}, they are {@code keyColumns}. */
+KeyCodec(int relationId, List<Column> keyColumns, List<Integer> columnIds, @Nullable ComputedKey computedKey, boolean nullable, boolean local, int partitionCount) {
+this.computedKey = computedKey;
     this.relationId = relationId;
     this.partitionCount = partitionCount;
-    this.columnIds = columns.stream().mapToInt(Column::id).toArray();
+    this.columnIds = columnIds.stream().mapToInt(Integer::intValue).toArray();
     this.dataTypes =
-        columns.stream().map(column -> column.type().dataType()).toArray(DataType[]::new);
+        keyColumns.stream().map(column -> column.type().dataType()).toArray(DataType[]::new);
     this.nullable = nullable;
     this.local = local;
   }
@@ -43,11 +45,18 @@ public final class KeyCodec {
   }
 
   public int getColumnCount() {
-    return columnIds.length;
+    return dataTypes.length;
   }
 
-  /** Returns the key's columns from a row's values, in key order. */
-  public @Nullable Object[] extractValues(@Nullable Object[] rowValues) {
+  /** Returns the key's values for a row, in key order. All are null for a row that a partial index excludes. */
+public @Nullable Object[] extractValues(@Nullable Object[] rowValues) {
+  @Nullable Object[] keyValues = findValues(rowValues);
+  return keyValues == null ? new Object[dataTypes.length] : keyValues;
+}
+
+/** As {@link #extractValues}, but returns null for an excluded row. */
+@Nullable Object @Nullable [] findValues(@Nullable Object[] rowValues) {
+ if (computedKey != null) { return computedKey.findValues(rowValues); }
     @Nullable Object[] keyValues = new Object[columnIds.length];
     for (int index = 0; index < columnIds.length; index++) {
       keyValues[index] = rowValues[columnIds[index]];
@@ -82,9 +91,10 @@ public final class KeyCodec {
     return Keys.createKey(partitionId, relationId, writer.getBuffer(), 0, writer.getSize());
   }
 
-  /** Encodes all key columns of a row that is being stored, within the size limit. */
+  /** Encodes all key columns of a row that is being stored, within the size limit. Throws if an expression fails. */
   byte @Nullable [] encodeRow(@Nullable Object[] rowValues) {
-    byte[] key = encodePrefix(extractValues(rowValues));
+    @Nullable Object[] keyValues = computedKey == null ? findValues(rowValues) : computedKey.computeValues(rowValues);
+byte[] key = keyValues == null ? null : encodePrefix(keyValues);
     if (key != null && key.length - Keys.HEADER_LENGTH > Keys.MAX_COLUMNS_LENGTH) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -96,7 +106,7 @@ public final class KeyCodec {
 
   /** Returns the id of the reference that {@code row} holds in these columns. */
   long computeReferenceId(Row row) {
-    long referenceId = 0;
+    long referenceId = columnIds.length == 0 ? row.creationStamp() : 0;
     for (int columnId : columnIds) {
       referenceId = referenceId * 31 + row.getColumnStamp(columnId);
     }

@@ -73,7 +73,7 @@ public final class KeySubtree {
 
   private boolean hasOtherIndex(TableSchema table) {
     return table.getTable().indexes().stream()
-        .anyMatch(index -> !startsWithPrefix(table, index.columnIds()));
+        .anyMatch(index -> !startsWithPrefix(table, index.listKeyColumnIds()));
   }
 
   /**

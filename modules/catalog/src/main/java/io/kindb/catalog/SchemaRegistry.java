@@ -1,5 +1,6 @@
 package io.kindb.catalog;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,13 @@ public final class SchemaRegistry {
   /** {@code reach} compares the two, and is null exactly if {@code previous} is. */
   private record Versions(Schema latest, @Nullable Schema previous, @Nullable CascadeReach reach) {}
 
-  private volatile @Nullable Versions versions;
+  private final IndexExpressions.Compiler compiler;
+private volatile @Nullable Versions versions;
+
+/** Creates a registry for a node that has no SQL layer. */
+public SchemaRegistry() { this(IndexExpressions.Compiler.UNAVAILABLE); }
+
+public SchemaRegistry(IndexExpressions.Compiler compiler) { this.compiler = compiler; }
 
   /**
    * Installs {@code latest} and its predecessor, unless the node already has that version (I12).
@@ -19,11 +26,11 @@ public final class SchemaRegistry {
     if (latest.version() > getLatestVersion()) {
       Schema previousSchema = findSchema(latest.version() - 1);
       if (previousSchema == null && previous != null) {
-        previousSchema = new Schema(previous, partitionCount);
+        previousSchema = new Schema(previous, partitionCount, compiler, Set.of());
       }
       versions =
           new Versions(
-              new Schema(latest, partitionCount),
+              new Schema(latest, partitionCount, compiler, Set.of()),
               previousSchema,
               previousSchema == null ? null : new CascadeReach(previousSchema, latest));
     }

@@ -20,6 +20,11 @@ public final class TableSchema {
   private final BitSet indexedColumnIds = new BitSet();
   private final BitSet keyColumnIds = new BitSet();
 
+/** The columns of partial and expression indexes, which can tell 1.0 from 1.00. */
+private final BitSet exactColumnIds = new BitSet();
+
+private final boolean hasComputedKey;
+
   // Filled in while the Schema is constructed, and constant afterwards.
   final List<Edge> childEdges = new ArrayList<>();
   final List<Edge> parentEdges = new ArrayList<>();
@@ -27,17 +32,21 @@ public final class TableSchema {
   boolean reachesChangingEdge;
   boolean checksNetEffect;
 
-  TableSchema(Table table, int partitionCount) {
+  TableSchema(Table table, int partitionCount) { this(table, partitionCount, IndexExpressions.Compiler.UNAVAILABLE); }
+
+TableSchema(Table table, int partitionCount, IndexExpressions.Compiler compiler) {
     this.table = table;
     rowCodec = new RowCodec(table.columns());
     List<Column> keyColumns =
         table.primaryKeyColumnIds().stream().map(table.columns()::get).toList();
-    primaryKeyCodec = new KeyCodec(table.id(), keyColumns, false, false, partitionCount);
+    primaryKeyCodec = new KeyCodec(table.id(), keyColumns, table.primaryKeyColumnIds(), null, false, false, partitionCount);
     indexes =
         table.indexes().stream()
-            .map(index -> new IndexSchema(table, index, partitionCount))
+            .map(index -> new IndexSchema(table, index, partitionCount, compiler))
             .toList();
-    for (Index index : table.indexes()) {
+    hasComputedKey = !table.indexes().stream().allMatch(Index::isPlain);
+for (Index index : table.indexes()) {
+ if (!index.isPlain()) { index.columnIds().forEach(exactColumnIds::set); }
       index.columnIds().forEach(indexedColumnIds::set);
       if (index.kind() == Index.Kind.UNIQUE || index.kind() == Index.Kind.REVERSE) {
         index.columnIds().forEach(keyColumnIds::set);
@@ -117,7 +126,7 @@ public final class TableSchema {
   /** Returns a new row. Its primary-key columns must not be null. */
   public Row createRow(@Nullable Object[] values, long stamp) {
     byte[] key = requireNonNull(primaryKeyCodec.encodeRow(values), "null in a primary key");
-    checkIndexSizes(values);
+    checkIndexValues(values);
     return new Row(key, 0, stamp, stamp, Row.NO_STAMPS, values);
   }
 
@@ -128,7 +137,7 @@ public final class TableSchema {
   public Row updateRow(Row row, @Nullable Object[] values, long stamp) {
     Row updated = updateRowWithoutLimits(row, values, stamp);
     if (!Arrays.equals(updated.columnStamps(), row.columnStamps())) {
-      checkIndexSizes(values);
+      checkIndexValues(values);
     }
     return updated;
   }
@@ -153,16 +162,19 @@ public final class TableSchema {
     return new Row(row.key(), 0, keyStamp, row.creationStamp(), stamps, values);
   }
 
-  /** Throws SQLSTATE 54000 if an index entry of {@code values} would be too large. */
-  public void checkIndexSizes(@Nullable Object[] values) {
+  /** Throws if an index's expression fails for {@code values}, and SQLSTATE 54000 if an entry would be too large. */
+public void checkIndexValues(@Nullable Object[] values) {
+  if (hasComputedKey || mayExceedKeySize(values)) {
+    for (IndexSchema index : indexes) { if (index.getIndex().state().isWritable()) { index.checkValues(values); } }
+  }
+}
+
+private boolean mayExceedKeySize(@Nullable Object[] values) {
     for (int id = indexedColumnIds.nextSetBit(0);
         id >= 0;
         id = indexedColumnIds.nextSetBit(id + 1)) {
       if (values[id] != null && !(values[id] instanceof Long || values[id] instanceof UUID)) {
-        indexes.forEach(index -> index.getKeyCodec().encodeRow(values));
-        return;
-      }
-    }
+        return true; } } return false;
   }
 
   private boolean isSameKey(int columnId, @Nullable Object first, @Nullable Object second) {
@@ -174,7 +186,8 @@ public final class TableSchema {
 
   private byte[] encodeKeyColumn(int columnId, Object value) {
     var writer = new ByteWriter(16);
-    ValueCodec.writeKey(writer, table.columns().get(columnId).type().dataType(), value);
+    DataType type = table.columns().get(columnId).type().dataType();
+if (exactColumnIds.get(columnId)) { ValueCodec.writeValue(writer, type, value); } else { ValueCodec.writeKey(writer, type, value); }
     return writer.toByteArray();
   }
 

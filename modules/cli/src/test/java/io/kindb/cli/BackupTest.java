@@ -36,6 +36,7 @@ class BackupTest {
       ALTER TYPE "Mood" ADD VALUE 'first' BEFORE 'it''s';
       CREATE TABLE moods (mood "Mood" PRIMARY KEY DEFAULT 'first', history "Mood"[], tags varchar(4)[], note json);
       INSERT INTO moods SELECT m, ARRAY[m, NULL], '{"a b",""}', '{ "a" :1}' FROM unnest(enum_range(NULL::"Mood")) m;
+      CREATE UNIQUE INDEX recent_moods ON moods ((note ->> 'a'), mood) WHERE mood <> 'first';
       CREATE TABLE notes (a integer, b integer, ticket integer DEFAULT nextval('tickets'));
       CREATE UNIQUE INDEX pairs ON notes (a, b);
       CREATE TABLE replies (a integer, b integer,
@@ -122,7 +123,7 @@ class BackupTest {
 
   @Test
   void restoresSchemaRowsAndSequencesIntoBothSystems() throws Exception {
-    runSql(kindb, SCHEMA + "CREATE INDEX by_ticket ON notes (ticket) WITH (local = true);");
+    runSql(kindb, SCHEMA + "CREATE INDEX by_ticket ON notes (ticket) WITH (local = true); CREATE INDEX by_sum ON notes ((a + b)) WITH (local = true) WHERE a > 0;");
     runBackupCommand("dump");
     String dump = Files.readString(dumpFile);
     String expectedContents = runSql(kindb, CONTENTS_QUERY);
@@ -130,7 +131,7 @@ class BackupTest {
     loadDumpWithPsql(postgres);
     assertThat(runSql(postgres, CONTENTS_QUERY)).isEqualTo(expectedContents);
 
-    runSql(kindb, "DROP TABLE replies, notes, \"Odd; \"\"name\"; DROP SEQUENCE tickets");
+    runSql(kindb, "DROP TABLE replies, notes, \"Odd; \"\"name\"; DROP SEQUENCE tickets; DROP TABLE moods; DROP TYPE \"Mood\"");
     runBackupCommand("restore");
     runBackupCommand("dump");
     assertThat(Files.readString(dumpFile).lines())

@@ -1,5 +1,6 @@
 package io.kindb.server;
 
+import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
 import io.kindb.kvclient.ClusterView;
@@ -61,7 +62,7 @@ public final class Node implements AutoCloseable {
     this.runtime = runtime;
     this.storage = storage;
     this.options = options;
-    var schemas = new SchemaRegistry();
+    var schemas = new SchemaRegistry(BoundIndex::compileKey);
     controlLoop = runtime.getEventLoop(0);
     control = new ControlNode(runtime, options.control(), schemas);
     control.getRemoval().onValue(_ -> exit.complete(new Exit.Removed()));

@@ -1,5 +1,8 @@
 package io.kindb.transaction;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.Edge;
@@ -67,14 +70,22 @@ public record RowErrors(
   /** Formats columns as {@code (a, b)=(1, 2)}. */
   public String formatKey(List<Integer> columnIds) {
     List<Column> columns = columnIds.stream().map(table.columns()::get).toList();
-    return "(%s)=(%s)"
-        .formatted(
-            columns.stream().map(Column::name).collect(Collectors.joining(", ")),
-            columns.stream().map(this::formatValue).collect(Collectors.joining(", ")));
-  }
+return formatKey(columns, columns.stream().map(this::formatValue)); }
 
-  private String formatValue(Column column) {
-    Object value = values[column.id()];
+/** Formats the row's key in {@code index} as {@code (a, lower(b))=(1, x)}. */
+public String formatKey(IndexSchema index) {
+  List<Column> columns = index.getKeyColumns();
+  @Nullable Object[] keyValues = index.getKeyCodec().extractValues(values);
+  return formatKey(columns, IntStream.range(0, keyValues.length).mapToObj(position -> formatValue(columns.get(position), keyValues[position])));
+}
+
+private static String formatKey(List<Column> columns, Stream<String> texts) {
+  return "(%s)=(%s)".formatted(columns.stream().map(Column::name).collect(Collectors.joining(", ")), texts.collect(Collectors.joining(", ")));
+}
+
+  private String formatValue(Column column) { return formatValue(column, values[column.id()]); }
+
+private String formatValue(Column column, @Nullable Object value) {
     return value == null ? "null" : valueFormatter.apply(column.type(), value);
   }
 }

@@ -108,7 +108,7 @@ record CatalogSnapshot(
               : constraint.sql();
       lines.add("%s constraint %s: %s".formatted(constraint.table(), constraint.name(), sql));
     }
-    indexes.forEach(index -> lines.add(index.sql()));
+    indexes.forEach(index -> lines.add(normalizeExpression(index.sql())));
     sequences.forEach(name -> lines.add("sequence " + name));
     return lines;
   }

@@ -35,8 +35,7 @@ record SchemaParser(CatalogSnapshot catalog) {
                         .formatted(check.table(), check.name(), check.sql()))
             .toList(),
         catalog.indexes().stream()
-            .map(Definition::sql)
-            .filter(sql -> sql.startsWith("CREATE INDEX"))
+            .filter(index -> !isUniqueKey(index)).map(index -> index.sql().replace(" ON public.", " ON "))
             .toList());
   }
 
@@ -48,13 +47,16 @@ record SchemaParser(CatalogSnapshot catalog) {
         listColumns(table),
         primaryKey.map(this::parseKey).orElse(List.of()),
         catalog.indexes().stream()
-            .filter(index -> index.table().equals(table) && index.sql().startsWith("CREATE UNIQUE"))
+            .filter(index -> index.table().equals(table) && isUniqueKey(index))
             .filter(index -> primaryKey.filter(key -> key.name().equals(index.name())).isEmpty())
             .map(this::parseKey)
             .toList());
   }
 
-  private List<ColumnSpec> parseKey(Definition key) {
+  /** Returns whether {@code index} is unique and has only columns. */
+private static boolean isUniqueKey(Definition index) { return index.sql().matches("CREATE UNIQUE [^(]*\\([\\w, ]*\\)"); }
+
+private List<ColumnSpec> parseKey(Definition key) {
     return findColumns(
         key.table(), key.sql().substring(key.sql().indexOf('(') + 1, key.sql().indexOf(')')));
   }

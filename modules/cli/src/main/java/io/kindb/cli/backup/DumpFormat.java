@@ -1,5 +1,7 @@
 package io.kindb.cli.backup;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 /** The comments of a dump that {@link Restore} interprets. Other clients ignore them. */
 final class DumpFormat {
   static final String HEADER_PREFIX = "-- KinDB dump, format ";
@@ -14,16 +16,19 @@ final class DumpFormat {
 
   /** Turns the clause of a local index, which PostgreSQL refuses, into a comment. */
   static String hideLocalClause(String statement) {
-    return replaceSuffix(statement, LOCAL_INDEX_CLAUSE, LOCAL_INDEX_COMMENT);
+    return replaceClause(statement, LOCAL_INDEX_CLAUSE, LOCAL_INDEX_COMMENT);
   }
 
   static String revealLocalClause(String statement) {
-    return replaceSuffix(statement, LOCAL_INDEX_COMMENT, LOCAL_INDEX_CLAUSE);
+    return replaceClause(statement, LOCAL_INDEX_COMMENT, LOCAL_INDEX_CLAUSE);
   }
 
-  private static String replaceSuffix(String text, String suffix, String replacement) {
-    return text.endsWith(suffix)
-        ? text.substring(0, text.length() - suffix.length()) + replacement
-        : text;
+  /** Replaces {@code clause} in a CREATE INDEX, but not in its quoted names and strings. */
+private static String replaceClause(String statement, String clause, String replacement) {
+  Matcher matcher = Pattern.compile("'[^']*+'|\"[^\"]*+\"|(" + Pattern.quote(clause) + ")").matcher(statement);
+  while (statement.stripLeading().startsWith("CREATE INDEX") && matcher.find()) {
+    if (matcher.group(1) != null) { return statement.substring(0, matcher.start()) + replacement + statement.substring(matcher.end()); }
   }
+  return statement;
+}
 }

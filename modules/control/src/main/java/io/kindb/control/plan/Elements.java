@@ -103,17 +103,14 @@ final class Elements {
   }
 
   static Index withIdAndState(Index index, int id, ElementState state) {
-    return new Index(id, index.name(), index.kind(), index.columnIds(), index.constraint(), state);
+    return new Index(id, index.name(), index.kind(), index.columnIds(), index.constraint(), state, index.expressions());
   }
 
   static Index withState(Index index, ElementState state) {
     return withIdAndState(index, index.id(), state);
   }
 
-  static Index withName(Index index, String name) {
-    return new Index(
-        index.id(), name, index.kind(), index.columnIds(), index.constraint(), index.state());
-  }
+  
 
   /** Replaces each table and index id of {@code key} that is a key of {@code newIds}. */
   static ForeignKey replaceRelationIds(ForeignKey key, Map<Integer, Integer> newIds) {

@@ -68,21 +68,21 @@ final class ReverseIndexAllocator {
   private Index reuseOrCreateIndex(List<Index> baseIndexes, List<Integer> columnIds) {
     Index existing = findReverseIndex(baseIndexes, columnIds);
     return existing != null
-        ? Elements.withName(existing, "")
+        ? existing.withName("")
         : new Index(nextId++, "", Index.Kind.REVERSE, columnIds, false, ElementState.PUBLIC);
   }
 
   private static void shareWithNewIndexes(
       NavigableMap<Integer, Index> indexes, List<Index> baseIndexes) {
     for (Index index : List.copyOf(indexes.values())) {
-      if (index.kind() != Index.Kind.SECONDARY
+      if (index.kind() != Index.Kind.SECONDARY || !index.isPlain()
           || baseIndexes.stream().anyMatch(baseIndex -> baseIndex.id() == index.id())) {
         continue;
       }
       Index reverseIndex = findReverseIndex(indexes.values(), index.columnIds());
       if (reverseIndex != null && reverseIndex.name().isEmpty()) {
         indexes.remove(index.id());
-        indexes.put(reverseIndex.id(), Elements.withName(reverseIndex, index.name()));
+        indexes.put(reverseIndex.id(), reverseIndex.withName(index.name()));
       }
     }
   }

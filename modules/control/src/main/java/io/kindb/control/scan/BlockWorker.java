@@ -79,7 +79,7 @@ public record BlockWorker(
           byte[] key = Edges.computeUniqueKey(index.getKeyCodec(), row.values());
           if (key != null && Arrays.equals(key, previousKey[0])) {
             throw new Violations(table.getTable(), evaluator)
-                .createDuplicateError(index.getIndex().name(), index.getIndex().columnIds(), row);
+                .createDuplicateError(index, row);
           }
           previousKey[0] = key;
         });

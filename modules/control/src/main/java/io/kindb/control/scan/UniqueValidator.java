@@ -1,5 +1,7 @@
 package io.kindb.control.scan;
 
+import io.kindb.catalog.IndexSchema;
+import io.kindb.transaction.constraint.Edges;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
@@ -76,7 +78,7 @@ record UniqueValidator(EntryConfirmer confirmer, Index index, Violations violati
                                   }
                                   if (rows.size() > 1) {
                                     throw violations.createDuplicateError(
-                                        index.name(), index.columnIds(), rows.getFirst());
+                                        getIndexSchema(), rows.getFirst());
                                   }
                                   return access
                                       .removeEntries(confirmation.staleEntryKeys())
@@ -85,6 +87,7 @@ record UniqueValidator(EntryConfirmer confirmer, Index index, Violations violati
   }
 
   private boolean hasNullColumn(Row row) {
-    return index.columnIds().stream().anyMatch(id -> row.values()[id] == null);
-  }
+    return Edges.computeUniqueKey(getIndexSchema().getKeyCodec(), row.values()) == null; }
+
+private IndexSchema getIndexSchema() { return confirmer.table().getIndex(index.id()); }
 }

@@ -1,5 +1,6 @@
 package io.kindb.control.scan;
 
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
@@ -32,11 +33,14 @@ record Violations(Table table, RowEvaluator evaluator) {
         .withField(Field.CONSTRAINT, constraintName);
   }
 
-  SqlException createDuplicateError(String indexName, List<Integer> columnIds, Row row) {
-    return createError(
+  SqlException createDuplicateError(IndexSchema index, Row row) { return createDuplicateError(index.getIndex().name(), createRowErrors(row).formatKey(index)); }
+
+SqlException createDuplicateError(String indexName, List<Integer> columnIds, Row row) { return createDuplicateError(indexName, createRowErrors(row).formatKey(columnIds)); }
+
+private SqlException createDuplicateError(String indexName, String key) { return createError(
             SqlState.UNIQUE_VIOLATION,
             "could not create unique index \"%s\"".formatted(indexName),
-            "Key %s is duplicated.".formatted(createRowErrors(row).formatKey(columnIds)))
+            "Key %s is duplicated.".formatted(key))
         .withField(Field.CONSTRAINT, indexName);
   }
 

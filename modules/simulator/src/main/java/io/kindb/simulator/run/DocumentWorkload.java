@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows with enum, array and json columns, while the enum gains labels and the table gains and loses
- * indexes. Each row repeats its label in all three columns, and labels sort as their texts do, so
+ * plain, partial and expression indexes. Each row repeats its label in all three columns, and labels sort as their texts do, so
  * every query can check its own snapshot.
  */
 final class DocumentWorkload implements Workload {
@@ -30,7 +30,10 @@ final class DocumentWorkload implements Workload {
           "CREATE INDEX IF NOT EXISTS documents_state ON documents (state)",
           "DROP INDEX IF EXISTS documents_state",
           "CREATE INDEX IF NOT EXISTS documents_tags ON documents (tags)",
-          "DROP INDEX IF EXISTS documents_tags");
+          "DROP INDEX IF EXISTS documents_tags",
+"CREATE INDEX IF NOT EXISTS documents_body ON documents ((body ->> 'state'))", "DROP INDEX IF EXISTS documents_body",
+"CREATE INDEX IF NOT EXISTS documents_unassigned ON documents (slug) WHERE author_id IS NULL", "DROP INDEX IF EXISTS documents_unassigned",
+"CREATE UNIQUE INDEX IF NOT EXISTS documents_assigned ON documents (author_id, upper(slug)) WHERE author_id IS NOT NULL AND NOT archived", "DROP INDEX IF EXISTS documents_assigned");
 
   private static final Set<SqlState> WRITE_ERRORS =
       Set.of(SqlState.FOREIGN_KEY_VIOLATION, SqlState.UNIQUE_VIOLATION);
@@ -56,7 +59,8 @@ final class DocumentWorkload implements Workload {
         CREATE TABLE authors (id int PRIMARY KEY);
         CREATE TABLE documents (id int PRIMARY KEY, author_id int REFERENCES authors ON DELETE SET NULL,
           parent_id int REFERENCES documents ON DELETE CASCADE, slug text NOT NULL,
-          archived boolean NOT NULL, state document_state NOT NULL, tags text[] NOT NULL, body json NOT NULL)"""
+          archived boolean NOT NULL, state document_state NOT NULL, tags text[] NOT NULL, body json NOT NULL);
+        CREATE UNIQUE INDEX documents_slug ON documents (lower(slug)) WHERE NOT archived"""
             .formatted(LAST_LABEL));
   }
 
@@ -85,7 +89,8 @@ final class DocumentWorkload implements Workload {
                       choices.drawText(
                           "archived = NOT archived", "slug = " + drawSlug(), "slug = upper(slug)"),
                       id);
-          default -> formatUpsert(id, label);
+          case 5 -> formatInsert(id, label) + " ON CONFLICT (lower(slug)) WHERE NOT archived DO UPDATE SET archived = true";
+default -> formatInsert(id, label) + " ON CONFLICT (id) DO UPDATE SET state = excluded.state, tags = excluded.tags, body = excluded.body";
         };
     return client
         .execute(sql)
@@ -103,10 +108,8 @@ final class DocumentWorkload implements Workload {
             });
   }
 
-  private String formatUpsert(int id, String label) {
-    return """
-        INSERT INTO documents VALUES (%d, %s, %s, %s, false, '%5$s', '{%5$s,NULL}', '{"state": "%5$s"}')
-        ON CONFLICT (id) DO UPDATE SET state = excluded.state, tags = excluded.tags, body = excluded.body"""
+  private String formatInsert(int id, String label) {
+    return "INSERT INTO documents VALUES (%d, %s, %s, %s, false, '%5$s', '{%5$s,NULL}', '{\"state\": \"%5$s\"}')"
         .formatted(
             id,
             choices.drawText("NULL", Integer.toString(choices.drawIndex(AUTHOR_COUNT))),
@@ -138,13 +141,13 @@ final class DocumentWorkload implements Workload {
   /** Returns a query whose two columns must be equal in each row. */
   private String drawCheck() {
     String label = choices.drawElement(List.copyOf(acknowledgedLabels));
-    return switch (choices.drawIndex(4)) {
+    return switch (choices.drawIndex(8)) {
       case 0 -> "SELECT ARRAY[state::text, body ->> 'state', NULL], tags[1] || tags FROM documents";
       case 1 ->
           "SELECT json_agg(id ORDER BY state, id), json_agg(id ORDER BY tags, id) FROM documents";
-      default ->
-          formatComparison(
-              choices.drawText("state >= '%s'", "tags = '{%s,NULL}'").formatted(label));
+      case 2 -> "SELECT count(*), count(DISTINCT lower(slug)) FROM (SELECT * FROM documents OFFSET 0) d WHERE NOT archived";
+case 3, 4 -> formatComparison(choices.drawText("state >= '%s'", "tags = '{%s,NULL}'", "body ->> 'state' = '%s'").formatted(label));
+default -> formatComparison(choices.drawText("NOT archived", "lower(slug) = " + drawSlug() + " AND NOT archived", "author_id IS NULL", "author_id IS NOT NULL AND NOT archived"));
     };
   }
 

@@ -17,14 +17,12 @@ public sealed interface DdlCommand {
   record AlterTable(QualifiedName name, boolean ifExists, List<AlterAction> actions)
       implements DdlCommand {}
 
-  /** CREATE INDEX on plain columns. Every index is built as if CONCURRENTLY were given. */
+  /** CREATE INDEX. Every index is built as if CONCURRENTLY were given. */
   record CreateIndex(
       @Nullable String name,
       QualifiedName table,
       boolean unique,
-      boolean ifNotExists,
-      List<String> columnNames,
-      List<Option> storageParameters)
+      boolean ifNotExists, IndexKey key, List<Option> storageParameters)
       implements DdlCommand {}
 
   record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)

@@ -30,13 +30,12 @@ public sealed interface DmlStatement extends Statement {
       implements DmlStatement {}
 
   /**
-   * {@code ON CONFLICT [(columnNames) | ON CONSTRAINT constraintName] DO ...}.
+   * {@code ON CONFLICT [key | ON CONSTRAINT constraintName] DO ...}.
    *
    * @param assignments empty for DO NOTHING
    * @param where the condition of DO UPDATE
    */
-  record OnConflict(
-      List<String> columnNames,
+  record OnConflict(@Nullable IndexKey key,
       @Nullable String constraintName,
       List<Assignment> assignments,
       @Nullable Expression where) {}

@@ -77,20 +77,15 @@ public sealed interface CatalogRelation {
 
   /** Returns the table's declared primary key, if it has one, and then its named indexes. */
   static Stream<OfIndex> streamIndexes(Table table) {
-    var primaryKey =
-        new Index(
-            table.id(),
-            table.primaryKeyName(),
-            Index.Kind.UNIQUE,
-            table.primaryKeyColumnIds(),
-            true,
-            ElementState.PUBLIC);
-    return Stream.concat(Stream.of(primaryKey), table.indexes().stream())
+    return Stream.concat(Stream.of(describePrimaryKey(table)), table.indexes().stream())
         .filter(index -> !index.name().isEmpty() && index.state() == ElementState.PUBLIC)
         .map(index -> new OfIndex(table, index));
   }
 
-  static @Nullable CatalogRelation findRelation(Catalog catalog, QualifiedName name) {
+  /** Returns the primary key as an index that has its table's id. */
+static Index describePrimaryKey(Table table) { return new Index(table.id(), table.primaryKeyName(), Index.Kind.UNIQUE, table.primaryKeyColumnIds(), true, ElementState.PUBLIC); }
+
+static @Nullable CatalogRelation findRelation(Catalog catalog, QualifiedName name) {
     if (name.schema() != null && !name.schema().equals(SCHEMA_NAME)) {
       return null;
     }

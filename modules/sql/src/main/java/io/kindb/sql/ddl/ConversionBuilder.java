@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.Index;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.CheckConstraint;
@@ -81,7 +82,7 @@ final class ConversionBuilder {
     }
     Stream.concat(
             table.primaryKeyColumnIds().stream(),
-            table.indexes().stream().flatMap(index -> index.columnIds().stream()))
+            table.indexes().stream().filter(Index::isPlain).flatMap(index -> index.columnIds().stream()))
         .forEach(id -> ColumnTypes.checkKeyType(table.columns().get(id).type()));
     if (assignments.isEmpty()) {
       return;

@@ -161,7 +161,7 @@ public final class DdlExecutor {
       case RoleCommand role -> roles.bindCommand(role);
       case CreateTable create -> new TableCommands(draft, expressions).createTable(create);
       case AlterTable alter -> new TableCommands(draft, expressions).alterTable(alter);
-      case CreateIndex create -> new IndexCommands(draft).createIndex(create);
+      case CreateIndex create -> new IndexCommands(draft, expressions).createIndex(create);
       case CreateSequence create -> new SequenceCommands(draft).createSequence(create);
       case SetSequenceCache setCache -> new SequenceCommands(draft).setCacheSize(setCache);
       case DdlCommand.SetSequenceType setType -> new SequenceCommands(draft).setType(setType);

@@ -28,7 +28,8 @@ record EnumReplacement(StoredExpressions expressions, EnumType oldType, EnumType
           convertText(check.expression(), expressions.createRowProbe(table)),
           check.validated());
     }
-    return builder.buildTable();
+    builder.indexes.replaceAll(index -> index.expressions() == null ? index : index.withExpressions(index.expressions().mapTexts(text -> convertText(text, expressions.createRowProbe(table)))));
+return builder.buildTable();
   }
 
   private Column convertColumn(Column column) {

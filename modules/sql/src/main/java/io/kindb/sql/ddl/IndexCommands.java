@@ -1,5 +1,7 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.IndexExpressions;
+import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.SqlException;
@@ -15,13 +17,14 @@ final class IndexCommands {
   private static final int MAX_COLUMN_COUNT = 32;
 
   private final CatalogDraft draft;
+private final StoredExpressions expressions;
 
-  IndexCommands(CatalogDraft draft) {
+  IndexCommands(CatalogDraft draft, StoredExpressions expressions) { this.expressions = expressions;
     this.draft = draft;
   }
 
-  static void checkColumnCount(List<String> columnNames) {
-    if (columnNames.size() > MAX_COLUMN_COUNT) {
+  static void checkColumnCount(List<?> keyParts) {
+    if (keyParts.size() > MAX_COLUMN_COUNT) {
       throw new SqlException(
           SqlState.TOO_MANY_COLUMNS,
           "cannot use more than %d columns in an index".formatted(MAX_COLUMN_COUNT));
@@ -30,17 +33,17 @@ final class IndexCommands {
 
   void createIndex(CreateIndex command) {
     Table table = draft.resolveTable(command.table());
-    checkColumnCount(command.columnNames());
+    checkColumnCount(command.key().parts());
     Index.Kind kind = chooseKind(command);
-    List<Integer> columnIds =
-        ColumnCommands.resolveKeyColumnIds(
-            table, command.columnNames(), "column \"%s\" does not exist");
+    IndexExpressions definition = new IndexDefinitions(draft, expressions, table).defineExpressions(command.key());
+boolean plain = definition.listComputedTexts().isEmpty();
+List<Integer> columnIds = plain ? definition.keys().stream().map(IndexExpressions.Key::columnId).toList() : definition.columns().stream().map(Column::id).toList();
     String name =
         command.name() != null
             ? command.name()
-            : ObjectNames.chooseRelationName(draft, table, command.columnNames(), "idx");
+            : ObjectNames.chooseRelationName(draft, table, ObjectNames.deriveKeyNames(command.key().parts()), "idx");
     if (draft.claimRelationName(QualifiedName.of(name), command.ifNotExists())) {
-      var index = new Index(draft.allocateId(), name, kind, columnIds, false, ElementState.PUBLIC);
+      var index = new Index(draft.allocateId(), name, kind, columnIds, false, ElementState.PUBLIC, plain ? null : definition);
       draft.editTable(table.id(), builder -> builder.indexes.add(index));
     }
   }

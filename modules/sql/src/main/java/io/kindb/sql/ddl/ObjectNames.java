@@ -1,5 +1,9 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.sql.ast.SelectItem;
+import java.util.LinkedHashSet;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.ColumnNames;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.parser.Identifiers;
@@ -9,7 +13,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Chooses the names of indexes, constraints and sequences as PostgreSQL does. */
-final class ObjectNames {
+public final class ObjectNames {
   private ObjectNames() {}
 
   /** Returns a name such as {@code tasks_id_seq} that no relation has. */
@@ -34,7 +38,17 @@ final class ObjectNames {
         name -> isRelationName(draft, name) || isConstraintName(draft, name));
   }
 
-  private static String chooseName(
+   /** Returns the distinct names of an index's columns: that of a column or function, or "expr". */
+public static List<String> deriveKeyNames(List<Expression> parts) {
+  var names = new LinkedHashSet<String>();
+  for (Expression part : parts) {
+    String name = ColumnNames.deriveName(new SelectItem(part, null)).replace("?column?", "expr");
+    for (int suffix = 0; !names.add(suffix == 0 ? name : name + suffix); ) { suffix++; }
+  }
+  return List.copyOf(names);
+}
+
+private static String chooseName(
       Table table, List<String> columnNames, String label, Predicate<String> isInUse) {
     String name = joinNameParts(table.name(), String.join("_", columnNames), label);
     for (int suffix = 1; isInUse.test(name); suffix++) {

@@ -56,7 +56,8 @@ final class RenameCommands {
       throw TableColumn.createDuplicateError(table, action.newName());
     }
     draft.editColumn(tableId, column.id(), builder -> builder.name = action.newName());
-    for (CheckConstraint check : table.checks()) {
+    draft.editTable(tableId, builder -> builder.mapIndexTexts(column.id(), text -> renameColumns(text, Map.of(column.name(), action.newName()))));
+for (CheckConstraint check : table.checks()) {
       String text = renameColumns(check.expression(), Map.of(column.name(), action.newName()));
       draft.editTable(
           tableId, builder -> builder.replaceCheck(check, check.name(), text, check.validated()));
@@ -93,13 +94,7 @@ final class RenameCommands {
           } else {
             table.indexes.set(
                 table.indexes.indexOf(index),
-                new Index(
-                    index.id(),
-                    newName,
-                    index.kind(),
-                    index.columnIds(),
-                    index.constraint(),
-                    index.state()));
+                index.withName(newName));
           }
         });
   }

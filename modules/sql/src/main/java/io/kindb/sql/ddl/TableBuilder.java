@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import java.util.function.UnaryOperator;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
@@ -37,7 +38,12 @@ final class TableBuilder {
             check.id(), newName, expression, check.columnIds(), validated, check.state()));
   }
 
-  /** The statement must go on to add a primary key or the hidden key. */
+  /** Rewrites the texts of the indexes that read the column. They must then be bound again. */
+void mapIndexTexts(int columnId, UnaryOperator<String> mapper) {
+  indexes.replaceAll(index -> index.expressions() == null || !index.columnIds().contains(columnId) ? index : index.withExpressions(index.expressions().mapTexts(mapper)));
+}
+
+/** The statement must go on to add a primary key or the hidden key. */
   void removePrimaryKey() {
     primaryKeyName = "";
     primaryKeyColumnIds = List.of();

@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import java.util.stream.Stream;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
@@ -59,12 +60,15 @@ final class TypeChangeCommand {
                         && check.columnIds().contains(column.id()))
             .toList();
     checks.forEach(this::addImplicitCasts);
+// An expression's result may depend on the type, and only a rewrite builds its index again.
+boolean changesIndex = SqlType.of(newType) != SqlType.of(column.type()) && isReadByIndexExpression(column);
+if (changesIndex) { draft.editTable(tableId, builder -> builder.mapIndexTexts(column.id(), this::formatWithCasts)); }
     var reference = new ColumnReference(null, column.name());
     Expression using = Objects.requireNonNullElse(action.using(), reference);
     boolean keepsValues =
         (using.equals(reference) || using.equals(new Cast(reference, action.type())))
             && ColumnTypes.keepsValues(column.type(), newType);
-    if (!keepsValues || checks.stream().anyMatch(TypeChangeCommand::dependsOnWidth)) {
+    if (!keepsValues || changesIndex || checks.stream().anyMatch(TypeChangeCommand::dependsOnWidth)) {
       // The rewrite stores a value in every row.
       draft.editColumn(tableId, column.id(), builder -> builder.missingValue = null);
       conversion.assignColumn(draft.getTable(tableId).columns().get(column.id()), using);
@@ -74,14 +78,19 @@ final class TypeChangeCommand {
   }
 
   private void addImplicitCasts(CheckConstraint check) {
-    String text =
-        expressions.formatCheckWithCasts(
-            conversion.getSource(), SqlParser.parseExpression(check.expression()));
+    String text = formatWithCasts(check.expression());
     draft.editTable(
         tableId, builder -> builder.replaceCheck(check, check.name(), text, check.validated()));
   }
 
-  /** Only a rewrite validates such a CHECK again. */
+  private String formatWithCasts(String text) { return expressions.formatCheckWithCasts(conversion.getSource(), SqlParser.parseExpression(text)); }
+
+private boolean isReadByIndexExpression(Column column) {
+  return draft.getTable(tableId).indexes().stream().flatMap(index -> Stream.ofNullable(index.expressions())).flatMap(index -> index.listComputedTexts().stream())
+      .anyMatch(text -> StoredExpressions.listColumnNames(SqlParser.parseExpression(text)).contains(column.name()));
+}
+
+/** Only a rewrite validates such a CHECK again. */
   private static boolean dependsOnWidth(CheckConstraint check) {
     return StoredExpressions.streamNodes(SqlParser.parseExpression(check.expression()))
         .anyMatch(

@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.partition.protocol.Condition;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
@@ -172,7 +173,7 @@ public record IndexScan(
         .filter(Objects::nonNull)
         .forEach(bound -> conditions.add(bound.describe()));
     String tableName = source.table().getTable().name();
-    if (conditions.isEmpty() && order == ScanRange.Order.UNORDERED) {
+    if (index == null && conditions.isEmpty() && order == ScanRange.Order.UNORDERED) {
       return PlanDescription.of("Seq Scan on " + tableName);
     }
     String method = order == ScanRange.Order.DESCENDING ? "Index Scan Backward" : "Index Scan";

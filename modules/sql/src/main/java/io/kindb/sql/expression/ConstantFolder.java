@@ -14,7 +14,7 @@ final class ConstantFolder {
   private static final long MAX_FOLDED_CALL_WORK = 1024;
 
   private static final EvaluationContext CALL_CONTEXT = createContext(MAX_FOLDED_CALL_WORK);
-  private static final EvaluationContext UNLIMITED_CONTEXT = createContext(Long.MAX_VALUE);
+  static final EvaluationContext UNLIMITED_CONTEXT = createContext(Long.MAX_VALUE);
 
   private ConstantFolder() {}
 
@@ -56,7 +56,8 @@ final class ConstantFolder {
                 throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "the call is too long to fold");
               }
-              if (method.isDefault()) {
+              if (method.getName().equals("recordWork") || method.getName().equals("findCandidateCache")) { return null; }
+if (method.isDefault()) {
                 return InvocationHandler.invokeDefault(proxy, method, arguments);
               }
               throw new IllegalStateException("an immutable expression called " + method.getName());

@@ -1,5 +1,13 @@
 package io.kindb.sql.parser;
 
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import io.kindb.sql.ast.IndexKey;
+import io.kindb.sql.ast.Expression;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_null_ordering;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_order_specification;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_schema_qualified_name;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WHERE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ACCESS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONCURRENTLY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONTINUE;
@@ -70,7 +78,10 @@ import java.util.Locale;
 
 /** Converts CREATE, DROP and TRUNCATE. */
 final class DdlConverter {
-  private DdlConverter() {}
+  /** These order text by code point, as every index does. */
+private static final Set<String> CODE_POINT_OPERATOR_CLASSES = Set.of("text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops");
+
+private DdlConverter() {}
 
   static DdlCommand readCreate(SyntaxNode node) {
     node.requireTokens(CREATE);
@@ -143,29 +154,23 @@ final class DdlConverter {
   }
 
   /** Reads the key of an index. ASC, DESC and NULLS are storage hints that change no result. */
-  static List<String> readIndexColumns(SyntaxNode parent) {
-    List<String> columnNames =
-        parent.readRule(
-            RULE_index_columns,
-            list ->
-                list.readRules(
-                    RULE_index_column,
-                    node -> {
-                      if (!(QueryConverter.convertSortKey(node).expression()
-                              instanceof ColumnReference column)
-                          || column.table() != null) {
-                        throw node.createUnsupportedError("an index on an expression");
-                      }
-                      if (node.hasNext()) {
-                        throw node.createUnsupportedError("operator class");
-                      }
-                      return column.name();
-                    }));
-    if (parent.peekRule() == RULE_index_where) {
-      throw parent.createUnsupportedError("partial index");
-    }
-    return columnNames;
+  static List<Expression> readIndexParts(SyntaxNode parent) {
+  return parent.readRule(RULE_index_columns, list -> list.readRules(RULE_index_column, DdlConverter::convertIndexPart));
+}
+
+static @Nullable Expression readIndexPredicate(SyntaxNode parent) {
+  return parent.readOptionalRule(RULE_index_where, node -> { node.requireTokens(WHERE); return ExpressionConverter.readExpression(node); });
+}
+
+private static Expression convertIndexPart(SyntaxNode node) {
+  Expression expression = ExpressionConverter.readExpression(node);
+  if (node.peekRule() == RULE_schema_qualified_name && !CODE_POINT_OPERATOR_CLASSES.contains(NameConverter.readBuiltInName(node).toString())) {
+    throw node.createUnsupportedError("operator class");
   }
+  node.acceptRule(RULE_order_specification);
+  node.acceptRule(RULE_null_ordering);
+  return expression;
+}
 
   static List<Option> readStorageParameters(SyntaxNode parent) {
     return parent.readRule(
@@ -253,10 +258,10 @@ final class DdlConverter {
           if (!accessMethod.equals("btree")) {
             throw rest.createUnsupportedError("index access method \"" + accessMethod + "\"");
           }
-          List<String> columnNames = readIndexColumns(rest);
+          List<Expression> parts = readIndexParts(rest);
           ConstraintConverter.readNullsDistinct(rest);
-          return new CreateIndex(
-              name, table, unique, ifNotExists, columnNames, readWithParameters(rest));
+          List<Option> parameters = readWithParameters(rest);
+ return new CreateIndex(name, table, unique, ifNotExists, new IndexKey(parts, readIndexPredicate(rest)), parameters);
         });
   }
 

@@ -1,5 +1,6 @@
 package io.kindb.sql.parser;
 
+import io.kindb.sql.ast.IndexKey;
 import static io.kindb.sql.parser.ExpressionConverter.readClause;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONFLICT;
@@ -80,14 +81,14 @@ final class DmlConverter {
   }
 
   private static OnConflict readOnConflict(SyntaxNode node) {
-    record Target(List<String> columnNames, @Nullable String constraintName) {}
+    record Target(@Nullable IndexKey key, @Nullable String constraintName) {}
     Target target =
         node.readOptionalRule(
             RULE_conflict_object,
             object ->
                 object.acceptTokens(ON, CONSTRAINT)
-                    ? new Target(List.of(), object.readText())
-                    : new Target(DdlConverter.readIndexColumns(object), null));
+                    ? new Target(null, object.readText())
+                    : new Target(new IndexKey(DdlConverter.readIndexParts(object), DdlConverter.readIndexPredicate(object)), null));
     return node.readRule(
         RULE_conflict_action,
         action -> {
@@ -101,9 +102,9 @@ final class DmlConverter {
             assignments = readAssignments(action);
           }
           return target == null
-              ? new OnConflict(List.of(), null, assignments, null)
+              ? new OnConflict(null, null, assignments, null)
               : new OnConflict(
-                  target.columnNames(),
+                  target.key(),
                   target.constraintName(),
                   assignments,
                   readClause(action, WHERE));

@@ -1,5 +1,7 @@
 package io.kindb.sql.plan;
 
+import io.kindb.catalog.IndexExpressions;
+import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.IndexSchema;
@@ -27,7 +29,8 @@ final class AccessPathChooser {
   private static final double LATER_COLUMN_SELECTIVITY = 0.1;
   private static final double BOUND_SELECTIVITY = 0.3;
   private static final double VALUES_PER_LIST = 10;
-  private static final double INDEX_COST_FACTOR = 1.5;
+  private static final double PREDICATE_SELECTIVITY = 0.3;
+private static final double INDEX_COST_FACTOR = 1.5;
   private static final double ORDERED_COST_FACTOR = 0.5;
   private static final double ORDERED_AND_LIMITED_COST_FACTOR = 0.2;
 
@@ -44,12 +47,13 @@ final class AccessPathChooser {
       double rowCount,
       double cost) {}
 
-  private final JoinTree.Stored node;
+  private final PlanContext context;
+private final JoinTree.Stored node;
   private final Table table;
   private final Restrictions restrictions;
   private final DesiredOrder desiredOrder;
 
-  AccessPathChooser(JoinTree.Stored node, Restrictions restrictions, DesiredOrder desiredOrder) {
+  AccessPathChooser(PlanContext context, JoinTree.Stored node, Restrictions restrictions, DesiredOrder desiredOrder) { this.context = context;
     this.node = node;
     this.restrictions = restrictions;
     this.desiredOrder = desiredOrder;
@@ -57,31 +61,33 @@ final class AccessPathChooser {
   }
 
   Choice choosePath() {
-    Choice best = createChoice(null, table.primaryKeyColumnIds());
-    for (IndexSchema index : node.source().table().getIndexes()) {
-      if (holdsAllMatchingRows(index.getIndex())) {
-        Choice choice =
-            createChoice(
-                index,
-                Stream.concat(
-                        index.getIndex().columnIds().stream(), table.primaryKeyColumnIds().stream())
-                    .toList());
-        best = choice.cost < best.cost ? choice : best;
-      }
-    }
-    return best;
+    Choice best = createChoice(null);
+var matcher = new IndexMatcher(context, node, restrictions);
+boolean needsLiterals = false;
+for (IndexSchema index : node.source().table().getIndexes()) {
+  if (holdsAllMatchingRows(index.getIndex())) {
+    Restrictions matched = index.getIndex().isPlain() ? restrictions : matcher.matchIndex(index);
+    Choice choice = matched == null ? best : new AccessPathChooser(context, node, matched, desiredOrder).createChoice(index);
+    best = choice.cost < best.cost ? choice : best;
+    needsLiterals |= !index.getIndex().isPlain() && matcher.needsLiterals(index);
   }
+}
+if (needsLiterals && best.rowCount > VALUES_PER_LIST) { context.recordLiteralPreference(); }
+return best; }
 
-  private boolean holdsAllMatchingRows(Index index) {
+  /** The predicate of a partial index is tested separately. */
+private boolean holdsAllMatchingRows(Index index) {
     return index.state() == ElementState.PUBLIC
         && (index.kind() != Index.Kind.REVERSE
             || index.columnIds().stream().allMatch(restrictions::excludesNull));
   }
 
-  /** {@code columnIds} are the columns of the key; for an index they end with the primary key. */
-  private Choice createChoice(@Nullable IndexSchema index, List<Integer> columnIds) {
+  /** The key of an index ends with the primary key. */
+private Choice createChoice(@Nullable IndexSchema index) {
+List<Column> columns = Stream.concat(index == null ? Stream.empty() : index.getKeyColumns().stream(), table.primaryKeyColumnIds().stream().map(table.columns()::get)).toList();
+List<Integer> columnIds = columns.stream().map(Column::id).toList();
     var applied = new ArrayList<BoundExpression>();
-    KeyPrefix prefix = matchPrefix(index, columnIds, applied);
+    KeyPrefix prefix = matchPrefix(index, columns, applied);
     int prefixLength = prefix.values().size();
     double listFactor = prefix.hasMultipleValues() ? VALUES_PER_LIST : 1;
     if (index == null && prefixLength == columnIds.size()) {
@@ -99,7 +105,7 @@ final class AccessPathChooser {
         prefix.hasMultipleValues() ? ScanRange.Order.UNORDERED : matchOrder(columnIds);
     double rowCount =
         listFactor
-            * estimatePrefixRows(index, prefix)
+            * estimatePrefixRows(index, prefix) * (isPartial(index) ? PREDICATE_SELECTIVITY : 1)
             * Math.pow(BOUND_SELECTIVITY, applied.size() - prefixLength);
     boolean ordered = order != ScanRange.Order.UNORDERED;
     double orderFactor =
@@ -117,18 +123,17 @@ final class AccessPathChooser {
   }
 
   private KeyPrefix matchPrefix(
-      @Nullable IndexSchema index, List<Integer> columnIds, List<BoundExpression> applied) {
+      @Nullable IndexSchema index, List<Column> columns, List<BoundExpression> applied) {
     boolean nullable = index != null && index.getIndex().kind() != Index.Kind.REVERSE;
     var prefix = new KeyPrefix(new ArrayList<>(), new ArrayList<>());
-    for (int columnId : columnIds) {
-      Restrictions.Equality equality = restrictions.findEquality(columnId);
+    for (Column column : columns) { int columnId = column.id(); Restrictions.Equality equality = restrictions.findEquality(columnId);
       if (equality == null
           || (equality.values() instanceof KeyValues.Null
               && (!nullable || table.primaryKeyColumnIds().contains(columnId)))
           || !prefix.canAppend(equality.values())) {
         break;
       }
-      prefix.columns().add(table.columns().get(columnId));
+      prefix.columns().add(column);
       prefix.values().add(equality.values());
       applied.add(equality.conjunct());
     }
@@ -144,18 +149,23 @@ final class AccessPathChooser {
     return range.bound();
   }
 
-  private static double estimatePrefixRows(@Nullable IndexSchema index, KeyPrefix prefix) {
+  private static boolean isPartial(@Nullable IndexSchema index) {
+  IndexExpressions expressions = index == null ? null : index.getIndex().expressions();
+  return expressions != null && expressions.predicate() != null;
+}
+
+private static double estimatePrefixRows(@Nullable IndexSchema index, KeyPrefix prefix) {
     List<KeyValues> values =
         index == null
             ? prefix.values()
-            : prefix.values().stream().limit(index.getIndex().columnIds().size()).toList();
+            : prefix.values().stream().limit(index.getKeyColumns().size()).toList();
     if (values.isEmpty()) {
       return TABLE_ROWS;
     }
     Index.Kind kind = index == null ? null : index.getIndex().kind();
     if (index != null
         && kind == Index.Kind.UNIQUE
-        && values.size() == index.getIndex().columnIds().size()
+        && values.size() == index.getKeyColumns().size()
         && !values.contains(new KeyValues.Null())) {
       return 1;
     }

@@ -1,5 +1,6 @@
 package io.kindb.sql.plan;
 
+import io.kindb.sql.ast.ColumnNames;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;

@@ -62,7 +62,7 @@ final class InsertPlanner {
     return new WritePlan(
         onConflict == null
             ? new Insert(rows, constraints)
-            : new Upsert(rows, constraints, resolveArbiters(onConflict), bindAction(onConflict)),
+            : new Upsert(rows, constraints, new ArbiterResolver(target.getSchema(), scope).resolveArbiters(onConflict), bindAction(onConflict)),
         scope);
   }
 
@@ -108,58 +108,6 @@ final class InsertPlanner {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
     }
-  }
-
-  private List<Optional<IndexSchema>> resolveArbiters(DmlStatement.OnConflict clause) {
-    boolean hasTarget = clause.constraintName() != null || !clause.columnNames().isEmpty();
-    if (!hasTarget && !clause.assignments().isEmpty()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR,
-          "ON CONFLICT DO UPDATE requires inference specification or constraint name");
-    }
-    Set<Integer> targetIds =
-        clause.columnNames().stream()
-            .map(name -> target.resolveColumn(name).id())
-            .collect(Collectors.toSet());
-    BiPredicate<String, List<Integer>> isArbiter =
-        (name, columnIds) ->
-            !hasTarget
-                || name.equals(clause.constraintName())
-                || targetIds.equals(new HashSet<>(columnIds));
-    var arbiters = new ArrayList<Optional<IndexSchema>>();
-    if (isArbiter.test(table.primaryKeyName(), table.primaryKeyColumnIds())) {
-      arbiters.add(Optional.empty());
-    }
-    for (IndexSchema candidate : target.getSchema().getIndexes()) {
-      Index index = candidate.getIndex();
-      if (index.kind() == Index.Kind.UNIQUE
-          && index.state() == ElementState.PUBLIC
-          && isArbiter.test(index.name(), index.columnIds())) {
-        arbiters.add(Optional.of(candidate));
-      }
-    }
-    if (arbiters.isEmpty()) {
-      throw createNoArbiterError(clause.constraintName());
-    }
-    return arbiters;
-  }
-
-  private SqlException createNoArbiterError(@Nullable String constraintName) {
-    if (Stream.concat(
-            table.checks().stream().map(CheckConstraint::name),
-            target.getSchema().getParentEdges().stream().map(edge -> edge.getForeignKey().name()))
-        .anyMatch(name -> name.equals(constraintName))) {
-      return new SqlException(
-          SqlState.WRONG_OBJECT_TYPE, "constraint in ON CONFLICT clause has no associated index");
-    }
-    return constraintName == null
-        ? new SqlException(
-            SqlState.INVALID_COLUMN_REFERENCE,
-            "there is no unique or exclusion constraint matching the ON CONFLICT specification")
-        : new SqlException(
-            SqlState.UNDEFINED_OBJECT,
-            "constraint \"%s\" for table \"%s\" does not exist"
-                .formatted(constraintName, table.name()));
   }
 
   private Upsert.@Nullable Action bindAction(DmlStatement.OnConflict clause) {

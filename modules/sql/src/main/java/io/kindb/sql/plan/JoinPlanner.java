@@ -202,7 +202,7 @@ final class JoinPlanner {
       List<BoundExpression> conjuncts,
       BitSet leftColumns,
       DesiredOrder order) {
-    return new AccessPathChooser(
+    return new AccessPathChooser(context, 
             table, new Restrictions(context, table, conjuncts, leftColumns), order)
         .choosePath();
   }

@@ -1,5 +1,10 @@
 package io.kindb.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import io.kindb.catalog.Index;
+import java.util.HashMap;
+import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -46,7 +51,9 @@ final class PlanContext {
   private final List<Slot> slots = new ArrayList<>();
   private @Nullable Schema schema;
   private final List<CommonTable> commonTables = new ArrayList<>();
-  private boolean locksRows;
+  private final Map<List<Integer>, BoundIndex> boundIndexes = new HashMap<>();
+private boolean locksRows;
+private boolean prefersLiterals;
   private int stackedOperatorCount;
   private int joinStepCount;
 
@@ -137,7 +144,17 @@ final class PlanContext {
     return table;
   }
 
-  BoundSlot addSlot(Slot slot, SqlType type, int typeModifier) {
+  /** Binds a partial or expression index over rows that hold its table from {@code offset} on. */
+BoundIndex bindIndex(Index index, int offset) {
+  return boundIndexes.computeIfAbsent(List.of(index.id(), offset), _ -> BoundIndex.bind(functions, requireNonNull(index.expressions()), offset));
+}
+
+/** Records that an index could apply if the statement had literals in place of its parameters. */
+void recordLiteralPreference() { prefersLiterals = true; }
+
+boolean prefersLiterals() { return prefersLiterals; }
+
+BoundSlot addSlot(Slot slot, SqlType type, int typeModifier) {
     slots.add(slot);
     return new BoundSlot(slots.size() - 1, type, typeModifier);
   }

@@ -200,6 +200,6 @@ final class StatementPlanner {
         columns,
         copyFormat,
         operator,
-        context.getSlots());
+        context.getSlots(), context.prefersLiterals());
   }
 }

@@ -149,7 +149,7 @@ public final class CatalogFunctions {
         .orElse(null);
   }
 
-  /** Returns the index's definition or, if {@code columnNumber} is not 0, that column's name. */
+  /** Returns the index's definition or, if {@code columnNumber} is not 0, that part of its key. */
   private static @Nullable String formatIndex(
       Arguments arguments, int columnNumber, boolean pretty) {
     RelationEntry relation = findRelation(arguments);
@@ -159,11 +159,8 @@ public final class CatalogFunctions {
     if (columnNumber == 0) {
       return DefinitionFormatter.formatIndex(index, pretty);
     }
-    return relation.listAttributes().stream()
-        .filter(attribute -> attribute.number() == columnNumber)
-        .map(attribute -> Identifiers.quoteIdentifier(attribute.name()))
-        .findFirst()
-        .orElse("");
+    List<String> parts = DefinitionFormatter.listKeyParts(index);
+ return columnNumber > 0 && columnNumber <= parts.size() ? parts.get(columnNumber - 1) : "";
   }
 
   private static @Nullable String findOwnedSequence(Arguments arguments) {

@@ -60,8 +60,8 @@ final class ConstraintCatalogs {
     return defineCatalog("pg_index", ConstraintCatalogs::streamIndexes)
         .addColumn("indexrelid", OID, Oids::getRelationOid)
         .addColumn("indrelid", OID, index -> index.table().id())
-        .addColumn("indnatts", SMALLINT, index -> index.index().columnIds().size())
-        .addColumn("indnkeyatts", SMALLINT, index -> index.index().columnIds().size())
+        .addColumn("indnatts", SMALLINT, index -> index.index().listKeyColumnIds().size())
+        .addColumn("indnkeyatts", SMALLINT, index -> index.index().listKeyColumnIds().size())
         .addColumn("indisunique", BOOLEAN, index -> index.index().kind() == Index.Kind.UNIQUE)
         .addColumn("indisprimary", BOOLEAN, OfIndex::isPrimaryKey)
         .addConstants(
@@ -75,12 +75,12 @@ final class ConstraintCatalogs {
         .addColumn(
             "indkey",
             INT2VECTOR,
-            index -> AttributeEntry.listNumbers(index.table(), index.index().columnIds()))
+            index -> AttributeEntry.listNumbers(index.table(), index.index().listKeyColumnIds()))
         .addColumn(
             "indoption",
             INT2VECTOR,
-            index -> Collections.nCopies(index.index().columnIds().size(), 0))
-        .addConstants(TEXT, null, "indexprs", "indpred");
+            index -> Collections.nCopies(index.index().listKeyColumnIds().size(), 0))
+        .addColumn("indexprs", TEXT, index -> DefinitionFormatter.findKeyExpressions(index.index())).addColumn("indpred", TEXT, index -> DefinitionFormatter.findPredicate(index.index()));
   }
 
   private static RelationDefinition<?> defineIndexView() {

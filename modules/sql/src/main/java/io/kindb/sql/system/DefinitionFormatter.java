@@ -1,5 +1,11 @@
 package io.kindb.sql.system;
 
+import java.util.stream.Stream;
+import io.kindb.sql.parser.SqlParser;
+import org.jspecify.annotations.Nullable;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.IndexExpressions;
+import io.kindb.sql.ast.Expression;
 import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 
 import io.kindb.catalog.ForeignKey;
@@ -19,15 +25,30 @@ final class DefinitionFormatter {
 
   static String formatIndex(CatalogRelation.OfIndex relation, boolean pretty) {
     Index index = relation.index();
-    return "CREATE %sINDEX %s ON %s%s USING btree %s%s"
+    return "CREATE %sINDEX %s ON %s%s USING btree (%s)%s%s"
         .formatted(
             index.kind() == Index.Kind.UNIQUE ? "UNIQUE " : "",
             quoteIdentifier(index.name()),
             pretty ? "" : CatalogRelation.SCHEMA_NAME + ".",
             quoteIdentifier(relation.table().name()),
-            formatColumns(relation.table(), index.columnIds()),
-            index.kind() == Index.Kind.LOCAL ? " WITH (local='true')" : "");
-  }
+            String.join(", ", listKeyParts(relation)),
+            index.kind() == Index.Kind.LOCAL ? " WITH (local='true')" : "", findPredicate(index) == null ? "" : " WHERE " + findPredicate(index)); }
+
+/** Returns the SQL of each part of the key. An expression other than a call needs parentheses. */
+static List<String> listKeyParts(CatalogRelation.OfIndex relation) {
+  return IndexSchema.listKeyColumns(relation.table(), relation.index()).stream().map(column -> {
+    if (column.id() < relation.table().columns().size()) { return quoteIdentifier(column.name()); }
+    return SqlParser.parseExpression(column.name()) instanceof Expression.FunctionCall ? column.name() : "(" + column.name() + ")";
+  }).toList();
+}
+
+static @Nullable String findPredicate(Index index) { return index.expressions() == null ? null : index.expressions().predicate(); }
+
+/** Returns the parts of the key that are not columns, or null if there are none. */
+static @Nullable String findKeyExpressions(Index index) {
+  return Stream.ofNullable(index.expressions()).flatMap(expressions -> expressions.keys().stream()).filter(key -> key.columnId() == IndexExpressions.NO_COLUMN)
+      .map(IndexExpressions.Key::text).reduce((first, second) -> first + ", " + second).orElse(null);
+}
 
   static String formatConstraint(CatalogConstraint constraint, boolean pretty) {
     String body =

@@ -1,5 +1,9 @@
 package io.kindb.sql.system;
 
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.ddl.ObjectNames;
+import io.kindb.catalog.IndexSchema;
+import io.kindb.sql.ast.Expression;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -102,17 +106,19 @@ record RelationEntry(
                       describeColumn(AttributeEntry.getNumber(table, column.id()), column, column))
               .toList();
       case CatalogRelation.OfIndex(Table table, Index index) ->
-          IntStream.range(0, index.columnIds().size())
-              .mapToObj(
-                  position ->
-                      describeColumn(
-                          position + 1, table.columns().get(index.columnIds().get(position)), null))
-              .toList();
+          listIndexAttributes(table, index);
       case CatalogRelation.OfSequence _ -> List.of();
     };
   }
 
-  private AttributeEntry describeColumn(int number, Column column, @Nullable Column tableColumn) {
+  private List<AttributeEntry> listIndexAttributes(Table table, Index index) {
+  List<Column> columns = IndexSchema.listKeyColumns(table, index);
+  List<String> names = ObjectNames.deriveKeyNames(columns.stream()
+      .map(column -> column.id() < table.columns().size() ? new Expression.ColumnReference(null, column.name()) : SqlParser.parseExpression(column.name())).toList());
+  return IntStream.range(0, columns.size()).mapToObj(position -> describeColumn(position + 1, Column.createPlain(position, names.get(position), columns.get(position).type()), null)).toList();
+}
+
+private AttributeEntry describeColumn(int number, Column column, @Nullable Column tableColumn) {
     return new AttributeEntry(
         this,
         number,

@@ -30,7 +30,6 @@ class ParseErrorTest {
       SELECT a[1:2] => array slice
       SELECT B'01' => bit string constant
       DELETE FROM t WHERE CURRENT OF c => WHERE CURRENT OF
-      INSERT INTO t VALUES (1) ON CONFLICT (a) WHERE b DO NOTHING => partial index
       COPY t FROM '/tmp/rows' => COPY with a file or program on the server
       COPY t FROM STDIN WHERE a => FROM STDIN WHERE
       COMMIT AND CHAIN => COMMIT AND CHAIN
@@ -46,8 +45,6 @@ class ParseErrorTest {
       CREATE TABLE t (a int UNIQUE DEFERRABLE) => DEFERRABLE on a constraint other than a foreign key
       CREATE TABLE t (a int REFERENCES p ON DELETE SET DEFAULT) => the referential action SET DEFAULT
       CREATE TABLE t (a int REFERENCES p MATCH PARTIAL) => MATCH PARTIAL
-      CREATE INDEX ON t (lower(a)) => an index on an expression
-      CREATE INDEX ON t (a) WHERE b => partial index
       CREATE INDEX ON t USING gin (a) => index access method "gin"
       CREATE SEQUENCE s CYCLE => CYCLE
       ALTER TABLE t DISABLE TRIGGER ALL => DISABLE TRIGGER ALL

@@ -71,7 +71,7 @@ public record BufferConverter(WriteBuffer buffer, TableSchema table) {
               row,
               table.updateRow(oldRow, row.values(), Row.generateStamp(random)));
     } else {
-      table.checkIndexSizes(row.values());
+      table.checkIndexValues(row.values());
     }
     return change.withContents(
         Kind.PUT, base, row, table.getRowCodec().encodePayload(row), previous);

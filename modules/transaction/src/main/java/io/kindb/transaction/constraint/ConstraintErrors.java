@@ -41,12 +41,12 @@ public final class ConstraintErrors {
   SqlException createDuplicateKey(TableSchema tableSchema, @Nullable IndexSchema index, Row row) {
     Table table = tableSchema.getTable();
     String name = index == null ? table.primaryKeyName() : index.getIndex().name();
-    List<Integer> columnIds =
-        index == null ? table.primaryKeyColumnIds() : index.getIndex().columnIds();
+    RowErrors errors = createRowErrors(table, row.values());
+ String key = index == null ? errors.formatKey(table.primaryKeyColumnIds()) : errors.formatKey(index);
     return create(
         SqlState.UNIQUE_VIOLATION,
         "duplicate key value violates unique constraint \"%s\"".formatted(name),
-        "Key %s already exists.".formatted(formatKey(table, columnIds, row.values())),
+        "Key %s already exists.".formatted(key),
         table,
         name);
   }

@@ -375,7 +375,6 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   private Schema compileCatalog(Catalog catalog, Set<Integer> netEffectTableIds) {
-    return new Schema(
-        catalog, state.getGateway().getLatestSchema().getPartitionCount(), netEffectTableIds);
+    return state.getGateway().getLatestSchema().compileCatalog(catalog, netEffectTableIds);
   }
 }

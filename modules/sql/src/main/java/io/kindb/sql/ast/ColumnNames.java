@@ -1,15 +1,12 @@
-package io.kindb.sql.plan;
+package io.kindb.sql.ast;
 
-import io.kindb.sql.ast.Expression;
-import io.kindb.sql.ast.Query;
-import io.kindb.sql.ast.SelectItem;
 import org.jspecify.annotations.Nullable;
 
 /** The names that PostgreSQL gives to result columns that have no alias. */
-final class ColumnNames {
+public final class ColumnNames {
   private ColumnNames() {}
 
-  static String deriveName(SelectItem item) {
+  public static String deriveName(SelectItem item) {
     if (item.alias() != null) {
       return item.alias();
     }

@@ -1,0 +1,47 @@
+package io.kindb.catalog;
+
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+/**
+ * The key and predicate of a partial or expression index. It holds all that their evaluation needs,
+ * so a row has the same entry under every catalog version that has the index.
+ *
+ * @param columns the columns that the SQL texts name
+ * @param predicate the SQL text of the condition for a row to have an entry
+ */
+public record IndexExpressions(List<Column> columns, List<Key> keys, @Nullable String predicate) {
+  public static final int NO_COLUMN = -1;
+
+  /**
+   * One part of the key.
+   *
+   * @param columnId the column, if {@code text} only names one, and otherwise {@link #NO_COLUMN}
+   */
+  public record Key(String text, int columnId, ColumnType type) {}
+
+  /** Compiles the SQL texts, which only the SQL layer can do. */
+  public interface Compiler {
+    /** For a schema in which no entry is computed. */
+    Compiler UNAVAILABLE = expressions -> { throw new IllegalStateException("no compiler for expressions=" + expressions); };
+
+    KeyFunction compileKey(IndexExpressions expressions);
+  }
+
+  /** A deterministic, thread-safe function of a row's values. */
+  public interface KeyFunction {
+    /** Returns null if the predicate excludes the row. Throws {@link SqlException} if an expression fails. */
+    @Nullable Object @Nullable [] computeKeyValues(@Nullable Object[] rowValues);
+  }
+
+  /** Returns the texts of the predicate and of the keys that are not columns. */
+  public List<String> listComputedTexts() {
+    return Stream.concat(keys.stream().filter(key -> key.columnId == NO_COLUMN).map(Key::text), Stream.ofNullable(predicate)).toList();
+  }
+
+  /** Replaces each text. The caller must then bring {@code columns} and the keys' types up to date. */
+  public IndexExpressions mapTexts(UnaryOperator<String> mapper) {
+    return new IndexExpressions(columns, keys.stream().map(key -> new Key(mapper.apply(key.text), key.columnId, key.type)).toList(), predicate == null ? null : mapper.apply(predicate));
+  }
+}
