@@ -44,8 +44,8 @@ A level of the cascade driver serves tombstones of several partitions, so its ex
 The metadata leader restarts in the same way, but after 5 s. Its job is durable, so each leader would meet the same defect, and an immediate restart would also
 starve the membership duties and the request that cancels the job. A statement's metadata request is no longer repeated after a handler's failure; a background duty's is, after a second.
 
-What still stops a node is an exception while a log entry is applied, in Raft or in the storage, a violated invariant, and an exception in a plain task of
-the gateway, outside any statement's promises.
+What still stops a node is an exception while a log entry is applied, in Raft or in the storage, a violated invariant of shared state, an `Error` such as a stack overflow,
+and an exception in a plain task of the gateway, outside any statement's promises. An invariant of one statement's own state fails only that statement.
 
 The stress test then logged a defect that no seed could find. A retry sorted its writes again, in place, while a leader on another thread of the same node still
 evaluated the aborted attempt. The writes are now sorted once.

@@ -40,7 +40,7 @@ conflict repeats reads the rows under its buffer, at the second, fourth and eigh
 
 ## Invalid statements, and aggregates of an enclosing query
 
-About 330 statements, nearly all invalid, were run on both systems. 57 got another SQLSTATE than PostgreSQL's or 0A000, or were accepted. Two of those could give a
+About 350 statements, nearly all invalid, were run on both systems. 53 got another SQLSTATE than PostgreSQL's or 0A000, or were accepted. Two of those could give a
 wrong result: `LIMIT a` in a subquery read the enclosing query's `a` instead of failing, and a set-returning call under `CASE` multiplied the rows whatever its condition.
 
 An aggregate's level is known only after its arguments are bound, and binding them imports the outer columns as arguments of the subquery, which the outer

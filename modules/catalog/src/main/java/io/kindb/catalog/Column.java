@@ -64,9 +64,12 @@ public record Column(
   }
 
   /** Returns a public column that has only a name and a type. */
-public static Column createPlain(int id, String name, ColumnType type) { return new Column(id, name, type, false, null, null, Identity.NONE, 0, false, ElementState.PUBLIC); }
+  public static Column createPlain(int id, String name, ColumnType type) {
+    return new Column(
+        id, name, type, false, null, null, Identity.NONE, 0, false, ElementState.PUBLIC);
+  }
 
-/** Returns the enum types of those of {@code columns} that are not dropped. */
+  /** Returns the enum types of those of {@code columns} that are not dropped. */
   public static List<EnumType> listEnumTypes(List<Column> columns) {
     return columns.stream()
         .filter(column -> column.state != ElementState.DROPPED)

@@ -1,18 +1,25 @@
 package io.kindb.catalog;
 
 import org.jspecify.annotations.Nullable;
+
 /** The key of a partial or expression index. It is compiled on first use. Thread-safe. */
 final class ComputedKey {
   private final IndexExpressions expressions;
   private final IndexExpressions.Compiler compiler;
   private volatile IndexExpressions.@Nullable KeyFunction function;
 
-  ComputedKey(IndexExpressions expressions, IndexExpressions.Compiler compiler) { this.expressions = expressions; this.compiler = compiler; }
+  ComputedKey(IndexExpressions expressions, IndexExpressions.Compiler compiler) {
+    this.expressions = expressions;
+    this.compiler = compiler;
+  }
 
   /** As {@link IndexExpressions.KeyFunction#computeKeyValues}. */
   @Nullable Object @Nullable [] computeValues(@Nullable Object[] rowValues) {
     IndexExpressions.KeyFunction current = function;
-    if (current == null) { current = compiler.compileKey(expressions); function = current; }
+    if (current == null) {
+      current = compiler.compileKey(expressions);
+      function = current;
+    }
     return current.computeKeyValues(rowValues);
   }
 
@@ -21,6 +28,10 @@ final class ComputedKey {
    * never has an entry; but a cascade may delete it while the index is being built (I9).
    */
   @Nullable Object @Nullable [] findValues(@Nullable Object[] rowValues) {
-    try { return computeValues(rowValues); } catch (SqlException _) { return null; }
+    try {
+      return computeValues(rowValues);
+    } catch (SqlException _) {
+      return null;
+    }
   }
 }

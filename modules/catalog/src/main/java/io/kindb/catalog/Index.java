@@ -1,9 +1,9 @@
 package io.kindb.catalog;
 
 import io.kindb.runtime.Since;
-import org.jspecify.annotations.Nullable;
 import io.kindb.runtime.Tag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of entries that order a table's rows by {@code columnIds}, then by primary key.
@@ -22,11 +22,19 @@ public record Index(
     Kind kind,
     List<Integer> columnIds,
     boolean constraint,
-    ElementState state, @Since(3) @Nullable IndexExpressions expressions) {
+    ElementState state,
+    @Since(3) @Nullable IndexExpressions expressions) {
 
-/** Creates a plain index. */
-public Index(int id, String name, Kind kind, List<Integer> columnIds, boolean constraint, ElementState state) { this(id, name, kind, columnIds, constraint, state, null); }
-
+  /** Creates a plain index. */
+  public Index(
+      int id,
+      String name,
+      Kind kind,
+      List<Integer> columnIds,
+      boolean constraint,
+      ElementState state) {
+    this(id, name, kind, columnIds, constraint, state, null);
+  }
 
   /** How entries are placed and constrained. */
   public enum Kind {
@@ -42,13 +50,26 @@ public Index(int id, String name, Kind kind, List<Integer> columnIds, boolean co
     REVERSE
   }
 
-/** Returns whether the key is {@code columnIds} and covers all rows. A foreign key uses no other index, at either end. */
-public boolean isPlain() { return expressions == null; }
+  /**
+   * Returns whether the key is {@code columnIds} and covers all rows. A foreign key uses no other
+   * index, at either end.
+   */
+  public boolean isPlain() {
+    return expressions == null;
+  }
 
-/** Returns the column of each part of the key, or {@link IndexExpressions#NO_COLUMN}. */
-public List<Integer> listKeyColumnIds() { return expressions == null ? columnIds : expressions.keys().stream().map(IndexExpressions.Key::columnId).toList(); }
+  /** Returns the column of each part of the key, or {@link IndexExpressions#NO_COLUMN}. */
+  public List<Integer> listKeyColumnIds() {
+    return expressions == null
+        ? columnIds
+        : expressions.keys().stream().map(IndexExpressions.Key::columnId).toList();
+  }
 
-public Index withName(String newName) { return new Index(id, newName, kind, columnIds, constraint, state, expressions); }
+  public Index withName(String newName) {
+    return new Index(id, newName, kind, columnIds, constraint, state, expressions);
+  }
 
-public Index withExpressions(IndexExpressions newExpressions) { return new Index(id, name, kind, columnIds, constraint, state, newExpressions); }
+  public Index withExpressions(IndexExpressions newExpressions) {
+    return new Index(id, name, kind, columnIds, constraint, state, newExpressions);
+  }
 }

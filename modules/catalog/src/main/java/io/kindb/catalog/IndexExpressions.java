@@ -1,9 +1,10 @@
 package io.kindb.catalog;
 
+import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
+
 /**
  * The key and predicate of a partial or expression index. It holds all that their evaluation needs,
  * so a row has the same entry under every catalog version that has the index.
@@ -24,24 +25,38 @@ public record IndexExpressions(List<Column> columns, List<Key> keys, @Nullable S
   /** Compiles the SQL texts, which only the SQL layer can do. */
   public interface Compiler {
     /** For a schema in which no entry is computed. */
-    Compiler UNAVAILABLE = expressions -> { throw new IllegalStateException("no compiler for expressions=" + expressions); };
+    Compiler UNAVAILABLE =
+        expressions -> {
+          throw new IllegalStateException("no compiler for expressions=" + expressions);
+        };
 
     KeyFunction compileKey(IndexExpressions expressions);
   }
 
   /** A deterministic, thread-safe function of a row's values. */
   public interface KeyFunction {
-    /** Returns null if the predicate excludes the row. Throws {@link SqlException} if an expression fails. */
+    /**
+     * Returns null if the predicate excludes the row. Throws {@link SqlException} if an expression
+     * fails.
+     */
     @Nullable Object @Nullable [] computeKeyValues(@Nullable Object[] rowValues);
   }
 
   /** Returns the texts of the predicate and of the keys that are not columns. */
   public List<String> listComputedTexts() {
-    return Stream.concat(keys.stream().filter(key -> key.columnId == NO_COLUMN).map(Key::text), Stream.ofNullable(predicate)).toList();
+    return Stream.concat(
+            keys.stream().filter(key -> key.columnId == NO_COLUMN).map(Key::text),
+            Stream.ofNullable(predicate))
+        .toList();
   }
 
-  /** Replaces each text. The caller must then bring {@code columns} and the keys' types up to date. */
+  /**
+   * Replaces each text. The caller must then bring {@code columns} and the keys' types up to date.
+   */
   public IndexExpressions mapTexts(UnaryOperator<String> mapper) {
-    return new IndexExpressions(columns, keys.stream().map(key -> new Key(mapper.apply(key.text), key.columnId, key.type)).toList(), predicate == null ? null : mapper.apply(predicate));
+    return new IndexExpressions(
+        columns,
+        keys.stream().map(key -> new Key(mapper.apply(key.text), key.columnId, key.type)).toList(),
+        predicate == null ? null : mapper.apply(predicate));
   }
 }

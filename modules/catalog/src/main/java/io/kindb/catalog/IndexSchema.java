@@ -1,6 +1,7 @@
 package io.kindb.catalog;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,40 +10,56 @@ import org.jspecify.annotations.Nullable;
 public final class IndexSchema {
   private final Index index;
   private final KeyCodec keyCodec;
-private final List<Column> keyColumns;
+  private final List<Column> keyColumns;
 
   IndexSchema(Table table, Index index, int partitionCount, IndexExpressions.Compiler compiler) {
     this.index = index;
     IndexExpressions expressions = index.expressions();
- keyColumns = listKeyColumns(table, index);
+    keyColumns = listKeyColumns(table, index);
     boolean local =
         index.kind() == Index.Kind.LOCAL
             || (index.kind() == Index.Kind.SECONDARY
                 && keyColumns.getFirst().type().dataType().hasFewValues());
     keyCodec =
         new KeyCodec(
-            index.id(), keyColumns, index.columnIds(), expressions == null ? null : new ComputedKey(expressions, compiler), index.kind() != Index.Kind.REVERSE, local, partitionCount);
+            index.id(),
+            keyColumns,
+            index.columnIds(),
+            expressions == null ? null : new ComputedKey(expressions, compiler),
+            index.kind() != Index.Kind.REVERSE,
+            local,
+            partitionCount);
   }
 
-  /** Returns the parts of the key. An expression is a column that has its text as name, and an id beyond the table's. */
-public static List<Column> listKeyColumns(Table table, Index index) {
-  var columns = new ArrayList<Column>();
-  for (int columnId : index.listKeyColumnIds()) {
-    if (columnId == IndexExpressions.NO_COLUMN) {
-      IndexExpressions.Key key = requireNonNull(index.expressions()).keys().get(columns.size());
-      columns.add(Column.createPlain(table.columns().size() + columns.size(), key.text(), key.type()));
-    } else { columns.add(table.columns().get(columnId)); }
+  /**
+   * Returns the parts of the key. An expression is a column that has its text as name, and an id
+   * beyond the table's.
+   */
+  public static List<Column> listKeyColumns(Table table, Index index) {
+    var columns = new ArrayList<Column>();
+    for (int columnId : index.listKeyColumnIds()) {
+      if (columnId == IndexExpressions.NO_COLUMN) {
+        IndexExpressions.Key key = requireNonNull(index.expressions()).keys().get(columns.size());
+        columns.add(
+            Column.createPlain(table.columns().size() + columns.size(), key.text(), key.type()));
+      } else {
+        columns.add(table.columns().get(columnId));
+      }
+    }
+    return List.copyOf(columns);
   }
-  return List.copyOf(columns);
-}
 
-/** See {@link #listKeyColumns}. */
-public List<Column> getKeyColumns() { return keyColumns; }
+  /** See {@link #listKeyColumns}. */
+  public List<Column> getKeyColumns() {
+    return keyColumns;
+  }
 
-/** Throws if an expression fails for {@code rowValues}, or if their entry would be too large. */
-public void checkValues(@Nullable Object[] rowValues) { keyCodec.encodeRow(rowValues); }
+  /** Throws if an expression fails for {@code rowValues}, or if their entry would be too large. */
+  public void checkValues(@Nullable Object[] rowValues) {
+    keyCodec.encodeRow(rowValues);
+  }
 
-public Index getIndex() {
+  public Index getIndex() {
     return index;
   }
 
@@ -57,7 +74,7 @@ public Index getIndex() {
   /** Returns the entry that {@code row} has in this index, or null if it has none. */
   public byte @Nullable [] computeEntryKey(Row row) {
     @Nullable Object[] keyValues = keyCodec.findValues(row.values());
- byte[] prefix = keyValues == null ? null : keyCodec.encodePrefix(keyValues);
+    byte[] prefix = keyValues == null ? null : keyCodec.encodePrefix(keyValues);
     if (prefix == null) {
       return null;
     }

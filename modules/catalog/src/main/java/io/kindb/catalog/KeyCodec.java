@@ -26,11 +26,21 @@ public final class KeyCodec {
   private final DataType[] dataTypes;
   private final boolean nullable;
   private final boolean local;
- private final @Nullable ComputedKey computedKey;
+  private final @Nullable ComputedKey computedKey;
 
-  /** {@code columnIds} are the columns that the key reads. Without {@code computedKey}, they are {@code keyColumns}. */
-KeyCodec(int relationId, List<Column> keyColumns, List<Integer> columnIds, @Nullable ComputedKey computedKey, boolean nullable, boolean local, int partitionCount) {
-this.computedKey = computedKey;
+  /**
+   * {@code columnIds} are the columns that the key reads. Without {@code computedKey}, they are
+   * {@code keyColumns}.
+   */
+  KeyCodec(
+      int relationId,
+      List<Column> keyColumns,
+      List<Integer> columnIds,
+      @Nullable ComputedKey computedKey,
+      boolean nullable,
+      boolean local,
+      int partitionCount) {
+    this.computedKey = computedKey;
     this.relationId = relationId;
     this.partitionCount = partitionCount;
     this.columnIds = columnIds.stream().mapToInt(Integer::intValue).toArray();
@@ -48,15 +58,20 @@ this.computedKey = computedKey;
     return dataTypes.length;
   }
 
-  /** Returns the key's values for a row, in key order. All are null for a row that a partial index excludes. */
-public @Nullable Object[] extractValues(@Nullable Object[] rowValues) {
-  @Nullable Object[] keyValues = findValues(rowValues);
-  return keyValues == null ? new Object[dataTypes.length] : keyValues;
-}
+  /**
+   * Returns the key's values for a row, in key order. All are null for a row that a partial index
+   * excludes.
+   */
+  public @Nullable Object[] extractValues(@Nullable Object[] rowValues) {
+    @Nullable Object[] keyValues = findValues(rowValues);
+    return keyValues == null ? new Object[dataTypes.length] : keyValues;
+  }
 
-/** As {@link #extractValues}, but returns null for an excluded row. */
-@Nullable Object @Nullable [] findValues(@Nullable Object[] rowValues) {
- if (computedKey != null) { return computedKey.findValues(rowValues); }
+  /** As {@link #extractValues}, but returns null for an excluded row. */
+  @Nullable Object @Nullable [] findValues(@Nullable Object[] rowValues) {
+    if (computedKey != null) {
+      return computedKey.findValues(rowValues);
+    }
     @Nullable Object[] keyValues = new Object[columnIds.length];
     for (int index = 0; index < columnIds.length; index++) {
       keyValues[index] = rowValues[columnIds[index]];
@@ -91,10 +106,14 @@ public @Nullable Object[] extractValues(@Nullable Object[] rowValues) {
     return Keys.createKey(partitionId, relationId, writer.getBuffer(), 0, writer.getSize());
   }
 
-  /** Encodes all key columns of a row that is being stored, within the size limit. Throws if an expression fails. */
+  /**
+   * Encodes all key columns of a row that is being stored, within the size limit. Throws if an
+   * expression fails.
+   */
   byte @Nullable [] encodeRow(@Nullable Object[] rowValues) {
-    @Nullable Object[] keyValues = computedKey == null ? findValues(rowValues) : computedKey.computeValues(rowValues);
-byte[] key = keyValues == null ? null : encodePrefix(keyValues);
+    @Nullable Object[] keyValues =
+        computedKey == null ? findValues(rowValues) : computedKey.computeValues(rowValues);
+    byte[] key = keyValues == null ? null : encodePrefix(keyValues);
     if (key != null && key.length - Keys.HEADER_LENGTH > Keys.MAX_COLUMNS_LENGTH) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -16,19 +16,25 @@ import org.jspecify.annotations.Nullable;
 public final class Schema {
   private final Catalog catalog;
   private final int partitionCount;
-private final IndexExpressions.Compiler compiler;
+  private final IndexExpressions.Compiler compiler;
   private final Map<Integer, TableSchema> tablesById = new LinkedHashMap<>();
   private final Map<String, TableSchema> publicTablesByName = new HashMap<>();
   private final Map<Integer, Edge> edgesById = new HashMap<>();
 
   /** Creates a schema that cannot compute the entries of partial and expression indexes. */
-public Schema(Catalog catalog, int partitionCount) { this(catalog, partitionCount, IndexExpressions.Compiler.UNAVAILABLE, Set.of()); }
+  public Schema(Catalog catalog, int partitionCount) {
+    this(catalog, partitionCount, IndexExpressions.Compiler.UNAVAILABLE, Set.of());
+  }
 
   /**
    * {@code netEffectTableIds} are the tables for which {@link TableSchema#checksNetEffect} holds.
    */
-  public Schema(Catalog catalog, int partitionCount, IndexExpressions.Compiler compiler, Set<Integer> netEffectTableIds) {
- this.compiler = compiler;
+  public Schema(
+      Catalog catalog,
+      int partitionCount,
+      IndexExpressions.Compiler compiler,
+      Set<Integer> netEffectTableIds) {
+    this.compiler = compiler;
     this.catalog = catalog;
     this.partitionCount = partitionCount;
     for (Table table : catalog.tables()) {
@@ -53,9 +59,11 @@ public Schema(Catalog catalog, int partitionCount) { this(catalog, partitionCoun
   }
 
   /** Returns the schema of {@code other}, another catalog of the same cluster. */
-public Schema compileCatalog(Catalog other, Set<Integer> netEffectTableIds) { return new Schema(other, partitionCount, compiler, netEffectTableIds); }
+  public Schema compileCatalog(Catalog other, Set<Integer> netEffectTableIds) {
+    return new Schema(other, partitionCount, compiler, netEffectTableIds);
+  }
 
-public Catalog getCatalog() {
+  public Catalog getCatalog() {
     return catalog;
   }
 

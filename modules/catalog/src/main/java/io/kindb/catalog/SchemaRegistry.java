@@ -12,12 +12,16 @@ public final class SchemaRegistry {
   private record Versions(Schema latest, @Nullable Schema previous, @Nullable CascadeReach reach) {}
 
   private final IndexExpressions.Compiler compiler;
-private volatile @Nullable Versions versions;
+  private volatile @Nullable Versions versions;
 
-/** Creates a registry for a node that has no SQL layer. */
-public SchemaRegistry() { this(IndexExpressions.Compiler.UNAVAILABLE); }
+  /** Creates a registry for a node that has no SQL layer. */
+  public SchemaRegistry() {
+    this(IndexExpressions.Compiler.UNAVAILABLE);
+  }
 
-public SchemaRegistry(IndexExpressions.Compiler compiler) { this.compiler = compiler; }
+  public SchemaRegistry(IndexExpressions.Compiler compiler) {
+    this.compiler = compiler;
+  }
 
   /**
    * Installs {@code latest} and its predecessor, unless the node already has that version (I12).

@@ -20,10 +20,10 @@ public final class TableSchema {
   private final BitSet indexedColumnIds = new BitSet();
   private final BitSet keyColumnIds = new BitSet();
 
-/** The columns of partial and expression indexes, which can tell 1.0 from 1.00. */
-private final BitSet exactColumnIds = new BitSet();
+  /** The columns of partial and expression indexes, which can tell 1.0 from 1.00. */
+  private final BitSet exactColumnIds = new BitSet();
 
-private final boolean hasComputedKey;
+  private final boolean hasComputedKey;
 
   // Filled in while the Schema is constructed, and constant afterwards.
   final List<Edge> childEdges = new ArrayList<>();
@@ -32,21 +32,33 @@ private final boolean hasComputedKey;
   boolean reachesChangingEdge;
   boolean checksNetEffect;
 
-  TableSchema(Table table, int partitionCount) { this(table, partitionCount, IndexExpressions.Compiler.UNAVAILABLE); }
+  TableSchema(Table table, int partitionCount) {
+    this(table, partitionCount, IndexExpressions.Compiler.UNAVAILABLE);
+  }
 
-TableSchema(Table table, int partitionCount, IndexExpressions.Compiler compiler) {
+  TableSchema(Table table, int partitionCount, IndexExpressions.Compiler compiler) {
     this.table = table;
     rowCodec = new RowCodec(table.columns());
     List<Column> keyColumns =
         table.primaryKeyColumnIds().stream().map(table.columns()::get).toList();
-    primaryKeyCodec = new KeyCodec(table.id(), keyColumns, table.primaryKeyColumnIds(), null, false, false, partitionCount);
+    primaryKeyCodec =
+        new KeyCodec(
+            table.id(),
+            keyColumns,
+            table.primaryKeyColumnIds(),
+            null,
+            false,
+            false,
+            partitionCount);
     indexes =
         table.indexes().stream()
             .map(index -> new IndexSchema(table, index, partitionCount, compiler))
             .toList();
     hasComputedKey = !table.indexes().stream().allMatch(Index::isPlain);
-for (Index index : table.indexes()) {
- if (!index.isPlain()) { index.columnIds().forEach(exactColumnIds::set); }
+    for (Index index : table.indexes()) {
+      if (!index.isPlain()) {
+        index.columnIds().forEach(exactColumnIds::set);
+      }
       index.columnIds().forEach(indexedColumnIds::set);
       if (index.kind() == Index.Kind.UNIQUE || index.kind() == Index.Kind.REVERSE) {
         index.columnIds().forEach(keyColumnIds::set);
@@ -162,19 +174,29 @@ for (Index index : table.indexes()) {
     return new Row(row.key(), 0, keyStamp, row.creationStamp(), stamps, values);
   }
 
-  /** Throws if an index's expression fails for {@code values}, and SQLSTATE 54000 if an entry would be too large. */
-public void checkIndexValues(@Nullable Object[] values) {
-  if (hasComputedKey || mayExceedKeySize(values)) {
-    for (IndexSchema index : indexes) { if (index.getIndex().state().isWritable()) { index.checkValues(values); } }
+  /**
+   * Throws if an index's expression fails for {@code values}, and SQLSTATE 54000 if an entry would
+   * be too large.
+   */
+  public void checkIndexValues(@Nullable Object[] values) {
+    if (hasComputedKey || mayExceedKeySize(values)) {
+      for (IndexSchema index : indexes) {
+        if (index.getIndex().state().isWritable()) {
+          index.checkValues(values);
+        }
+      }
+    }
   }
-}
 
-private boolean mayExceedKeySize(@Nullable Object[] values) {
+  private boolean mayExceedKeySize(@Nullable Object[] values) {
     for (int id = indexedColumnIds.nextSetBit(0);
         id >= 0;
         id = indexedColumnIds.nextSetBit(id + 1)) {
       if (values[id] != null && !(values[id] instanceof Long || values[id] instanceof UUID)) {
-        return true; } } return false;
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isSameKey(int columnId, @Nullable Object first, @Nullable Object second) {
@@ -187,7 +209,11 @@ private boolean mayExceedKeySize(@Nullable Object[] values) {
   private byte[] encodeKeyColumn(int columnId, Object value) {
     var writer = new ByteWriter(16);
     DataType type = table.columns().get(columnId).type().dataType();
-if (exactColumnIds.get(columnId)) { ValueCodec.writeValue(writer, type, value); } else { ValueCodec.writeKey(writer, type, value); }
+    if (exactColumnIds.get(columnId)) {
+      ValueCodec.writeValue(writer, type, value);
+    } else {
+      ValueCodec.writeKey(writer, type, value);
+    }
     return writer.toByteArray();
   }
 

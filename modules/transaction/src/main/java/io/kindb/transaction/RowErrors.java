@@ -1,11 +1,9 @@
 package io.kindb.transaction;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlException.Field;
 import io.kindb.catalog.SqlState;
@@ -13,6 +11,8 @@ import io.kindb.catalog.Table;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,22 +70,31 @@ public record RowErrors(
   /** Formats columns as {@code (a, b)=(1, 2)}. */
   public String formatKey(List<Integer> columnIds) {
     List<Column> columns = columnIds.stream().map(table.columns()::get).toList();
-return formatKey(columns, columns.stream().map(this::formatValue)); }
+    return formatKey(columns, columns.stream().map(this::formatValue));
+  }
 
-/** Formats the row's key in {@code index} as {@code (a, lower(b))=(1, x)}. */
-public String formatKey(IndexSchema index) {
-  List<Column> columns = index.getKeyColumns();
-  @Nullable Object[] keyValues = index.getKeyCodec().extractValues(values);
-  return formatKey(columns, IntStream.range(0, keyValues.length).mapToObj(position -> formatValue(columns.get(position), keyValues[position])));
-}
+  /** Formats the row's key in {@code index} as {@code (a, lower(b))=(1, x)}. */
+  public String formatKey(IndexSchema index) {
+    List<Column> columns = index.getKeyColumns();
+    @Nullable Object[] keyValues = index.getKeyCodec().extractValues(values);
+    return formatKey(
+        columns,
+        IntStream.range(0, keyValues.length)
+            .mapToObj(position -> formatValue(columns.get(position), keyValues[position])));
+  }
 
-private static String formatKey(List<Column> columns, Stream<String> texts) {
-  return "(%s)=(%s)".formatted(columns.stream().map(Column::name).collect(Collectors.joining(", ")), texts.collect(Collectors.joining(", ")));
-}
+  private static String formatKey(List<Column> columns, Stream<String> texts) {
+    return "(%s)=(%s)"
+        .formatted(
+            columns.stream().map(Column::name).collect(Collectors.joining(", ")),
+            texts.collect(Collectors.joining(", ")));
+  }
 
-  private String formatValue(Column column) { return formatValue(column, values[column.id()]); }
+  private String formatValue(Column column) {
+    return formatValue(column, values[column.id()]);
+  }
 
-private String formatValue(Column column, @Nullable Object value) {
+  private String formatValue(Column column, @Nullable Object value) {
     return value == null ? "null" : valueFormatter.apply(column.type(), value);
   }
 }

@@ -32,10 +32,15 @@ public record RowToLock(TableSchema table, Row row, RowLockMode mode) {
     return hasUniqueColumn(table, id -> !Objects.deepEquals(oldValues[id], newValues[id]));
   }
 
-  /** Returns whether {@code predicate} holds for the id of a column in a key that a foreign key could reference. */
+  /**
+   * Returns whether {@code predicate} holds for the id of a column in a key that a foreign key
+   * could reference.
+   */
   public static boolean hasUniqueColumn(TableSchema table, Predicate<Integer> predicate) {
     for (IndexSchema index : table.getIndexes()) {
-      if (index.isUnique() && index.getIndex().isPlain() && index.getIndex().columnIds().stream().anyMatch(predicate)) {
+      if (index.isUnique()
+          && index.getIndex().isPlain()
+          && index.getIndex().columnIds().stream().anyMatch(predicate)) {
         return true;
       }
     }

@@ -47,7 +47,9 @@ final class Experiment implements AutoCloseable {
       }
     }
     schema.checkStatements().forEach(script::add);
- schema.indexStatements().stream().filter(sql -> sql.startsWith("CREATE UNIQUE")).forEach(script::add);
+    schema.indexStatements().stream()
+        .filter(sql -> sql.startsWith("CREATE UNIQUE"))
+        .forEach(script::add);
     // NOT VALID, because inside a transaction the rows may violate a deferred constraint.
     shuffleList(schema.foreignKeys(), random)
         .forEach(key -> script.add(key.formatAdd() + " NOT VALID"));

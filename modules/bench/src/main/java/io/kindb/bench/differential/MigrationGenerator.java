@@ -44,7 +44,10 @@ record MigrationGenerator(
     return "ALTER TABLE " + table.name() + " " + action;
   }
 
-  private String generateIndex(TableSpec table) { if (choices.drawPercent(30)) { return SchemaGenerator.generateComputedIndex(choices, drawName("index"), table); }
+  private String generateIndex(TableSpec table) {
+    if (choices.drawPercent(30)) {
+      return SchemaGenerator.generateComputedIndex(choices, drawName("index"), table);
+    }
     return "CREATE %sINDEX %s ON %s (%s)"
         .formatted(
             choices.drawText("", "", "UNIQUE "),

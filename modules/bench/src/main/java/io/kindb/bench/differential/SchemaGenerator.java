@@ -20,9 +20,14 @@ import java.util.stream.Stream;
 final class SchemaGenerator {
   private static final List<ValueType> INTEGER_TYPES =
       List.of(ValueType.SMALLINT, ValueType.INTEGER, ValueType.BIGINT);
-  static final List<String> COMPUTED_KEYS = List.of("(upper(label))", "(amount) WHERE label IS NOT NULL", "(label) WHERE amount > 20", "((amount + 1), label) WHERE label <> 'k3'");
+  static final List<String> COMPUTED_KEYS =
+      List.of(
+          "(upper(label))",
+          "(amount) WHERE label IS NOT NULL",
+          "(label) WHERE amount > 20",
+          "((amount + 1), label) WHERE label <> 'k3'");
 
-static final String TENANT_COLUMN = "tenant";
+  static final String TENANT_COLUMN = "tenant";
 
   private final Choices choices;
   private final String namePrefix;
@@ -166,8 +171,11 @@ static final String TENANT_COLUMN = "tenant";
   private List<String> generateIndexes() {
     var statements = new ArrayList<String>();
     for (TableSpec table : tables) {
- if (choices.drawPercent(35)) { statements.add(generateComputedIndex(choices, table.name() + "_computed", table)); } }
-for (ForeignKeySpec key : foreignKeys) {
+      if (choices.drawPercent(35)) {
+        statements.add(generateComputedIndex(choices, table.name() + "_computed", table));
+      }
+    }
+    for (ForeignKeySpec key : foreignKeys) {
       if (choices.drawPercent(30)) {
         String columns =
             choices.drawText(ColumnSpec.joinNames(key.columns()), "amount", "label, amount");
@@ -179,11 +187,16 @@ for (ForeignKeySpec key : foreignKeys) {
   }
 
   /** Returns a CREATE INDEX with an expression or a predicate. */
-static String generateComputedIndex(Choices choices, String name, TableSpec table) {
-  return "CREATE %sINDEX %s ON %s %s".formatted(choices.drawText("", "UNIQUE "), name, table.name(), choices.drawElement(COMPUTED_KEYS));
-}
+  static String generateComputedIndex(Choices choices, String name, TableSpec table) {
+    return "CREATE %sINDEX %s ON %s %s"
+        .formatted(
+            choices.drawText("", "UNIQUE "),
+            name,
+            table.name(),
+            choices.drawElement(COMPUTED_KEYS));
+  }
 
-private static List<ColumnSpec> concatenate(List<ColumnSpec> first, List<ColumnSpec> second) {
+  private static List<ColumnSpec> concatenate(List<ColumnSpec> first, List<ColumnSpec> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

@@ -35,7 +35,8 @@ record SchemaParser(CatalogSnapshot catalog) {
                         .formatted(check.table(), check.name(), check.sql()))
             .toList(),
         catalog.indexes().stream()
-            .filter(index -> !isUniqueKey(index)).map(index -> index.sql().replace(" ON public.", " ON "))
+            .filter(index -> !isUniqueKey(index))
+            .map(index -> index.sql().replace(" ON public.", " ON "))
             .toList());
   }
 
@@ -54,9 +55,11 @@ record SchemaParser(CatalogSnapshot catalog) {
   }
 
   /** Returns whether {@code index} is unique and has only columns. */
-private static boolean isUniqueKey(Definition index) { return index.sql().matches("CREATE UNIQUE [^(]*\\([\\w, ]*\\)"); }
+  private static boolean isUniqueKey(Definition index) {
+    return index.sql().matches("CREATE UNIQUE [^(]*\\([\\w, ]*\\)");
+  }
 
-private List<ColumnSpec> parseKey(Definition key) {
+  private List<ColumnSpec> parseKey(Definition key) {
     return findColumns(
         key.table(), key.sql().substring(key.sql().indexOf('(') + 1, key.sql().indexOf(')')));
   }

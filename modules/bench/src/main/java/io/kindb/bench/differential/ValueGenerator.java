@@ -74,8 +74,13 @@ record ValueGenerator(Choices choices, SchemaSpec schema, Contents contents) {
       return generateEquality(table, choices.drawElement(foreignKeys).columns(), qualifier);
     }
     if (kind == 7 && choices.drawPercent(50)) {
- return choices.drawText("upper(%slabel) = 'K%d'", "%samount + 1 = %d", "%samount > %d", "%1$slabel = 'k%2$d' AND %1$samount > 20").formatted(qualifier, choices.drawInteger(1, MAX_ORDINAL)); }
-String predicate = generatePredicate(table, qualifier);
+      return choices
+          .drawText(
+              "upper(%slabel) = 'K%d'",
+              "%samount + 1 = %d", "%samount > %d", "%1$slabel = 'k%2$d' AND %1$samount > 20")
+          .formatted(qualifier, choices.drawInteger(1, MAX_ORDINAL));
+    }
+    String predicate = generatePredicate(table, qualifier);
     return choices.drawPercent(60)
         ? predicate
         : "("

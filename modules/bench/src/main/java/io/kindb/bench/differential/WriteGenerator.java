@@ -78,8 +78,13 @@ record WriteGenerator(Choices choices, SchemaSpec schema, ValueGenerator values)
       case 3 ->
           target + "DO UPDATE SET amount = " + table.name() + ".amount + 1, label = excluded.label";
       case 4 -> target + generateUpsertOfAnyColumn(table);
-case 5 -> schema.indexStatements().stream().anyMatch(sql -> sql.contains("UNIQUE") && sql.contains(table.name() + " "))
-  ? " ON CONFLICT " + choices.drawElement(SchemaGenerator.COMPUTED_KEYS) + choices.drawText(" DO NOTHING", " DO UPDATE SET amount = excluded.amount") : "";
+      case 5 ->
+          schema.indexStatements().stream()
+                  .anyMatch(sql -> sql.contains("UNIQUE") && sql.contains(table.name() + " "))
+              ? " ON CONFLICT "
+                  + choices.drawElement(SchemaGenerator.COMPUTED_KEYS)
+                  + choices.drawText(" DO NOTHING", " DO UPDATE SET amount = excluded.amount")
+              : "";
       default -> "";
     };
   }

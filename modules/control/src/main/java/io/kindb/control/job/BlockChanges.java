@@ -1,6 +1,6 @@
 package io.kindb.control.job;
 
-import static io.kindb.runtime.Invariants.checkInvariant;
+import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -260,7 +260,7 @@ final class BlockChanges implements StagedChanges {
   }
 
   private static Unit checkCommitted(JobResult result) {
-    checkInvariant(
+    checkLocalInvariant(
         result.error() == null,
         "jobId=%d was reversed after its commit, with error=%s",
         result.header().jobId(),

@@ -103,14 +103,19 @@ final class Elements {
   }
 
   static Index withIdAndState(Index index, int id, ElementState state) {
-    return new Index(id, index.name(), index.kind(), index.columnIds(), index.constraint(), state, index.expressions());
+    return new Index(
+        id,
+        index.name(),
+        index.kind(),
+        index.columnIds(),
+        index.constraint(),
+        state,
+        index.expressions());
   }
 
   static Index withState(Index index, ElementState state) {
     return withIdAndState(index, index.id(), state);
   }
-
-  
 
   /** Replaces each table and index id of {@code key} that is a key of {@code newIds}. */
   static ForeignKey replaceRelationIds(ForeignKey key, Map<Integer, Integer> newIds) {

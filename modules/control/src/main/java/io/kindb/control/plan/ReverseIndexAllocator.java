@@ -75,7 +75,8 @@ final class ReverseIndexAllocator {
   private static void shareWithNewIndexes(
       NavigableMap<Integer, Index> indexes, List<Index> baseIndexes) {
     for (Index index : List.copyOf(indexes.values())) {
-      if (index.kind() != Index.Kind.SECONDARY || !index.isPlain()
+      if (index.kind() != Index.Kind.SECONDARY
+          || !index.isPlain()
           || baseIndexes.stream().anyMatch(baseIndex -> baseIndex.id() == index.id())) {
         continue;
       }

@@ -90,8 +90,9 @@ final class Backfiller implements PageProcessor {
         if (entryKey != null) {
           checkEntrySize(index, entryKey);
           entryKeys.add(entryKey);
-        } else if (!index.getIndex().isPlain()) { index.checkValues(row.values()); // An expression that fails gives no entry either.
- }
+        } else if (!index.getIndex().isPlain()) {
+          index.checkValues(row.values()); // An expression that fails gives no entry either.
+        }
       }
     }
     return entryKeys;

@@ -78,8 +78,7 @@ public record BlockWorker(
         row -> {
           byte[] key = Edges.computeUniqueKey(index.getKeyCodec(), row.values());
           if (key != null && Arrays.equals(key, previousKey[0])) {
-            throw new Violations(table.getTable(), evaluator)
-                .createDuplicateError(index, row);
+            throw new Violations(table.getTable(), evaluator).createDuplicateError(index, row);
           }
           previousKey[0] = key;
         });

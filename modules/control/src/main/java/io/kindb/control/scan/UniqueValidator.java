@@ -1,8 +1,7 @@
 package io.kindb.control.scan;
 
-import io.kindb.catalog.IndexSchema;
-import io.kindb.transaction.constraint.Edges;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.control.async.Tasks;
@@ -11,6 +10,7 @@ import io.kindb.partition.protocol.PartitionResponse.Page;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.transaction.constraint.Edges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
@@ -87,7 +87,10 @@ record UniqueValidator(EntryConfirmer confirmer, Index index, Violations violati
   }
 
   private boolean hasNullColumn(Row row) {
-    return Edges.computeUniqueKey(getIndexSchema().getKeyCodec(), row.values()) == null; }
+    return Edges.computeUniqueKey(getIndexSchema().getKeyCodec(), row.values()) == null;
+  }
 
-private IndexSchema getIndexSchema() { return confirmer.table().getIndex(index.id()); }
+  private IndexSchema getIndexSchema() {
+    return confirmer.table().getIndex(index.id());
+  }
 }

@@ -1,7 +1,7 @@
 package io.kindb.control.scan;
 
-import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Edge;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlException.Field;
@@ -33,11 +33,16 @@ record Violations(Table table, RowEvaluator evaluator) {
         .withField(Field.CONSTRAINT, constraintName);
   }
 
-  SqlException createDuplicateError(IndexSchema index, Row row) { return createDuplicateError(index.getIndex().name(), createRowErrors(row).formatKey(index)); }
+  SqlException createDuplicateError(IndexSchema index, Row row) {
+    return createDuplicateError(index.getIndex().name(), createRowErrors(row).formatKey(index));
+  }
 
-SqlException createDuplicateError(String indexName, List<Integer> columnIds, Row row) { return createDuplicateError(indexName, createRowErrors(row).formatKey(columnIds)); }
+  SqlException createDuplicateError(String indexName, List<Integer> columnIds, Row row) {
+    return createDuplicateError(indexName, createRowErrors(row).formatKey(columnIds));
+  }
 
-private SqlException createDuplicateError(String indexName, String key) { return createError(
+  private SqlException createDuplicateError(String indexName, String key) {
+    return createError(
             SqlState.UNIQUE_VIOLATION,
             "could not create unique index \"%s\"".formatted(indexName),
             "Key %s is duplicated.".formatted(key))

@@ -1,6 +1,6 @@
 package io.kindb.kvclient.read;
 
-import static io.kindb.runtime.Invariants.checkInvariant;
+import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.kvclient.Gateway;
@@ -138,7 +138,8 @@ public final class Snapshot {
   }
 
   void restartAbove(long restartTimestamp) {
-    checkInvariant(pin == null, "the certain snapshot at timestamp=%d was restarted", timestamp);
+    checkLocalInvariant(
+        pin == null, "the certain snapshot at timestamp=%d was restarted", timestamp);
     gateway.clock().observeTimestamp(restartTimestamp);
     useLocalClock();
   }

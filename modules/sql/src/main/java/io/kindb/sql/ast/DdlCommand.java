@@ -22,7 +22,9 @@ public sealed interface DdlCommand {
       @Nullable String name,
       QualifiedName table,
       boolean unique,
-      boolean ifNotExists, IndexKey key, List<Option> storageParameters)
+      boolean ifNotExists,
+      IndexKey key,
+      List<Option> storageParameters)
       implements DdlCommand {}
 
   record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)

@@ -35,7 +35,8 @@ public sealed interface DmlStatement extends Statement {
    * @param assignments empty for DO NOTHING
    * @param where the condition of DO UPDATE
    */
-  record OnConflict(@Nullable IndexKey key,
+  record OnConflict(
+      @Nullable IndexKey key,
       @Nullable String constraintName,
       List<Assignment> assignments,
       @Nullable Expression where) {}

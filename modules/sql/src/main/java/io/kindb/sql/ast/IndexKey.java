@@ -1,7 +1,8 @@
 package io.kindb.sql.ast;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The columns or expressions of an index, or of the target of ON CONFLICT.
  *

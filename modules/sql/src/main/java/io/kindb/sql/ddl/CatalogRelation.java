@@ -83,9 +83,17 @@ public sealed interface CatalogRelation {
   }
 
   /** Returns the primary key as an index that has its table's id. */
-static Index describePrimaryKey(Table table) { return new Index(table.id(), table.primaryKeyName(), Index.Kind.UNIQUE, table.primaryKeyColumnIds(), true, ElementState.PUBLIC); }
+  static Index describePrimaryKey(Table table) {
+    return new Index(
+        table.id(),
+        table.primaryKeyName(),
+        Index.Kind.UNIQUE,
+        table.primaryKeyColumnIds(),
+        true,
+        ElementState.PUBLIC);
+  }
 
-static @Nullable CatalogRelation findRelation(Catalog catalog, QualifiedName name) {
+  static @Nullable CatalogRelation findRelation(Catalog catalog, QualifiedName name) {
     if (name.schema() != null && !name.schema().equals(SCHEMA_NAME)) {
       return null;
     }

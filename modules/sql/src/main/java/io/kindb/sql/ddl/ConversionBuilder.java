@@ -1,10 +1,10 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.Index;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
@@ -82,7 +82,9 @@ final class ConversionBuilder {
     }
     Stream.concat(
             table.primaryKeyColumnIds().stream(),
-            table.indexes().stream().filter(Index::isPlain).flatMap(index -> index.columnIds().stream()))
+            table.indexes().stream()
+                .filter(Index::isPlain)
+                .flatMap(index -> index.columnIds().stream()))
         .forEach(id -> ColumnTypes.checkKeyType(table.columns().get(id).type()));
     if (assignments.isEmpty()) {
       return;

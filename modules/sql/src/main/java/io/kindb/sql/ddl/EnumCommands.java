@@ -139,7 +139,11 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
     listDependentColumns(oldType).stream()
         .map(TableColumn::table)
         .distinct()
-        .forEach(table -> draft.putTable(new IndexDefinitions(draft, expressions, replacement.convertTable(table)).rebindIndexes()));
+        .forEach(
+            table ->
+                draft.putTable(
+                    new IndexDefinitions(draft, expressions, replacement.convertTable(table))
+                        .rebindIndexes()));
   }
 
   private void dropTypes(TypeCommand.DropTypes command) {

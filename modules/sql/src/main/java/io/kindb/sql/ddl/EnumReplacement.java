@@ -28,8 +28,15 @@ record EnumReplacement(StoredExpressions expressions, EnumType oldType, EnumType
           convertText(check.expression(), expressions.createRowProbe(table)),
           check.validated());
     }
-    builder.indexes.replaceAll(index -> index.expressions() == null ? index : index.withExpressions(index.expressions().mapTexts(text -> convertText(text, expressions.createRowProbe(table)))));
-return builder.buildTable();
+    builder.indexes.replaceAll(
+        index ->
+            index.expressions() == null
+                ? index
+                : index.withExpressions(
+                    index
+                        .expressions()
+                        .mapTexts(text -> convertText(text, expressions.createRowProbe(table)))));
+    return builder.buildTable();
   }
 
   private Column convertColumn(Column column) {

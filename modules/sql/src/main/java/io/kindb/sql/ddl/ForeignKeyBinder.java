@@ -107,7 +107,8 @@ final class ForeignKeyBinder {
         .map(CatalogRelation.OfIndex::index)
         .filter(
             index ->
-                index.kind() == Index.Kind.UNIQUE && index.isPlain()
+                index.kind() == Index.Kind.UNIQUE
+                    && index.isPlain()
                     && index.columnIds().size() == columnIds.size()
                     && index.columnIds().containsAll(columnIds))
         .findFirst()

@@ -1,9 +1,9 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -17,9 +17,10 @@ final class IndexCommands {
   private static final int MAX_COLUMN_COUNT = 32;
 
   private final CatalogDraft draft;
-private final StoredExpressions expressions;
+  private final StoredExpressions expressions;
 
-  IndexCommands(CatalogDraft draft, StoredExpressions expressions) { this.expressions = expressions;
+  IndexCommands(CatalogDraft draft, StoredExpressions expressions) {
+    this.expressions = expressions;
     this.draft = draft;
   }
 
@@ -35,15 +36,28 @@ private final StoredExpressions expressions;
     Table table = draft.resolveTable(command.table());
     checkColumnCount(command.key().parts());
     Index.Kind kind = chooseKind(command);
-    IndexExpressions definition = new IndexDefinitions(draft, expressions, table).defineExpressions(command.key());
-boolean plain = definition.listComputedTexts().isEmpty();
-List<Integer> columnIds = plain ? definition.keys().stream().map(IndexExpressions.Key::columnId).toList() : definition.columns().stream().map(Column::id).toList();
+    IndexExpressions definition =
+        new IndexDefinitions(draft, expressions, table).defineExpressions(command.key());
+    boolean plain = definition.listComputedTexts().isEmpty();
+    List<Integer> columnIds =
+        plain
+            ? definition.keys().stream().map(IndexExpressions.Key::columnId).toList()
+            : definition.columns().stream().map(Column::id).toList();
     String name =
         command.name() != null
             ? command.name()
-            : ObjectNames.chooseRelationName(draft, table, ObjectNames.deriveKeyNames(command.key().parts()), "idx");
+            : ObjectNames.chooseRelationName(
+                draft, table, ObjectNames.deriveKeyNames(command.key().parts()), "idx");
     if (draft.claimRelationName(QualifiedName.of(name), command.ifNotExists())) {
-      var index = new Index(draft.allocateId(), name, kind, columnIds, false, ElementState.PUBLIC, plain ? null : definition);
+      var index =
+          new Index(
+              draft.allocateId(),
+              name,
+              kind,
+              columnIds,
+              false,
+              ElementState.PUBLIC,
+              plain ? null : definition);
       draft.editTable(table.id(), builder -> builder.indexes.add(index));
     }
   }

@@ -1,30 +1,34 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.Table;
-import java.util.stream.Stream;
-import io.kindb.catalog.SqlState;
-import io.kindb.sql.parser.SqlParser;
-import io.kindb.catalog.SqlException;
-import java.util.Set;
-import io.kindb.sql.expression.ParameterTypes;
-import org.jspecify.annotations.Nullable;
-import io.kindb.sql.type.ModifiedType;
-import java.util.List;
-import io.kindb.sql.ast.IndexKey;
-import io.kindb.catalog.IndexExpressions;
-import io.kindb.sql.expression.ImmutableExpressions;
-import io.kindb.sql.ast.Expression;
-import java.util.Comparator;
-import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.Column;
-import io.kindb.sql.expression.BoundExpression;
-import io.kindb.sql.expression.BoundColumn;
+import io.kindb.catalog.ColumnType;
+import io.kindb.catalog.IndexExpressions;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.catalog.Table;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.IndexKey;
 import io.kindb.sql.expression.BoundCall;
+import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.ImmutableExpressions;
+import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.ModifiedType;
 import java.util.ArrayList;
-/** Validates the key and predicate of an index on {@code table}, and gives them their stored form. */
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates the key and predicate of an index on {@code table}, and gives them their stored form.
+ */
 record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table table) {
   /** The JDK may round their floating-point results differently on two machines. */
-  private static final Set<String> INEXACT_FUNCTIONS = Set.of("exp", "ln", "log", "log10", "power", "pow", "^");
+  private static final Set<String> INEXACT_FUNCTIONS =
+      Set.of("exp", "ln", "log", "log10", "power", "pow", "^");
 
   IndexExpressions defineExpressions(IndexKey key) {
     List<String> keyTexts = key.parts().stream().map(this::formatText).toList();
@@ -34,10 +38,16 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
   /** Returns the table with its indexes bound to the current names and types of its columns. */
   Table rebindIndexes() {
     var builder = new TableBuilder(table);
-    builder.indexes.replaceAll(index -> {
-      IndexExpressions old = index.expressions();
-      return old == null ? index : index.withExpressions(bindTexts(old.keys().stream().map(IndexExpressions.Key::text).toList(), old.predicate()));
-    });
+    builder.indexes.replaceAll(
+        index -> {
+          IndexExpressions old = index.expressions();
+          return old == null
+              ? index
+              : index.withExpressions(
+                  bindTexts(
+                      old.keys().stream().map(IndexExpressions.Key::text).toList(),
+                      old.predicate()));
+        });
     return builder.buildTable();
   }
 
@@ -54,10 +64,13 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
   }
 
   private IndexExpressions bindTexts(List<String> keyTexts, @Nullable String predicate) {
-    List<Column> columns = Stream.concat(keyTexts.stream(), Stream.ofNullable(predicate))
-        .flatMap(text -> checkEnumTypes(SqlParser.parseExpression(text)).stream())
-        .map(column -> Column.createPlain(column.id(), column.name(), column.type()))
-        .distinct().sorted(Comparator.comparingInt(Column::id)).toList();
+    List<Column> columns =
+        Stream.concat(keyTexts.stream(), Stream.ofNullable(predicate))
+            .flatMap(text -> checkEnumTypes(SqlParser.parseExpression(text)).stream())
+            .map(column -> Column.createPlain(column.id(), column.name(), column.type()))
+            .distinct()
+            .sorted(Comparator.comparingInt(Column::id))
+            .toList();
     BoundIndex bound = BoundIndex.bind(BoundIndex.FUNCTIONS, columns, keyTexts, predicate, 0);
     checkImmutable(bound.predicate(), "predicate");
     var keys = new ArrayList<IndexExpressions.Key>();
@@ -65,16 +78,26 @@ record IndexDefinitions(CatalogDraft draft, StoredExpressions expressions, Table
       checkImmutable(key, "expression");
       ColumnType type = new ModifiedType(key.type(), key.typeModifier()).toColumnType();
       ColumnTypes.checkKeyType(type);
-      keys.add(new IndexExpressions.Key(keyTexts.get(keys.size()), key instanceof BoundColumn column ? column.index() : IndexExpressions.NO_COLUMN, type));
+      keys.add(
+          new IndexExpressions.Key(
+              keyTexts.get(keys.size()),
+              key instanceof BoundColumn column ? column.index() : IndexExpressions.NO_COLUMN,
+              type));
     }
     return new IndexExpressions(columns, List.copyOf(keys), predicate);
   }
 
   private static void checkImmutable(BoundExpression expression, String role) {
     if (!ImmutableExpressions.isImmutable(expression)) {
-      throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, "functions in index %s must be marked IMMUTABLE".formatted(role));
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "functions in index %s must be marked IMMUTABLE".formatted(role));
     }
-    if (expression.containsMatch(node -> node instanceof BoundCall call && call.type().isFloat() && INEXACT_FUNCTIONS.contains(call.function().signature().name()))) {
+    if (expression.containsMatch(
+        node ->
+            node instanceof BoundCall call
+                && call.type().isFloat()
+                && INEXACT_FUNCTIONS.contains(call.function().signature().name()))) {
       throw SqlException.createUnsupported("a floating-point power or logarithm in an index");
     }
   }

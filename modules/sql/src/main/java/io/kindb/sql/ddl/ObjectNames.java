@@ -1,14 +1,14 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.sql.ast.SelectItem;
-import java.util.LinkedHashSet;
-import io.kindb.sql.ast.Expression;
-import io.kindb.sql.ast.ColumnNames;
 import io.kindb.catalog.Table;
+import io.kindb.sql.ast.ColumnNames;
+import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ast.SelectItem;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.Utf8;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -38,17 +38,19 @@ public final class ObjectNames {
         name -> isRelationName(draft, name) || isConstraintName(draft, name));
   }
 
-   /** Returns the distinct names of an index's columns: that of a column or function, or "expr". */
-public static List<String> deriveKeyNames(List<Expression> parts) {
-  var names = new LinkedHashSet<String>();
-  for (Expression part : parts) {
-    String name = ColumnNames.deriveName(new SelectItem(part, null)).replace("?column?", "expr");
-    for (int suffix = 0; !names.add(suffix == 0 ? name : name + suffix); ) { suffix++; }
+  /** Returns the distinct names of an index's columns: that of a column or function, or "expr". */
+  public static List<String> deriveKeyNames(List<Expression> parts) {
+    var names = new LinkedHashSet<String>();
+    for (Expression part : parts) {
+      String name = ColumnNames.deriveName(new SelectItem(part, null)).replace("?column?", "expr");
+      for (int suffix = 0; !names.add(suffix == 0 ? name : name + suffix); ) {
+        suffix++;
+      }
+    }
+    return List.copyOf(names);
   }
-  return List.copyOf(names);
-}
 
-private static String chooseName(
+  private static String chooseName(
       Table table, List<String> columnNames, String label, Predicate<String> isInUse) {
     String name = joinNameParts(table.name(), String.join("_", columnNames), label);
     for (int suffix = 1; isInUse.test(name); suffix++) {

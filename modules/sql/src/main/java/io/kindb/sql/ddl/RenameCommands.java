@@ -56,8 +56,12 @@ final class RenameCommands {
       throw TableColumn.createDuplicateError(table, action.newName());
     }
     draft.editColumn(tableId, column.id(), builder -> builder.name = action.newName());
-    draft.editTable(tableId, builder -> builder.mapIndexTexts(column.id(), text -> renameColumns(text, Map.of(column.name(), action.newName()))));
-for (CheckConstraint check : table.checks()) {
+    draft.editTable(
+        tableId,
+        builder ->
+            builder.mapIndexTexts(
+                column.id(), text -> renameColumns(text, Map.of(column.name(), action.newName()))));
+    for (CheckConstraint check : table.checks()) {
       String text = renameColumns(check.expression(), Map.of(column.name(), action.newName()));
       draft.editTable(
           tableId, builder -> builder.replaceCheck(check, check.name(), text, check.validated()));
@@ -92,9 +96,7 @@ for (CheckConstraint check : table.checks()) {
           if (relation.isPrimaryKey()) {
             table.primaryKeyName = newName;
           } else {
-            table.indexes.set(
-                table.indexes.indexOf(index),
-                index.withName(newName));
+            table.indexes.set(table.indexes.indexOf(index), index.withName(newName));
           }
         });
   }

@@ -35,22 +35,33 @@ final class SetNullRules {
       if (constraint instanceof CatalogConstraint.OfForeignKey nulling
           && nulling.key().onDelete() == ReferentialAction.SET_NULL) {
         constraints.forEach(other -> rules.checkPair(nulling, other));
- rules.checkIndexes(nulling);
+        rules.checkIndexes(nulling);
       }
     }
   }
 
   private void checkIndexes(CatalogConstraint.OfForeignKey nulling) {
-  Stream.of(target, base).flatMap(catalog -> catalog.tables().stream()).filter(table -> table.id() == nulling.key().childTableId()).flatMap(table -> table.indexes().stream())
-      .filter(index -> !NulledIndexColumns.isSafe(index, nulling.key().nulledColumnIds())).findFirst()
-      .ifPresent(index -> {
-        throw SqlException.createUnsupported("ON DELETE SET NULL on a column in an index's expression or predicate")
-            .withField(SqlException.Field.DETAIL, "Constraint \"%s\" on table \"%s\" could violate index \"%s\" after its delete has committed.".formatted(nulling.getName(), nulling.table().name(), index.name()))
-            .withField(SqlException.Field.HINT, "Restrict the index to the rows in which that column IS NOT NULL.");
-      });
-}
+    Stream.of(target, base)
+        .flatMap(catalog -> catalog.tables().stream())
+        .filter(table -> table.id() == nulling.key().childTableId())
+        .flatMap(table -> table.indexes().stream())
+        .filter(index -> !NulledIndexColumns.isSafe(index, nulling.key().nulledColumnIds()))
+        .findFirst()
+        .ifPresent(
+            index -> {
+              throw SqlException.createUnsupported(
+                      "ON DELETE SET NULL on a column in an index's expression or predicate")
+                  .withField(
+                      SqlException.Field.DETAIL,
+                      "Constraint \"%s\" on table \"%s\" could violate index \"%s\" after its delete has committed."
+                          .formatted(nulling.getName(), nulling.table().name(), index.name()))
+                  .withField(
+                      SqlException.Field.HINT,
+                      "Restrict the index to the rows in which that column IS NOT NULL.");
+            });
+  }
 
-private void checkPair(CatalogConstraint.OfForeignKey nulling, CatalogConstraint other) {
+  private void checkPair(CatalogConstraint.OfForeignKey nulling, CatalogConstraint other) {
     String conflict = findConflict(nulling.key(), other);
     if (conflict != null) {
       throw SqlException.createUnsupported("ON DELETE SET NULL on " + conflict)

@@ -1,12 +1,12 @@
 package io.kindb.sql.ddl;
 
-import java.util.function.UnaryOperator;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** A mutable copy of a {@link Table}. */
 final class TableBuilder {
@@ -39,11 +39,15 @@ final class TableBuilder {
   }
 
   /** Rewrites the texts of the indexes that read the column. They must then be bound again. */
-void mapIndexTexts(int columnId, UnaryOperator<String> mapper) {
-  indexes.replaceAll(index -> index.expressions() == null || !index.columnIds().contains(columnId) ? index : index.withExpressions(index.expressions().mapTexts(mapper)));
-}
+  void mapIndexTexts(int columnId, UnaryOperator<String> mapper) {
+    indexes.replaceAll(
+        index ->
+            index.expressions() == null || !index.columnIds().contains(columnId)
+                ? index
+                : index.withExpressions(index.expressions().mapTexts(mapper)));
+  }
 
-/** The statement must go on to add a primary key or the hidden key. */
+  /** The statement must go on to add a primary key or the hidden key. */
   void removePrimaryKey() {
     primaryKeyName = "";
     primaryKeyColumnIds = List.of();

@@ -97,8 +97,9 @@ final class TableCommands {
     if (draft.getTable(tableId).primaryKeyColumnIds().isEmpty()) {
       conversion.assignDefault(new ColumnCommands(draft, expressions, tableId).addHiddenKey());
     }
-    draft.putTable(new IndexDefinitions(draft, expressions, draft.getTable(tableId)).rebindIndexes());
-conversion.completeConversion();
+    draft.putTable(
+        new IndexDefinitions(draft, expressions, draft.getTable(tableId)).rebindIndexes());
+    conversion.completeConversion();
   }
 
   /** Applies {@code action}. The constraints of a new column become actions of later passes. */

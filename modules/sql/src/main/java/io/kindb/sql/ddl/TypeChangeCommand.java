@@ -1,6 +1,5 @@
 package io.kindb.sql.ddl;
 
-import java.util.stream.Stream;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
@@ -18,6 +17,7 @@ import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds ALTER COLUMN ... TYPE. It rewrites the table unless every stored value stays as it is. */
@@ -60,15 +60,21 @@ final class TypeChangeCommand {
                         && check.columnIds().contains(column.id()))
             .toList();
     checks.forEach(this::addImplicitCasts);
-// An expression's result may depend on the type, and only a rewrite builds its index again.
-boolean changesIndex = SqlType.of(newType) != SqlType.of(column.type()) && isReadByIndexExpression(column);
-if (changesIndex) { draft.editTable(tableId, builder -> builder.mapIndexTexts(column.id(), this::formatWithCasts)); }
+    // An expression's result may depend on the type, and only a rewrite builds its index again.
+    boolean changesIndex =
+        SqlType.of(newType) != SqlType.of(column.type()) && isReadByIndexExpression(column);
+    if (changesIndex) {
+      draft.editTable(
+          tableId, builder -> builder.mapIndexTexts(column.id(), this::formatWithCasts));
+    }
     var reference = new ColumnReference(null, column.name());
     Expression using = Objects.requireNonNullElse(action.using(), reference);
     boolean keepsValues =
         (using.equals(reference) || using.equals(new Cast(reference, action.type())))
             && ColumnTypes.keepsValues(column.type(), newType);
-    if (!keepsValues || changesIndex || checks.stream().anyMatch(TypeChangeCommand::dependsOnWidth)) {
+    if (!keepsValues
+        || changesIndex
+        || checks.stream().anyMatch(TypeChangeCommand::dependsOnWidth)) {
       // The rewrite stores a value in every row.
       draft.editColumn(tableId, column.id(), builder -> builder.missingValue = null);
       conversion.assignColumn(draft.getTable(tableId).columns().get(column.id()), using);
@@ -83,14 +89,22 @@ if (changesIndex) { draft.editTable(tableId, builder -> builder.mapIndexTexts(co
         tableId, builder -> builder.replaceCheck(check, check.name(), text, check.validated()));
   }
 
-  private String formatWithCasts(String text) { return expressions.formatCheckWithCasts(conversion.getSource(), SqlParser.parseExpression(text)); }
+  private String formatWithCasts(String text) {
+    return expressions.formatCheckWithCasts(
+        conversion.getSource(), SqlParser.parseExpression(text));
+  }
 
-private boolean isReadByIndexExpression(Column column) {
-  return draft.getTable(tableId).indexes().stream().flatMap(index -> Stream.ofNullable(index.expressions())).flatMap(index -> index.listComputedTexts().stream())
-      .anyMatch(text -> StoredExpressions.listColumnNames(SqlParser.parseExpression(text)).contains(column.name()));
-}
+  private boolean isReadByIndexExpression(Column column) {
+    return draft.getTable(tableId).indexes().stream()
+        .flatMap(index -> Stream.ofNullable(index.expressions()))
+        .flatMap(index -> index.listComputedTexts().stream())
+        .anyMatch(
+            text ->
+                StoredExpressions.listColumnNames(SqlParser.parseExpression(text))
+                    .contains(column.name()));
+  }
 
-/** Only a rewrite validates such a CHECK again. */
+  /** Only a rewrite validates such a CHECK again. */
   private static boolean dependsOnWidth(CheckConstraint check) {
     return StoredExpressions.streamNodes(SqlParser.parseExpression(check.expression()))
         .anyMatch(

@@ -102,7 +102,10 @@ record ArrayBinder(TypeCoercer coercer, ComparisonBinder comparisons, CallResolv
             elements.type());
     var function =
         new ScalarFunction(
-            signature, ImmutableExpressions.isImmutable(test) ? Volatility.IMMUTABLE : Volatility.STABLE, false, new QuantifiedTest(test, requiresAll));
+            signature,
+            ImmutableExpressions.isImmutable(test) ? Volatility.IMMUTABLE : Volatility.STABLE,
+            false,
+            new QuantifiedTest(test, requiresAll));
     return new BoundCall(function, List.of(subject, elements), SqlType.BOOLEAN);
   }
 

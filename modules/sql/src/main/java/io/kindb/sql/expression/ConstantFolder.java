@@ -56,8 +56,11 @@ final class ConstantFolder {
                 throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "the call is too long to fold");
               }
-              if (method.getName().equals("recordWork") || method.getName().equals("findCandidateCache")) { return null; }
-if (method.isDefault()) {
+              if (method.getName().equals("recordWork")
+                  || method.getName().equals("findCandidateCache")) {
+                return null;
+              }
+              if (method.isDefault()) {
                 return InvocationHandler.invokeDefault(proxy, method, arguments);
               }
               throw new IllegalStateException("an immutable expression called " + method.getName());

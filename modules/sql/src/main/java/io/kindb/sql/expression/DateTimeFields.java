@@ -33,13 +33,16 @@ final class DateTimeFields {
 
   static void register(FunctionRegistry registry) {
     for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
-      registry.addTemporal(Signature.of("extract", NUMERIC, TEXT, type),
+      registry.addTemporal(
+          Signature.of("extract", NUMERIC, TEXT, type),
           arguments -> extractField(arguments, type == DATE));
-      registry.addTemporal(Signature.of("date_part", DOUBLE, TEXT, type),
+      registry.addTemporal(
+          Signature.of("date_part", DOUBLE, TEXT, type),
           arguments -> extractField(arguments, false).doubleValue());
     }
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
-      registry.addTemporal(Signature.of("date_trunc", type, TEXT, type),
+      registry.addTemporal(
+          Signature.of("date_trunc", type, TEXT, type),
           arguments ->
               truncateTimestamp(
                   getField(arguments),

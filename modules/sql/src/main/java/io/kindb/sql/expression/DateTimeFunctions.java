@@ -107,11 +107,14 @@ final class DateTimeFunctions {
   }
 
   private static void registerTimestampArithmetic(FunctionRegistry registry, SqlType type) {
-    registry.addTemporal(Signature.of("+", type, type, INTERVAL),
+    registry.addTemporal(
+        Signature.of("+", type, type, INTERVAL),
         arguments -> addInterval(arguments, 0, arguments.getInterval(1)));
-    registry.addTemporal(Signature.of("+", type, INTERVAL, type),
+    registry.addTemporal(
+        Signature.of("+", type, INTERVAL, type),
         arguments -> addInterval(arguments, 1, arguments.getInterval(0)));
-    registry.addTemporal(Signature.of("-", type, type, INTERVAL),
+    registry.addTemporal(
+        Signature.of("-", type, type, INTERVAL),
         arguments -> addInterval(arguments, 0, arguments.getInterval(1).negate()));
     registry.addImmutable(
         Signature.of("-", INTERVAL, type, type),

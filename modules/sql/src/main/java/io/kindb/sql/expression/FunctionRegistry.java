@@ -37,12 +37,14 @@ public final class FunctionRegistry {
   }
 
   /** Adds a strict function that reads the time zone only for a {@code timestamptz} argument. */
-void addTemporal(Signature signature, ScalarFunction.Body body) {
-  boolean isZoned = signature.parameterTypes().contains(SqlType.TIMESTAMPTZ);
-  add(new ScalarFunction(signature, isZoned ? Volatility.STABLE : Volatility.IMMUTABLE, true, body));
-}
+  void addTemporal(Signature signature, ScalarFunction.Body body) {
+    boolean isZoned = signature.parameterTypes().contains(SqlType.TIMESTAMPTZ);
+    add(
+        new ScalarFunction(
+            signature, isZoned ? Volatility.STABLE : Volatility.IMMUTABLE, true, body));
+  }
 
-/** Adds a strict function that is evaluated anew for each row. */
+  /** Adds a strict function that is evaluated anew for each row. */
   public void addVolatile(Signature signature, ScalarFunction.Body body) {
     add(new ScalarFunction(signature, Volatility.VOLATILE, true, body));
   }

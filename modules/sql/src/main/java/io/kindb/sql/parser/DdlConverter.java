@@ -1,13 +1,5 @@
 package io.kindb.sql.parser;
 
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import io.kindb.sql.ast.IndexKey;
-import io.kindb.sql.ast.Expression;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_null_ordering;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_order_specification;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_schema_qualified_name;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WHERE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ACCESS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONCURRENTLY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONTINUE;
@@ -42,7 +34,10 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_in
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_where;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_lock_mode;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_names_references;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_null_ordering;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_only_table_multiply;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_order_specification;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_schema_qualified_name;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_storage_parameter_oid;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_storage_parameter_option;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_storage_parameters;
@@ -58,6 +53,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TYPE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UNIQUE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.UPDATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.USING;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WHERE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
 
 import io.kindb.sql.ast.ColumnDefinition;
@@ -68,20 +64,24 @@ import io.kindb.sql.ast.DdlCommand.CreateTable;
 import io.kindb.sql.ast.DdlCommand.Drop;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.DdlCommand.Truncate;
-import io.kindb.sql.ast.Expression.ColumnReference;
+import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.IndexKey;
 import io.kindb.sql.ast.Option;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TableConstraint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Converts CREATE, DROP and TRUNCATE. */
 final class DdlConverter {
   /** These order text by code point, as every index does. */
-private static final Set<String> CODE_POINT_OPERATOR_CLASSES = Set.of("text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops");
+  private static final Set<String> CODE_POINT_OPERATOR_CLASSES =
+      Set.of("text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops");
 
-private DdlConverter() {}
+  private DdlConverter() {}
 
   static DdlCommand readCreate(SyntaxNode node) {
     node.requireTokens(CREATE);
@@ -155,22 +155,30 @@ private DdlConverter() {}
 
   /** Reads the key of an index. ASC, DESC and NULLS are storage hints that change no result. */
   static List<Expression> readIndexParts(SyntaxNode parent) {
-  return parent.readRule(RULE_index_columns, list -> list.readRules(RULE_index_column, DdlConverter::convertIndexPart));
-}
-
-static @Nullable Expression readIndexPredicate(SyntaxNode parent) {
-  return parent.readOptionalRule(RULE_index_where, node -> { node.requireTokens(WHERE); return ExpressionConverter.readExpression(node); });
-}
-
-private static Expression convertIndexPart(SyntaxNode node) {
-  Expression expression = ExpressionConverter.readExpression(node);
-  if (node.peekRule() == RULE_schema_qualified_name && !CODE_POINT_OPERATOR_CLASSES.contains(NameConverter.readBuiltInName(node).toString())) {
-    throw node.createUnsupportedError("operator class");
+    return parent.readRule(
+        RULE_index_columns,
+        list -> list.readRules(RULE_index_column, DdlConverter::convertIndexPart));
   }
-  node.acceptRule(RULE_order_specification);
-  node.acceptRule(RULE_null_ordering);
-  return expression;
-}
+
+  static @Nullable Expression readIndexPredicate(SyntaxNode parent) {
+    return parent.readOptionalRule(
+        RULE_index_where,
+        node -> {
+          node.requireTokens(WHERE);
+          return ExpressionConverter.readExpression(node);
+        });
+  }
+
+  private static Expression convertIndexPart(SyntaxNode node) {
+    Expression expression = ExpressionConverter.readExpression(node);
+    if (node.peekRule() == RULE_schema_qualified_name
+        && !CODE_POINT_OPERATOR_CLASSES.contains(NameConverter.readBuiltInName(node).toString())) {
+      throw node.createUnsupportedError("operator class");
+    }
+    node.acceptRule(RULE_order_specification);
+    node.acceptRule(RULE_null_ordering);
+    return expression;
+  }
 
   static List<Option> readStorageParameters(SyntaxNode parent) {
     return parent.readRule(
@@ -261,7 +269,13 @@ private static Expression convertIndexPart(SyntaxNode node) {
           List<Expression> parts = readIndexParts(rest);
           ConstraintConverter.readNullsDistinct(rest);
           List<Option> parameters = readWithParameters(rest);
- return new CreateIndex(name, table, unique, ifNotExists, new IndexKey(parts, readIndexPredicate(rest)), parameters);
+          return new CreateIndex(
+              name,
+              table,
+              unique,
+              ifNotExists,
+              new IndexKey(parts, readIndexPredicate(rest)),
+              parameters);
         });
   }
 

@@ -1,6 +1,5 @@
 package io.kindb.sql.parser;
 
-import io.kindb.sql.ast.IndexKey;
 import static io.kindb.sql.parser.ExpressionConverter.readClause;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CONFLICT;
@@ -42,6 +41,7 @@ import io.kindb.sql.ast.DmlStatement.Insert;
 import io.kindb.sql.ast.DmlStatement.OnConflict;
 import io.kindb.sql.ast.DmlStatement.Update;
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.IndexKey;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ast.Query.CommonTable;
 import io.kindb.sql.ast.Query.Values;
@@ -88,7 +88,11 @@ final class DmlConverter {
             object ->
                 object.acceptTokens(ON, CONSTRAINT)
                     ? new Target(null, object.readText())
-                    : new Target(new IndexKey(DdlConverter.readIndexParts(object), DdlConverter.readIndexPredicate(object)), null));
+                    : new Target(
+                        new IndexKey(
+                            DdlConverter.readIndexParts(object),
+                            DdlConverter.readIndexPredicate(object)),
+                        null));
     return node.readRule(
         RULE_conflict_action,
         action -> {
@@ -104,10 +108,7 @@ final class DmlConverter {
           return target == null
               ? new OnConflict(null, null, assignments, null)
               : new OnConflict(
-                  target.key(),
-                  target.constraintName(),
-                  assignments,
-                  readClause(action, WHERE));
+                  target.key(), target.constraintName(), assignments, readClause(action, WHERE));
         });
   }
 

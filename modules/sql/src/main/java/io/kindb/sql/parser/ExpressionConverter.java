@@ -64,6 +64,7 @@ import io.kindb.sql.ast.Expression.SubqueryComparison;
 import io.kindb.sql.ast.Expression.UnaryOperation;
 import io.kindb.sql.ast.Query;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Converts operators. The grammar has already grouped them by precedence. */
@@ -114,22 +115,33 @@ final class ExpressionConverter {
     return switch (node.getTokenTypeAt(1)) {
       case AND -> new And(node.readOperatorChain(AND, ExpressionConverter::convertExpression));
       case OR -> new Or(node.readOperatorChain(OR, ExpressionConverter::convertExpression));
-      case EQUAL, NOT_EQUAL, LTH, LEQ, GTH, GEQ -> convertComparison(node);
+      case EQUAL, NOT_EQUAL, LTH, LEQ, GTH, GEQ ->
+          convertComparison(node, ExpressionConverter::isComparison);
+      case LIKE, ILIKE, BETWEEN -> convertComparison(node, ExpressionConverter::isPatternOrRange);
       default -> readOperation(node, readExpression(node));
     };
   }
 
-  /** Refuses {@code a < b < c}, which the grammar accepts and PostgreSQL does not. */
-  private static Expression convertComparison(SyntaxNode node) {
+  /**
+   * Refuses {@code a < b < c} and {@code a LIKE b LIKE c}, which the grammar accepts and PostgreSQL
+   * does not.
+   */
+  private static Expression convertComparison(SyntaxNode node, IntPredicate hasSamePrecedence) {
     record LeftOperand(Expression expression, boolean comparison) {}
     LeftOperand left =
         node.readNextRule(
             child ->
-                new LeftOperand(convertExpression(child), isComparison(child.getTokenTypeAt(1))));
-    if (left.comparison() && left.expression() instanceof BinaryOperation) {
+                new LeftOperand(
+                    convertExpression(child), hasSamePrecedence.test(child.getTokenTypeAt(1))));
+    if (left.comparison()
+        && (left.expression() instanceof BinaryOperation || left.expression() instanceof Between)) {
       throw node.getNextToken().createSyntaxError();
     }
     return readOperation(node, left.expression());
+  }
+
+  private static boolean isPatternOrRange(int tokenType) {
+    return tokenType == LIKE || tokenType == ILIKE || tokenType == BETWEEN;
   }
 
   private static boolean isComparison(int tokenType) {

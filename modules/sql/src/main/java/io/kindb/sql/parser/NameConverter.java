@@ -22,7 +22,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts names, lists of names and integer constants. */
 final class NameConverter {
+  private static final List<String> SCHEMA_NAMES =
+      List.of("public", "pg_catalog", "information_schema", "kindb");
+
   private NameConverter() {}
+
+  static boolean hasUnknownSchema(QualifiedName name) {
+    return name.schema() != null && !SCHEMA_NAMES.contains(name.schema());
+  }
 
   static @Nullable String readOptionalIdentifier(SyntaxNode parent) {
     return parent.peekRule() == RULE_identifier ? parent.readText() : null;
@@ -51,6 +58,10 @@ final class NameConverter {
   /** Reads the name of a function, type or collation, and drops the schema pg_catalog. */
   static QualifiedName readBuiltInName(SyntaxNode parent) {
     QualifiedName name = parent.readNextRule(NameConverter::convertQualifiedName);
+    if (hasUnknownSchema(name)) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(name.schema()));
+    }
     return "pg_catalog".equals(name.schema()) ? QualifiedName.of(name.name()) : name;
   }
 

@@ -50,9 +50,6 @@ import java.util.List;
  * Converts the operands of operators: constants, column references, subqueries, CASE and arrays.
  */
 final class PrimaryConverter {
-  private static final List<String> SCHEMA_NAMES =
-      List.of("public", "pg_catalog", "information_schema", "kindb");
-
   private PrimaryConverter() {}
 
   static Expression convertPrimary(SyntaxNode node) {
@@ -111,7 +108,7 @@ final class PrimaryConverter {
       }
       var table =
           new QualifiedName(column.table() == null ? null : column.table().name(), column.name());
-      if (table.schema() != null && !SCHEMA_NAMES.contains(table.schema())) {
+      if (NameConverter.hasUnknownSchema(table)) {
         throw new SqlException(
             SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + table + "\"");
       }

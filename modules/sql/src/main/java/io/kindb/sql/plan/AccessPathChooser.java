@@ -1,9 +1,9 @@
 package io.kindb.sql.plan;
 
-import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Table;
 import io.kindb.sql.execution.AccessPath;
@@ -30,7 +30,7 @@ final class AccessPathChooser {
   private static final double BOUND_SELECTIVITY = 0.3;
   private static final double VALUES_PER_LIST = 10;
   private static final double PREDICATE_SELECTIVITY = 0.3;
-private static final double INDEX_COST_FACTOR = 1.5;
+  private static final double INDEX_COST_FACTOR = 1.5;
   private static final double ORDERED_COST_FACTOR = 0.5;
   private static final double ORDERED_AND_LIMITED_COST_FACTOR = 0.2;
 
@@ -48,12 +48,17 @@ private static final double INDEX_COST_FACTOR = 1.5;
       double cost) {}
 
   private final PlanContext context;
-private final JoinTree.Stored node;
+  private final JoinTree.Stored node;
   private final Table table;
   private final Restrictions restrictions;
   private final DesiredOrder desiredOrder;
 
-  AccessPathChooser(PlanContext context, JoinTree.Stored node, Restrictions restrictions, DesiredOrder desiredOrder) { this.context = context;
+  AccessPathChooser(
+      PlanContext context,
+      JoinTree.Stored node,
+      Restrictions restrictions,
+      DesiredOrder desiredOrder) {
+    this.context = context;
     this.node = node;
     this.restrictions = restrictions;
     this.desiredOrder = desiredOrder;
@@ -62,30 +67,41 @@ private final JoinTree.Stored node;
 
   Choice choosePath() {
     Choice best = createChoice(null);
-var matcher = new IndexMatcher(context, node, restrictions);
-boolean needsLiterals = false;
-for (IndexSchema index : node.source().table().getIndexes()) {
-  if (holdsAllMatchingRows(index.getIndex())) {
-    Restrictions matched = index.getIndex().isPlain() ? restrictions : matcher.matchIndex(index);
-    Choice choice = matched == null ? best : new AccessPathChooser(context, node, matched, desiredOrder).createChoice(index);
-    best = choice.cost < best.cost ? choice : best;
-    needsLiterals |= !index.getIndex().isPlain() && matcher.needsLiterals(index);
+    var matcher = new IndexMatcher(context, node, restrictions);
+    boolean needsLiterals = false;
+    for (IndexSchema index : node.source().table().getIndexes()) {
+      if (holdsAllMatchingRows(index.getIndex())) {
+        Restrictions matched =
+            index.getIndex().isPlain() ? restrictions : matcher.matchIndex(index);
+        Choice choice =
+            matched == null
+                ? best
+                : new AccessPathChooser(context, node, matched, desiredOrder).createChoice(index);
+        best = choice.cost < best.cost ? choice : best;
+        needsLiterals |= !index.getIndex().isPlain() && matcher.needsLiterals(index);
+      }
+    }
+    if (needsLiterals && best.rowCount > VALUES_PER_LIST) {
+      context.recordLiteralPreference();
+    }
+    return best;
   }
-}
-if (needsLiterals && best.rowCount > VALUES_PER_LIST) { context.recordLiteralPreference(); }
-return best; }
 
   /** The predicate of a partial index is tested separately. */
-private boolean holdsAllMatchingRows(Index index) {
+  private boolean holdsAllMatchingRows(Index index) {
     return index.state() == ElementState.PUBLIC
         && (index.kind() != Index.Kind.REVERSE
             || index.columnIds().stream().allMatch(restrictions::excludesNull));
   }
 
   /** The key of an index ends with the primary key. */
-private Choice createChoice(@Nullable IndexSchema index) {
-List<Column> columns = Stream.concat(index == null ? Stream.empty() : index.getKeyColumns().stream(), table.primaryKeyColumnIds().stream().map(table.columns()::get)).toList();
-List<Integer> columnIds = columns.stream().map(Column::id).toList();
+  private Choice createChoice(@Nullable IndexSchema index) {
+    List<Column> columns =
+        Stream.concat(
+                index == null ? Stream.empty() : index.getKeyColumns().stream(),
+                table.primaryKeyColumnIds().stream().map(table.columns()::get))
+            .toList();
+    List<Integer> columnIds = columns.stream().map(Column::id).toList();
     var applied = new ArrayList<BoundExpression>();
     KeyPrefix prefix = matchPrefix(index, columns, applied);
     int prefixLength = prefix.values().size();
@@ -105,7 +121,8 @@ List<Integer> columnIds = columns.stream().map(Column::id).toList();
         prefix.hasMultipleValues() ? ScanRange.Order.UNORDERED : matchOrder(columnIds);
     double rowCount =
         listFactor
-            * estimatePrefixRows(index, prefix) * (isPartial(index) ? PREDICATE_SELECTIVITY : 1)
+            * estimatePrefixRows(index, prefix)
+            * (isPartial(index) ? PREDICATE_SELECTIVITY : 1)
             * Math.pow(BOUND_SELECTIVITY, applied.size() - prefixLength);
     boolean ordered = order != ScanRange.Order.UNORDERED;
     double orderFactor =
@@ -126,7 +143,9 @@ List<Integer> columnIds = columns.stream().map(Column::id).toList();
       @Nullable IndexSchema index, List<Column> columns, List<BoundExpression> applied) {
     boolean nullable = index != null && index.getIndex().kind() != Index.Kind.REVERSE;
     var prefix = new KeyPrefix(new ArrayList<>(), new ArrayList<>());
-    for (Column column : columns) { int columnId = column.id(); Restrictions.Equality equality = restrictions.findEquality(columnId);
+    for (Column column : columns) {
+      int columnId = column.id();
+      Restrictions.Equality equality = restrictions.findEquality(columnId);
       if (equality == null
           || (equality.values() instanceof KeyValues.Null
               && (!nullable || table.primaryKeyColumnIds().contains(columnId)))
@@ -150,11 +169,11 @@ List<Integer> columnIds = columns.stream().map(Column::id).toList();
   }
 
   private static boolean isPartial(@Nullable IndexSchema index) {
-  IndexExpressions expressions = index == null ? null : index.getIndex().expressions();
-  return expressions != null && expressions.predicate() != null;
-}
+    IndexExpressions expressions = index == null ? null : index.getIndex().expressions();
+    return expressions != null && expressions.predicate() != null;
+  }
 
-private static double estimatePrefixRows(@Nullable IndexSchema index, KeyPrefix prefix) {
+  private static double estimatePrefixRows(@Nullable IndexSchema index, KeyPrefix prefix) {
     List<KeyValues> values =
         index == null
             ? prefix.values()

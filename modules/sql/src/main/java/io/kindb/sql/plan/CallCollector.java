@@ -109,6 +109,11 @@ final class CallCollector {
     return setCallIndexes.keySet().stream().flatMap(call -> call.arguments().stream()).toList();
   }
 
+  /** Returns whether one of {@code columns} holds the result of a window call. */
+  boolean hasWindowColumn(BitSet columns) {
+    return windowIndexes.values().stream().anyMatch(columns::get);
+  }
+
   /** Returns the columns that hold the results of set-returning calls. */
   BitSet getSetCallColumns() {
     var columns = new BitSet();

@@ -1,9 +1,9 @@
 package io.kindb.sql.plan;
 
-import io.kindb.sql.ast.ColumnNames;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.SqlException;
+import io.kindb.sql.ast.ColumnNames;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;

@@ -1,10 +1,6 @@
 package io.kindb.sql.plan;
 
-import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
-import io.kindb.catalog.ElementState;
-import io.kindb.catalog.Index;
-import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -21,14 +17,8 @@ import io.kindb.sql.execution.Values;
 import io.kindb.sql.expression.BoundAnd;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT, with its ON CONFLICT clause. */
@@ -62,7 +52,11 @@ final class InsertPlanner {
     return new WritePlan(
         onConflict == null
             ? new Insert(rows, constraints)
-            : new Upsert(rows, constraints, new ArbiterResolver(target.getSchema(), scope).resolveArbiters(onConflict), bindAction(onConflict)),
+            : new Upsert(
+                rows,
+                constraints,
+                new ArbiterResolver(target.getSchema(), scope).resolveArbiters(onConflict),
+                bindAction(onConflict)),
         scope);
   }
 

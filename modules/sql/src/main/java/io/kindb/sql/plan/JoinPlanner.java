@@ -202,8 +202,8 @@ final class JoinPlanner {
       List<BoundExpression> conjuncts,
       BitSet leftColumns,
       DesiredOrder order) {
-    return new AccessPathChooser(context, 
-            table, new Restrictions(context, table, conjuncts, leftColumns), order)
+    return new AccessPathChooser(
+            context, table, new Restrictions(context, table, conjuncts, leftColumns), order)
         .choosePath();
   }
 

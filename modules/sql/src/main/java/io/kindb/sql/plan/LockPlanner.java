@@ -110,7 +110,8 @@ final class LockPlanner {
   private static boolean isUniqueKeyLookup(Operator source) {
     return (source instanceof Filter filter ? filter.input() : source) instanceof IndexScan scan
         && scan.index() != null
-        && scan.index().isUnique() && scan.index().getIndex().isPlain()
+        && scan.index().isUnique()
+        && scan.index().getIndex().isPlain()
         && scan.prefix().columns().size() >= scan.index().getIndex().columnIds().size();
   }
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param schema the one that the plan is valid for, or null if it is valid for all
  * @param columns null if the rows are only counted
  * @param copyFormat non-null for COPY TO
- * @param prefersLiterals whether a parameter may keep the plan from using a partial or expression index
+ * @param prefersLiterals whether a parameter may keep the plan from using a partial or expression
+ *     index
  */
 public record Plan(
     Command command,
@@ -25,7 +26,8 @@ public record Plan(
     @Nullable List<OutputColumn> columns,
     @Nullable CopyFormat copyFormat,
     Operator root,
-    List<Slot> slots, boolean prefersLiterals) {
+    List<Slot> slots,
+    boolean prefersLiterals) {
   /** Returns whether a run calls a sequence, advisory lock or signal function. */
   public boolean hasSideEffects() {
     return !slots.isEmpty() && slots.stream().anyMatch(Slot::hasSideEffects);

@@ -1,11 +1,9 @@
 package io.kindb.sql.plan;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Map;
-import io.kindb.catalog.Index;
-import java.util.HashMap;
-import io.kindb.sql.ddl.BoundIndex;
+
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -13,6 +11,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
+import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.execution.SequenceCall;
 import io.kindb.sql.execution.Slot;
@@ -32,7 +31,9 @@ import io.kindb.sql.system.VirtualTable;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +53,8 @@ final class PlanContext {
   private @Nullable Schema schema;
   private final List<CommonTable> commonTables = new ArrayList<>();
   private final Map<List<Integer>, BoundIndex> boundIndexes = new HashMap<>();
-private boolean locksRows;
-private boolean prefersLiterals;
+  private boolean locksRows;
+  private boolean prefersLiterals;
   private int stackedOperatorCount;
   private int joinStepCount;
 
@@ -145,16 +146,22 @@ private boolean prefersLiterals;
   }
 
   /** Binds a partial or expression index over rows that hold its table from {@code offset} on. */
-BoundIndex bindIndex(Index index, int offset) {
-  return boundIndexes.computeIfAbsent(List.of(index.id(), offset), _ -> BoundIndex.bind(functions, requireNonNull(index.expressions()), offset));
-}
+  BoundIndex bindIndex(Index index, int offset) {
+    return boundIndexes.computeIfAbsent(
+        List.of(index.id(), offset),
+        _ -> BoundIndex.bind(functions, requireNonNull(index.expressions()), offset));
+  }
 
-/** Records that an index could apply if the statement had literals in place of its parameters. */
-void recordLiteralPreference() { prefersLiterals = true; }
+  /** Records that an index could apply if the statement had literals in place of its parameters. */
+  void recordLiteralPreference() {
+    prefersLiterals = true;
+  }
 
-boolean prefersLiterals() { return prefersLiterals; }
+  boolean prefersLiterals() {
+    return prefersLiterals;
+  }
 
-BoundSlot addSlot(Slot slot, SqlType type, int typeModifier) {
+  BoundSlot addSlot(Slot slot, SqlType type, int typeModifier) {
     slots.add(slot);
     return new BoundSlot(slots.size() - 1, type, typeModifier);
   }

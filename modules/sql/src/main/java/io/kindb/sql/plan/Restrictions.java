@@ -33,8 +33,8 @@ final class Restrictions {
   private final PlanContext context;
   private final JoinTree.Stored table;
   private final BitSet availableColumns;
-private final List<BoundExpression> conjuncts;
-private final Map<BoundExpression, Column> expressionColumns;
+  private final List<BoundExpression> conjuncts;
+  private final Map<BoundExpression, Column> expressionColumns;
   private final List<Range> comparisons = new ArrayList<>();
   private final Map<Integer, Equality> equalities = new HashMap<>();
   private final Map<Integer, Range> lowerBounds = new HashMap<>();
@@ -45,21 +45,34 @@ private final Map<BoundExpression, Column> expressionColumns;
       PlanContext context,
       JoinTree.Stored table,
       List<BoundExpression> conjuncts,
-      BitSet availableColumns) { this(context, table, conjuncts, availableColumns, Map.of()); }
+      BitSet availableColumns) {
+    this(context, table, conjuncts, availableColumns, Map.of());
+  }
 
-private Restrictions(PlanContext context, JoinTree.Stored table, List<BoundExpression> conjuncts, BitSet availableColumns, Map<BoundExpression, Column> expressionColumns) {
-this.conjuncts = conjuncts; this.expressionColumns = expressionColumns; this.context = context;
+  private Restrictions(
+      PlanContext context,
+      JoinTree.Stored table,
+      List<BoundExpression> conjuncts,
+      BitSet availableColumns,
+      Map<BoundExpression, Column> expressionColumns) {
+    this.conjuncts = conjuncts;
+    this.expressionColumns = expressionColumns;
+    this.context = context;
     this.table = table;
     this.availableColumns = availableColumns;
     conjuncts.forEach(this::addConjunct);
   }
 
   /** Returns the restrictions in which each key of {@code columns} counts as that column. */
-Restrictions withExpressions(Map<BoundExpression, Column> columns) { return new Restrictions(context, table, conjuncts, availableColumns, columns); }
+  Restrictions withExpressions(Map<BoundExpression, Column> columns) {
+    return new Restrictions(context, table, conjuncts, availableColumns, columns);
+  }
 
-List<BoundExpression> getConjuncts() { return conjuncts; }
+  List<BoundExpression> getConjuncts() {
+    return conjuncts;
+  }
 
-@Nullable Equality findEquality(int columnId) {
+  @Nullable Equality findEquality(int columnId) {
     return equalities.get(columnId);
   }
 
@@ -122,7 +135,11 @@ List<BoundExpression> getConjuncts() { return conjuncts; }
             .map(
                 branch ->
                     new Restrictions(
-                        context, table, BoundAnd.splitConjuncts(branch), availableColumns, expressionColumns))
+                        context,
+                        table,
+                        BoundAnd.splitConjuncts(branch),
+                        availableColumns,
+                        expressionColumns))
             .toList();
     for (int columnId : alternatives.getFirst().equalities.keySet()) {
       var values = new ArrayList<BoundExpression>();
@@ -165,14 +182,18 @@ List<BoundExpression> getConjuncts() { return conjuncts; }
   }
 
   private @Nullable Column findColumn(BoundExpression operand) {
-    if (!operand.type().hasOrderedKey()) { return null; }
- if (operand instanceof BoundColumn column && table.range().contains(column.index())) {
+    if (!operand.type().hasOrderedKey()) {
+      return null;
+    }
+    if (operand instanceof BoundColumn column && table.range().contains(column.index())) {
       return table
           .source()
           .table()
           .getTable()
           .columns()
-          .get(column.index() - table.range().start()); } return expressionColumns.isEmpty() ? null : expressionColumns.get(operand);
+          .get(column.index() - table.range().start());
+    }
+    return expressionColumns.isEmpty() ? null : expressionColumns.get(operand);
   }
 
   private boolean isKeyValue(BoundExpression value) {

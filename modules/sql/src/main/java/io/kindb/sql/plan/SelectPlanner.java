@@ -182,9 +182,10 @@ final class SelectPlanner {
     }
     int index = outputs.resolveColumn(expression, "GROUP BY").index();
     BoundExpression key = outputs.getValues().get(index);
-    if (context.collectColumns(List.of(key)).length() > fromBinder.getColumnCount()) {
+    BitSet readColumns = context.collectColumns(List.of(key));
+    if (readColumns.length() > fromBinder.getColumnCount()) {
       throw new SqlException(
-          SqlState.GROUPING_ERROR,
+          calls.hasWindowColumn(readColumns) ? SqlState.WINDOWING_ERROR : SqlState.GROUPING_ERROR,
           "aggregate, window and set-returning functions are not allowed in GROUP BY");
     }
     return key;

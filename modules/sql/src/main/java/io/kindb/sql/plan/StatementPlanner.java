@@ -200,6 +200,7 @@ final class StatementPlanner {
         columns,
         copyFormat,
         operator,
-        context.getSlots(), context.prefersLiterals());
+        context.getSlots(),
+        context.prefersLiterals());
   }
 }

@@ -24,11 +24,18 @@ record TemplateResolver(
   public PlanRun.ResolvedPlan resolvePlan(Supplier<Schema> schemaSupplier) {
     try {
       CachedPlan cached = statement.getPlan(schemaSupplier);
-      return cached.plan().prefersLiterals() ? resolveOriginal(schemaSupplier) : new PlanRun.ResolvedPlan(cached, convertLiterals(cached.plan().parameterTypes()));
+      return cached.plan().prefersLiterals()
+          ? resolveOriginal(schemaSupplier)
+          : new PlanRun.ResolvedPlan(cached, convertLiterals(cached.plan().parameterTypes()));
     } catch (SqlException _) {
-      return resolveOriginal(schemaSupplier); } }
+      return resolveOriginal(schemaSupplier);
+    }
+  }
 
-private PlanRun.ResolvedPlan resolveOriginal(Supplier<Schema> schemaSupplier) { return new PlanRun.ResolvedPlan(cache.getQuery(sql).getFirst().getPlan(schemaSupplier), new Object[0]); }
+  private PlanRun.ResolvedPlan resolveOriginal(Supplier<Schema> schemaSupplier) {
+    return new PlanRun.ResolvedPlan(
+        cache.getQuery(sql).getFirst().getPlan(schemaSupplier), new Object[0]);
+  }
 
   private @Nullable Object[] convertLiterals(List<SqlType> types) {
     @Nullable Object[] values = template.literals().toArray();

@@ -27,7 +27,10 @@ record AttributeEntry(
         .flatMap(relation -> relation.listAttributes().stream());
   }
 
-  /** Returns {@code attnum}, which counts from 1 and includes dropped but not hidden columns. It is 0 for an index's expression. */
+  /**
+   * Returns {@code attnum}, which counts from 1 and includes dropped but not hidden columns. It is
+   * 0 for an index's expression.
+   */
   static int getNumber(Table table, int columnId) {
     return (int)
         table.columns().subList(0, columnId + 1).stream()

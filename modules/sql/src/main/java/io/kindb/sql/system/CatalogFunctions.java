@@ -160,7 +160,7 @@ public final class CatalogFunctions {
       return DefinitionFormatter.formatIndex(index, pretty);
     }
     List<String> parts = DefinitionFormatter.listKeyParts(index);
- return columnNumber > 0 && columnNumber <= parts.size() ? parts.get(columnNumber - 1) : "";
+    return columnNumber > 0 && columnNumber <= parts.size() ? parts.get(columnNumber - 1) : "";
   }
 
   private static @Nullable String findOwnedSequence(Arguments arguments) {

@@ -80,7 +80,8 @@ final class ConstraintCatalogs {
             "indoption",
             INT2VECTOR,
             index -> Collections.nCopies(index.index().listKeyColumnIds().size(), 0))
-        .addColumn("indexprs", TEXT, index -> DefinitionFormatter.findKeyExpressions(index.index())).addColumn("indpred", TEXT, index -> DefinitionFormatter.findPredicate(index.index()));
+        .addColumn("indexprs", TEXT, index -> DefinitionFormatter.findKeyExpressions(index.index()))
+        .addColumn("indpred", TEXT, index -> DefinitionFormatter.findPredicate(index.index()));
   }
 
   private static RelationDefinition<?> defineIndexView() {

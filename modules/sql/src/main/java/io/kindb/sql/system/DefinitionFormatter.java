@@ -1,21 +1,21 @@
 package io.kindb.sql.system;
 
-import java.util.stream.Stream;
-import io.kindb.sql.parser.SqlParser;
-import org.jspecify.annotations.Nullable;
-import io.kindb.catalog.IndexSchema;
-import io.kindb.catalog.IndexExpressions;
-import io.kindb.sql.ast.Expression;
 import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexExpressions;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Table;
+import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.parser.SqlParser;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Formats indexes and constraints as {@code pg_get_indexdef} and {@code pg_get_constraintdef} do.
@@ -32,23 +32,38 @@ final class DefinitionFormatter {
             pretty ? "" : CatalogRelation.SCHEMA_NAME + ".",
             quoteIdentifier(relation.table().name()),
             String.join(", ", listKeyParts(relation)),
-            index.kind() == Index.Kind.LOCAL ? " WITH (local='true')" : "", findPredicate(index) == null ? "" : " WHERE " + findPredicate(index)); }
+            index.kind() == Index.Kind.LOCAL ? " WITH (local='true')" : "",
+            findPredicate(index) == null ? "" : " WHERE " + findPredicate(index));
+  }
 
-/** Returns the SQL of each part of the key. An expression other than a call needs parentheses. */
-static List<String> listKeyParts(CatalogRelation.OfIndex relation) {
-  return IndexSchema.listKeyColumns(relation.table(), relation.index()).stream().map(column -> {
-    if (column.id() < relation.table().columns().size()) { return quoteIdentifier(column.name()); }
-    return SqlParser.parseExpression(column.name()) instanceof Expression.FunctionCall ? column.name() : "(" + column.name() + ")";
-  }).toList();
-}
+  /** Returns the SQL of each part of the key. An expression other than a call needs parentheses. */
+  static List<String> listKeyParts(CatalogRelation.OfIndex relation) {
+    return IndexSchema.listKeyColumns(relation.table(), relation.index()).stream()
+        .map(
+            column -> {
+              if (column.id() < relation.table().columns().size()) {
+                return quoteIdentifier(column.name());
+              }
+              return SqlParser.parseExpression(column.name()) instanceof Expression.FunctionCall
+                  ? column.name()
+                  : "(" + column.name() + ")";
+            })
+        .toList();
+  }
 
-static @Nullable String findPredicate(Index index) { return index.expressions() == null ? null : index.expressions().predicate(); }
+  static @Nullable String findPredicate(Index index) {
+    return index.expressions() == null ? null : index.expressions().predicate();
+  }
 
-/** Returns the parts of the key that are not columns, or null if there are none. */
-static @Nullable String findKeyExpressions(Index index) {
-  return Stream.ofNullable(index.expressions()).flatMap(expressions -> expressions.keys().stream()).filter(key -> key.columnId() == IndexExpressions.NO_COLUMN)
-      .map(IndexExpressions.Key::text).reduce((first, second) -> first + ", " + second).orElse(null);
-}
+  /** Returns the parts of the key that are not columns, or null if there are none. */
+  static @Nullable String findKeyExpressions(Index index) {
+    return Stream.ofNullable(index.expressions())
+        .flatMap(expressions -> expressions.keys().stream())
+        .filter(key -> key.columnId() == IndexExpressions.NO_COLUMN)
+        .map(IndexExpressions.Key::text)
+        .reduce((first, second) -> first + ", " + second)
+        .orElse(null);
+  }
 
   static String formatConstraint(CatalogConstraint constraint, boolean pretty) {
     String body =

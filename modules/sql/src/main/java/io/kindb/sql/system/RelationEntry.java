@@ -1,18 +1,18 @@
 package io.kindb.sql.system;
 
-import io.kindb.sql.parser.SqlParser;
-import io.kindb.sql.ddl.ObjectNames;
-import io.kindb.catalog.IndexSchema;
-import io.kindb.sql.ast.Expression;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Table;
+import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.ddl.ObjectNames;
 import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -105,20 +105,33 @@ record RelationEntry(
                   column ->
                       describeColumn(AttributeEntry.getNumber(table, column.id()), column, column))
               .toList();
-      case CatalogRelation.OfIndex(Table table, Index index) ->
-          listIndexAttributes(table, index);
+      case CatalogRelation.OfIndex(Table table, Index index) -> listIndexAttributes(table, index);
       case CatalogRelation.OfSequence _ -> List.of();
     };
   }
 
   private List<AttributeEntry> listIndexAttributes(Table table, Index index) {
-  List<Column> columns = IndexSchema.listKeyColumns(table, index);
-  List<String> names = ObjectNames.deriveKeyNames(columns.stream()
-      .map(column -> column.id() < table.columns().size() ? new Expression.ColumnReference(null, column.name()) : SqlParser.parseExpression(column.name())).toList());
-  return IntStream.range(0, columns.size()).mapToObj(position -> describeColumn(position + 1, Column.createPlain(position, names.get(position), columns.get(position).type()), null)).toList();
-}
+    List<Column> columns = IndexSchema.listKeyColumns(table, index);
+    List<String> names =
+        ObjectNames.deriveKeyNames(
+            columns.stream()
+                .map(
+                    column ->
+                        column.id() < table.columns().size()
+                            ? new Expression.ColumnReference(null, column.name())
+                            : SqlParser.parseExpression(column.name()))
+                .toList());
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            position ->
+                describeColumn(
+                    position + 1,
+                    Column.createPlain(position, names.get(position), columns.get(position).type()),
+                    null))
+        .toList();
+  }
 
-private AttributeEntry describeColumn(int number, Column column, @Nullable Column tableColumn) {
+  private AttributeEntry describeColumn(int number, Column column, @Nullable Column tableColumn) {
     return new AttributeEntry(
         this,
         number,

@@ -1,6 +1,6 @@
 package io.kindb.sql.type;
 
-import static io.kindb.runtime.Invariants.checkInvariant;
+import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.EnumType;
@@ -44,7 +44,7 @@ final class EnumCodec implements TypeCodec {
   @Override
   public String formatText(Object value, ZoneId zone) {
     String text = textsByPosition.get((Long) value);
-    checkInvariant(text != null, "enum %s has no label at position=%s", typeName, value);
+    checkLocalInvariant(text != null, "enum %s has no label at position=%s", typeName, value);
     return requireNonNull(text);
   }
 

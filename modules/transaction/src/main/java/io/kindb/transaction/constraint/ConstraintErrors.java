@@ -42,7 +42,8 @@ public final class ConstraintErrors {
     Table table = tableSchema.getTable();
     String name = index == null ? table.primaryKeyName() : index.getIndex().name();
     RowErrors errors = createRowErrors(table, row.values());
- String key = index == null ? errors.formatKey(table.primaryKeyColumnIds()) : errors.formatKey(index);
+    String key =
+        index == null ? errors.formatKey(table.primaryKeyColumnIds()) : errors.formatKey(index);
     return create(
         SqlState.UNIQUE_VIOLATION,
         "duplicate key value violates unique constraint \"%s\"".formatted(name),

@@ -42,7 +42,7 @@ public record WriteScope(
         new KeyReader(gateway, schema, snapshot, cancellation::throwIfCancelled),
         new AttemptLocks(
             () -> {
-              throw new AssertionError("a read-only scope takes no locks");
+              throw new IllegalStateException("a read-only scope takes no locks");
             },
             new LockContext(
                 FenceTag.forTransaction(schema.getVersion()),

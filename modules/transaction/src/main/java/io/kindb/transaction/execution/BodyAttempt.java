@@ -1,6 +1,6 @@
 package io.kindb.transaction.execution;
 
-import static io.kindb.runtime.Invariants.checkInvariant;
+import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.IndexSchema;
@@ -200,7 +200,8 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public boolean offerPatch(TableSchema table, @Nullable Object[] keyValues, RowPatch rowPatch) {
-    checkInvariant(patch == null, "tableId=%d gets the second patch of one attempt", table.getId());
+    checkLocalInvariant(
+        patch == null, "tableId=%d gets the second patch of one attempt", table.getId());
     patch =
         new Write.PatchRow(
             requireNonNull(table.getPrimaryKeyCodec().encodePrefix(keyValues)), rowPatch);

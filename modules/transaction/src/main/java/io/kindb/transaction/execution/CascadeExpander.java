@@ -1,6 +1,6 @@
 package io.kindb.transaction.execution;
 
-import static io.kindb.runtime.Invariants.checkInvariant;
+import static io.kindb.runtime.Invariants.checkLocalInvariant;
 
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -47,7 +47,7 @@ final class CascadeExpander {
 
   /** Excludes expansions until {@link #endWrites}. Must directly follow {@link #expandIf}. */
   void beginWrites() {
-    checkInvariant(running == null, "a write begins during expansion=%s", running);
+    checkLocalInvariant(running == null, "a write begins during expansion=%s", running);
     writing = true;
   }
 
