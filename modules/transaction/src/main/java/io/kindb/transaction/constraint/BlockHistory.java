@@ -72,6 +72,11 @@ final class BlockHistory {
     }
   }
 
+  /** Returns whether a statement has released a reference on {@code edge}. */
+  boolean hasReleases(Edge edge) {
+    return !getReleases(edge).isEmpty();
+  }
+
   private static boolean isBlocker(Edge edge, KeySpan reference, int statementNumber) {
     return reference.contains(statementNumber)
         || (edge.getDeleteBehavior() == DeleteBehavior.RESTRICT

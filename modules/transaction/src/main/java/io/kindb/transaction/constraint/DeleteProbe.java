@@ -1,5 +1,7 @@
 package io.kindb.transaction.constraint;
 
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * subtree, and its key can be reused outside it, so a blocker counts only if the path to it is
  * unchanged afterwards.
  *
+ * <p>Where an entry names the key of the next level, the walk does not read its row. The entries
+ * lead to every descendant (I1), and a path is confirmed only when it ends at a reference.
+ *
  * <p>Pages are read in parallel from a stack, so memory grows with the depth of the subtree and not
  * with its size. The exception is a cycle of tables, whose visited keys must be remembered.
  */
@@ -37,7 +42,7 @@ final class DeleteProbe {
 
   /** The references to {@code parent} on one edge: those in {@code remainder}, or else all. */
   private record Task(
-      Edge edge, RowPath parent, @Nullable KeyRange remainder, int statementNumber) {}
+      Edge edge, ProbePath parent, @Nullable KeyRange remainder, int statementNumber) {}
 
   private final WriteScope scope;
   private final CheckRequest request;
@@ -64,15 +69,19 @@ final class DeleteProbe {
    * Adds a row that statement {@code statementNumber} deletes. Its first edge is searched first.
    */
   void addRow(TableSchema table, Row row, int statementNumber) {
-    addPath(table, new RowPath(row, null), statementNumber);
+    addPath(table, new ProbePath.Confirmed(new RowPath(row, null)), statementNumber);
   }
 
-  private void addPath(TableSchema table, RowPath path, int statementNumber) {
+  private void addPath(TableSchema table, ProbePath path, int statementNumber) {
     for (Edge edge : table.getChildEdges().reversed()) {
-      if (request.isBlocking(edge, edge.getDeleteBehavior()) || leadsToBlockingEdge(edge)) {
+      if (isSearched(edge)) {
         tasks.push(new Task(edge, path, null, statementNumber));
       }
     }
+  }
+
+  private boolean isSearched(Edge edge) {
+    return request.isBlocking(edge, edge.getDeleteBehavior()) || leadsToBlockingEdge(edge);
   }
 
   /** Fails with the violation or the {@link RetryException} of the first blocker. */
@@ -94,32 +103,92 @@ final class DeleteProbe {
     TableSchema childTable = task.edge.getChild();
     IndexSchema index = task.edge.getReverseIndex();
     if (task.remainder != null) {
-      return reader
-          .matchNextPage(childTable, index, task.remainder)
-          .then(page -> handlePage(task, page));
+      return skipsRows(task.edge)
+          ? followEntries(task, task.remainder, KeyCursor.MAX_PAGE_SIZE)
+          : reader
+              .matchNextPage(childTable, index, task.remainder)
+              .then(page -> handlePage(task, page));
     }
-    byte[] prefix = task.edge.computeChildrenPrefix(task.parent.getRow().values());
-    return prefix == null
-        ? Promise.done()
+    byte[] prefix = task.parent.computeChildrenPrefix(task.edge);
+    if (prefix == null) {
+      return Promise.done();
+    }
+    return skipsRows(task.edge) && scope.buffer().findChildren(task.edge, prefix).isEmpty()
+        ? followEntries(
+            task, KeyRange.forPrefix(prefix, childTable.getId()), RowReader.FIRST_PAGE_SIZE)
         : reader.matchFirstPage(childTable, index, prefix).then(page -> handlePage(task, page));
   }
 
-  private Promise<Unit> handlePage(Task task, KeyMatches page) {
-    if (page.getRemainder() != null) {
-      tasks.push(new Task(task.edge, task.parent, page.getRemainder(), task.statementNumber));
+  /**
+   * Co-located rows come with their entries. In a cycle of tables, a stale entry would mark a row as
+   * visited, and hide the true path to it.
+   */
+  private boolean skipsRows(Edge edge) {
+    if (!leadsToBlockingEdge(edge) || edge.isColocated() || isCyclic(edge.getChild())) {
+      return false;
     }
+    for (Edge childEdge : edge.getChild().getChildEdges()) {
+      if (isSearched(childEdge) && !childEdge.getForeignKey().referencesPrimaryKey()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A row that the transaction has written hides the entries of the stored row. */
+  private Promise<Unit> followEntries(Task task, KeyRange range, int limit) {
+    TableSchema childTable = task.edge.getChild();
+    return scope
+        .keys()
+        .readPage(range, limit)
+        .map(
+            page -> {
+              addRemainder(task, range.getRemainder(page));
+              for (byte[] entryKey : page.keys()) {
+                if (scope.buffer().findChange(Keys.getRowKey(entryKey, childTable.getId()))
+                    == null) {
+                  var path = new ProbePath.Unconfirmed(task.parent, task.edge, entryKey);
+                  addPath(childTable, path, task.statementNumber);
+                }
+              }
+              return Unit.VALUE;
+            });
+  }
+
+  private Promise<Unit> handlePage(Task task, KeyMatches page) {
+    addRemainder(task, page.getRemainder());
+    if (page.getRows().isEmpty() && !history.hasReleases(task.edge)) {
+      return Promise.done();
+    }
+    return task.parent
+        .confirmRows(reader)
+        .then(path -> path.isEmpty() ? Promise.done() : handleRows(task, path.get(), page));
+  }
+
+  private Promise<Unit> handleRows(Task task, RowPath parent, KeyMatches page) {
     DeleteBehavior behavior = task.edge.getDeleteBehavior();
     if (behavior.isBlocking()) {
-      history.checkCascadedParent(task.edge, task.parent.getRow(), task.statementNumber);
+      history.checkCascadedParent(task.edge, parent.getRow(), task.statementNumber);
       return new DoomCheck(scope)
-          .checkBlockers(task.edge, behavior, task.parent, page.getRows(), task.statementNumber);
+          .checkBlockers(task.edge, behavior, parent, page.getRows(), task.statementNumber);
     }
     for (Row child : page.getRows()) {
       if (markVisited(task.edge.getChild(), child, task.statementNumber)) {
-        addPath(task.edge.getChild(), new RowPath(child, task.parent), task.statementNumber);
+        var path = new ProbePath.Confirmed(new RowPath(child, parent));
+        addPath(task.edge.getChild(), path, task.statementNumber);
       }
     }
     return Promise.done();
+  }
+
+  private void addRemainder(Task task, @Nullable KeyRange remainder) {
+    if (remainder != null) {
+      tasks.push(new Task(task.edge, task.parent, remainder, task.statementNumber));
+    }
+  }
+
+  private boolean isCyclic(TableSchema table) {
+    return cyclicByTableId.computeIfAbsent(table.getId(), _ -> Edges.isCyclic(table));
   }
 
   /**
@@ -127,7 +196,7 @@ final class DeleteProbe {
    * statement, for which fewer references are excused.
    */
   private boolean markVisited(TableSchema table, Row row, int statementNumber) {
-    if (!cyclicByTableId.computeIfAbsent(table.getId(), _ -> Edges.isCyclic(table))) {
+    if (!isCyclic(table)) {
       return true;
     }
     if (statementNumbersByVisitedKey.size() >= MAX_VISITED_KEY_COUNT) {
