@@ -58,6 +58,10 @@ final class PendingMutation {
     return mutation;
   }
 
+  LockOwner getOwner() {
+    return owner;
+  }
+
   long getVoteTimestamp() {
     return voteTimestamp;
   }

@@ -16,10 +16,7 @@ import org.jspecify.annotations.Nullable;
  * any number of updates of a hot row.
  */
 final class RowPatcher {
-  private record ProposedPatch(PendingMutation pending, Write.PutRow put) {}
-
-  /** The last patch of each row, until it is applied. */
-  private final Map<byte[], ProposedPatch> lastPatchesByKey = KeyMap.createLookupMap();
+  private final ProposedRows patchedRows = new ProposedRows();
 
   /**
    * Returns the result of {@code write}, whose row is locked and live, or null if it does not
@@ -28,11 +25,7 @@ final class RowPatcher {
   Write.@Nullable PutRow evaluatePatch(
       Write.PatchRow write, Schema schema, PendingMutation pending) {
     byte[] key = write.key();
-    ProposedPatch last = lastPatchesByKey.isEmpty() ? null : lastPatchesByKey.get(key);
-    if (last != null) {
-      pending.setBeforeImage(
-          key, RowCodec.createStoredValue(last.pending.getVoteTimestamp(), last.put.payload()));
-    }
+    patchedRows.replaceBeforeImage(key, pending);
     byte[] storedValue =
         requireNonNull(pending.readRow(key), "PatchRow without a RowLive condition");
     byte[] payload =
@@ -44,8 +37,6 @@ final class RowPatcher {
    * Lets later patches build on {@code put}. The commit of {@code pending} must be proposed next.
    */
   void recordProposal(Write.PutRow put, PendingMutation pending) {
-    var proposed = new ProposedPatch(pending, put);
-    lastPatchesByKey.put(put.key(), proposed);
-    pending.awaitRelease().onValue(_ -> lastPatchesByKey.remove(put.key(), proposed));
+    patchedRows.addVersion(put, pending);
   }
 }

@@ -1,5 +1,7 @@
 package io.kindb.partition.leader;
 
+import io.kindb.partition.protocol.CascadePriority;
+import io.kindb.partition.protocol.Write;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.partition.lock.LockOwner;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A step that throws is durable work, and would stop each leader in turn. So it is reported as
  * failed, and the batch is evaluated again without it.
  *
+ * <p>A cascade often nulls a row through one edge just before it deletes it through another. The
+ * delete does not wait until that is applied, but builds on the proposed row.
+ *
  * <p>The size of the rows is known only once they are read. So a batch evaluates the steps of its
  * first megabyte of rows, when it has their memory, and passes the others on.
  */
@@ -44,6 +49,7 @@ final class StepBatch {
   private final Leadership leadership;
   private final FenceKeeper fence;
   private final TombstoneTracker tombstones;
+  private final ProposedRows nulledRows;
   private final List<RowStep> steps;
   private final Consumer<List<RowStep>> remainderConsumer;
   private final PartitionRequest.ApplySteps firstRequest;
@@ -59,12 +65,14 @@ final class StepBatch {
       Leadership leadership,
       FenceKeeper fence,
       TombstoneTracker tombstones,
+      ProposedRows nulledRows,
       List<RowStep> steps,
       Consumer<List<RowStep>> remainderConsumer) {
     this.remainderConsumer = remainderConsumer;
     this.leadership = leadership;
     this.fence = fence;
     this.tombstones = tombstones;
+    this.nulledRows = nulledRows;
     this.steps = steps;
     firstRequest = steps.getFirst().run.request;
     steps.sort(ORDER);
@@ -81,9 +89,12 @@ final class StepBatch {
     var locks = new ArrayList<RowLock>(rowKeys.size());
     var blockers = new ArrayList<LockOwner>(0);
     for (byte[] rowKey : rowKeys) {
-
       locks.add(new RowLock(rowKey, LockMode.EXCLUSIVE));
-      blockers.addAll(leadership.locks.findConflicts(locks.getLast()));
+      for (LockOwner conflict : leadership.locks.findConflicts(locks.getLast())) {
+        if (!nulledRows.isWrittenBy(rowKey, conflict) || hasSetNullStep(rowKey)) {
+          blockers.add(conflict);
+        }
+      }
     }
     var owner = new LockOwner(firstRequest.cascade().id(), locks);
     leadership.locks.enqueue(owner, blockers);
@@ -100,6 +111,12 @@ final class StepBatch {
   /** Includes the local steps and the size of the rows once the batch has been evaluated. */
   int computeCost() {
     return localCost + steps.stream().mapToInt(RowStep::getCost).sum();
+  }
+
+  /** Such a step could find nothing to write, and be reported before the proposed row is durable. */
+  private boolean hasSetNullStep(byte[] rowKey) {
+    return steps.stream()
+        .anyMatch(step -> !step.deletesRow() && Arrays.equals(step.rowKey, rowKey));
   }
 
   private void evaluateAfter(Promise<Unit> wait, LockOwner owner, PendingMutation pending) {
@@ -128,6 +145,7 @@ final class StepBatch {
         break;
       }
       stepCount++;
+      nulledRows.replaceBeforeImage(step.rowKey, pending);
       byte[] clearedRow = step.deletesRow() ? null : pending.readRow(step.rowKey);
       pending.addWrittenBytes(clearedRow == null ? 0 : clearedRow.length);
     }
@@ -223,6 +241,13 @@ final class StepBatch {
     long timestamp = leadership.nextTimestamp();
     pending.publish(timestamp);
     owner.markDecided();
+    if (!CascadePriority.isLarge(firstRequest.width())) {
+      for (Write write : pending.getMutation().writes()) {
+        if (write instanceof Write.PutRow put) {
+          nulledRows.addVersion(put, pending);
+        }
+      }
+    }
     leadership.propose(
         new Effect.Mutate(timestamp, pending.getMutation()),
         () -> {

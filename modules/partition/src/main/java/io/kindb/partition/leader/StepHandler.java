@@ -29,6 +29,7 @@ final class StepHandler {
   private final RowLockHandler rowLocks;
   private final TombstoneTracker tombstones;
   private final CleanupWriter cleanup;
+  private final ProposedRows nulledRows = new ProposedRows();
 
   /** Each queue has one submission in the scheduler. */
   private final Map<QueueId, ArrayDeque<StepRun>> queuesById = new HashMap<>();
@@ -125,7 +126,7 @@ final class StepHandler {
   }
 
   private StepBatch createBatch(List<RowStep> steps) {
-    return new StepBatch(leadership, fence, tombstones, steps, this::submitRemainder);
+    return new StepBatch(leadership, fence, tombstones, nulledRows, steps, this::submitRemainder);
   }
 
   private int startSteps(List<RowStep> steps) {
