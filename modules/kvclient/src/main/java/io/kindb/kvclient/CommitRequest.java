@@ -37,6 +37,7 @@ public final class CommitRequest {
   private int writeCount;
   private int sortedCount;
   private boolean outcomeAwaited;
+  private boolean cascadeAwaited;
 
   public CommitRequest(FenceTag tag) {
     this(tag, WorkClass.FOREGROUND);
@@ -109,6 +110,15 @@ public final class CommitRequest {
   /** Returns whether the next holder of a row lock may need the outcome in any participant. */
   boolean isOutcomeAwaited() {
     return outcomeAwaited;
+  }
+
+  /** Lets the outcome of a commit in one partition wait briefly for its cascade. */
+  public void setCascadeAwaited(boolean awaited) {
+    cascadeAwaited = awaited;
+  }
+
+  boolean isCascadeAwaited() {
+    return cascadeAwaited;
   }
 
   int getWriteCount() {

@@ -143,7 +143,8 @@ public final class Committer {
               ParticipantLists.createList(participantIds, participant.partitionId()),
               participant.conditions(),
               participant.writes(),
-              resolved);
+              resolved,
+              request.isCascadeAwaited() && participantIds.length == 1);
       return awaitVote(
           participant, router.send(participant.partitionId(), prepare, request.getWorkClass()), 0);
     }

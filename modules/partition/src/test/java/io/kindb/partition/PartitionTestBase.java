@@ -65,7 +65,8 @@ abstract class PartitionTestBase {
         participantIds,
         conditions,
         writes,
-        new PartitionRequest.ResolvedRange(0, 0));
+        new PartitionRequest.ResolvedRange(0, 0),
+        /* awaitsCascade= */ false);
   }
 
   /** Returns one multi-partition transaction with the content of {@code partCount} prepares. */
@@ -135,7 +136,8 @@ abstract class PartitionTestBase {
         request.participantIds(),
         request.conditions(),
         request.writes(),
-        request.resolved());
+        request.resolved(),
+        request.awaitsCascade());
   }
 
   long prepare(Prepare request) {

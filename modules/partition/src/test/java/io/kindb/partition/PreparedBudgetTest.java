@@ -86,6 +86,7 @@ class PreparedBudgetTest extends PartitionTestBase {
         first.participantIds(),
         first.conditions(),
         first.writes(),
-        first.resolved());
+        first.resolved(),
+        first.awaitsCascade());
   }
 }

@@ -145,6 +145,7 @@ class RowLockProtocolTest extends PartitionTestBase {
         request.participantIds(),
         request.conditions(),
         request.writes(),
-        request.resolved());
+        request.resolved(),
+        request.awaitsCascade());
   }
 }

@@ -35,6 +35,32 @@ class DeleteRaceTest extends IntegrityTestBase {
   }
 
   @Test
+  void probeReadsNoRowBetweenItsLevels() {
+    startTracker();
+    client.execute(deleteRow("workspaces", 1));
+    assertThat(client.gate.takeRequestNames())
+        .containsExactly("AcquireLocks", "ScanEntries", "ScanEntries", "ScanEntries", "Prepare");
+  }
+
+  /** The stale entry of the deleted project leads to its successor in another workspace. */
+  @Test
+  void blockerBelowStaleEntryDoesNotRefuseDelete() {
+    startTracker();
+    cluster.cascadeGate.holdRequests(PartitionRequest.RemoveEntries.class::isInstance);
+    client.execute(deleteRow("projects", 11));
+    client.execute(insertRow("projects", 11, 2));
+    client.execute(insertRow("tasks", 111, 11, 7));
+    client.execute(insertRow("holds", 1, 111));
+    client.gate.takeRequestNames();
+
+    assertThat(client.execute(deleteRow("workspaces", 1))).isEqualTo(1);
+
+    assertThat(client.gate.takeRequestNames()).filteredOn("ScanEntries"::equals).hasSize(3);
+    assertThat(selectAll("tasks")).containsExactly("[111, 11, 7]");
+    client.awaitError(FOREIGN_KEY_VIOLATION, client.start(deleteRow("workspaces", 2)));
+  }
+
+  @Test
   void blockerCannotAppearBelowRowThatBlockMovesIntoDeletedSubtree() {
     startTracker();
     otherClient.awaitError(

@@ -171,7 +171,8 @@ public final class PartitionLeader {
     return switch (request) {
       // A read changes no state, so its failure does not end the leadership.
       case PartitionRequest.Read read -> Promise.start(() -> reads.read(read));
-      case PartitionRequest.Prepare prepare -> participant.prepare(sourceNodeId, prepare);
+      case PartitionRequest.Prepare prepare ->
+          tombstones.awaitCascade(prepare, participant.prepare(sourceNodeId, prepare));
       case PartitionRequest.Resolve resolve -> participant.resolve(resolve);
       case PartitionRequest.RecoverVote(TransactionId id) -> participant.recoverVote(id);
       case PartitionRequest.ApplySteps apply -> steps.applySteps(apply);

@@ -3,11 +3,8 @@ package io.kindb.partition.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
-import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
 import io.kindb.partition.protocol.Write;
-import io.kindb.partition.state.KeyMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,14 +1,14 @@
 package io.kindb.partition.leader;
 
-import io.kindb.partition.protocol.CascadePriority;
-import io.kindb.partition.protocol.Write;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.protocol.CascadePriority;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Write;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
@@ -113,7 +113,9 @@ final class StepBatch {
     return localCost + steps.stream().mapToInt(RowStep::getCost).sum();
   }
 
-  /** Such a step could find nothing to write, and be reported before the proposed row is durable. */
+  /**
+   * Such a step could find nothing to write, and be reported before the proposed row is durable.
+   */
   private boolean hasSetNullStep(byte[] rowKey) {
     return steps.stream()
         .anyMatch(step -> !step.deletesRow() && Arrays.equals(step.rowKey, rowKey));

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * tombstone, that one's cascade is an <i>overlap</i>, which may be the step's own cascade.
  */
 final class TombstoneTracker {
+  private static final PartitionResponse TIMED_OUT = new PartitionResponse.TimedOut();
+
   private final Leadership leadership;
   private final CleanupWriter cleanup;
   private final SubtreeRemover subtrees;
@@ -84,9 +86,31 @@ final class TombstoneTracker {
     }
   }
 
+  /**
+   * Delays a commit's response until its cascade is complete, or for a short time. That needs no
+   * confirmation of leadership: a replica that has applied the commit has its unfinished roots.
+   */
+  Promise<PartitionResponse> awaitCascade(
+      PartitionRequest.Prepare request, Promise<PartitionResponse> vote) {
+    if (!request.awaitsCascade()) {
+      return vote;
+    }
+    return vote.then(
+        response -> {
+          if (!(response instanceof PartitionResponse.Committed(long timestamp, boolean mayCascade)
+              && mayCascade)) {
+            return Promise.of(response);
+          }
+          Promise<PartitionResponse> complete =
+              Promise.all(listRoots(request.id()).stream().map(root -> root.completed).toList())
+                  .map(_ -> new PartitionResponse.Committed(timestamp, false));
+          return limitWait(complete, PartitionRequest.Prepare.MAX_CASCADE_WAIT_MILLIS, response);
+        });
+  }
+
   Promise<PartitionResponse> awaitSteps(PartitionRequest.AwaitSteps request) {
     if (leadership.state.isPrepared(request.cascadeId())) {
-      return Promise.of(new PartitionResponse.TimedOut());
+      return Promise.of(TIMED_OUT);
     }
     List<ActiveTombstone> roots = listRoots(request.cascadeId());
     Promise<PartitionResponse> overlaps =
@@ -95,7 +119,7 @@ final class TombstoneTracker {
                 _ ->
                     new PartitionResponse.Overlaps(
                         roots.stream().flatMap(root -> root.getOverlaps().stream()).toList()));
-    return limitWait(confirmResponse(overlaps), request.timeoutMillis());
+    return limitWait(confirmResponse(overlaps), request.timeoutMillis(), TIMED_OUT);
   }
 
   Promise<PartitionResponse> awaitRows(PartitionRequest.AwaitRows request) {
@@ -105,7 +129,8 @@ final class TombstoneTracker {
     }
     return limitWait(
         Leadership.awaitReleases(writers).then(_ -> awaitTombstones(request)),
-        request.timeoutMillis());
+        request.timeoutMillis(),
+        TIMED_OUT);
   }
 
   void handleTick() {
@@ -150,14 +175,11 @@ final class TombstoneTracker {
   }
 
   private Promise<PartitionResponse> limitWait(
-      Promise<PartitionResponse> result, long timeoutMillis) {
+      Promise<PartitionResponse> result, long timeoutMillis, PartitionResponse timeoutResponse) {
     var response = new Promise<PartitionResponse>();
     result.forwardTo(response);
     EventLoop.Timer timer =
-        leadership
-            .context
-            .loop()
-            .schedule(timeoutMillis, () -> response.complete(new PartitionResponse.TimedOut()));
+        leadership.context.loop().schedule(timeoutMillis, () -> response.complete(timeoutResponse));
     return response.andFinally(timer::cancel);
   }
 

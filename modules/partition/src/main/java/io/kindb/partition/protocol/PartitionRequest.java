@@ -212,6 +212,8 @@ public sealed interface PartitionRequest {
    * @param lockToken the token of the row locks that {@code age} must still hold here, or 0. A
    *     commit releases them.
    * @param resolved lets the partition forget outcomes without asking the other participants
+   * @param awaitsCascade whether {@code Committed} may wait up to {@link #MAX_CASCADE_WAIT_MILLIS}
+   *     for the commit's cascade, which saves an {@code AwaitRows}
    */
   @Tag(6)
   record Prepare(
@@ -222,8 +224,12 @@ public sealed interface PartitionRequest {
       int[] participantIds,
       List<Condition> conditions,
       List<Write> writes,
-      ResolvedRange resolved)
-      implements PartitionRequest {}
+      ResolvedRange resolved,
+      boolean awaitsCascade)
+      implements PartitionRequest {
+    /** A later response would count as lost on a relayed call. */
+    public static final long MAX_CASCADE_WAIT_MILLIS = 80;
+  }
 
   /**
    * States that every participant has acknowledged {@code Resolve} for each committed

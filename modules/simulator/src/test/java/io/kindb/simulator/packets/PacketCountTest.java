@@ -59,10 +59,10 @@ class PacketCountTest {
     "REASSIGN_TASK, 3.5, 3",
     "MOVE_TASK, 5, 7",
     "DELETE_LEAF, 2, 1",
-    "DELETE_TASK, 4, 5",
-    "DELETE_PROJECT, 6, 26",
-    "DELETE_WORKSPACE, 9, 110",
-    "DELETE_USER, 4, 13"
+    "DELETE_TASK, 4, 4",
+    "DELETE_PROJECT, 6, 25",
+    "DELETE_WORKSPACE, 8, 105",
+    "DELETE_USER, 4, 12"
   })
   void requestAloneStaysWithinItsBudget(TrackerRequest type, double maxRounds, int maxCalls) {
     simulation

@@ -1,10 +1,9 @@
 package io.kindb.transaction.constraint;
 
-import io.kindb.partition.protocol.PartitionResponse;
-import io.kindb.catalog.Keys;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
+import io.kindb.catalog.Keys;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -120,8 +119,8 @@ final class DeleteProbe {
   }
 
   /**
-   * Co-located rows come with their entries. In a cycle of tables, a stale entry would mark a row as
-   * visited, and hide the true path to it.
+   * Co-located rows come with their entries. In a cycle of tables, a stale entry would mark a row
+   * as visited, and hide the true path to it.
    */
   private boolean skipsRows(Edge edge) {
     if (!leadsToBlockingEdge(edge) || edge.isColocated() || isCyclic(edge.getChild())) {

@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.StatementSettings;
+import io.kindb.transaction.buffer.RowDelta;
 import java.util.List;
 
 /** Delays the acknowledgement of a committed delete until its cascades end or the wait expires. */
@@ -26,6 +27,17 @@ final class CascadeWait {
     this.gateway = gateway;
     this.settings = settings;
     deadlineMillis = gateway.loop().getMonotonicMillis() + settings.cascadeWaitMillis();
+  }
+
+  /** The wait of a commit's response is not counted, so it must be small beside the setting. */
+  static boolean canBeginWithCommit(StatementSettings settings, List<RowDelta> deltas) {
+    return !deltas.isEmpty()
+        && deltas.stream().anyMatch(CascadeWait::isRoot)
+        && settings.cascadeWaitMillis() >= 10 * PartitionRequest.Prepare.MAX_CASCADE_WAIT_MILLIS;
+  }
+
+  static boolean isRoot(RowDelta delta) {
+    return delta.change().kind().createsTombstone() && delta.table().hasCascadeSteps();
   }
 
   /** Never fails, since the delete has committed. Sends a notice if a cascade may be running. */

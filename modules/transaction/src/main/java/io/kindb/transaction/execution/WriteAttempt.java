@@ -149,6 +149,7 @@ final class WriteAttempt {
   private Promise<Unit> commit(CommitRequest request, List<RowDelta> deltas) {
     Gateway gateway = state.getGateway();
     state.addLockTokens(request);
+    request.setCascadeAwaited(CascadeWait.canBeginWithCommit(settings, deltas));
     return gateway
         .committer()
         .runInTurn(
@@ -184,10 +185,7 @@ final class WriteAttempt {
     state.recordCommit(scope.schema(), deltas, result.timestamp());
     var cascadeRoots = new ArrayList<byte[]>(0);
     for (RowDelta delta : deltas) {
-
-      if (result.mayCascade()
-          && delta.change().kind().createsTombstone()
-          && delta.table().hasCascadeSteps()) {
+      if (result.mayCascade() && CascadeWait.isRoot(delta)) {
         cascadeRoots.add(delta.change().key());
       }
     }
