@@ -123,7 +123,10 @@ class BackupTest {
 
   @Test
   void restoresSchemaRowsAndSequencesIntoBothSystems() throws Exception {
-    runSql(kindb, SCHEMA + "CREATE INDEX by_ticket ON notes (ticket) WITH (local = true); CREATE INDEX by_sum ON notes ((a + b)) WITH (local = true) WHERE a > 0;");
+    runSql(
+        kindb,
+        SCHEMA
+            + "CREATE INDEX by_ticket ON notes (ticket) WITH (local = true); CREATE INDEX by_sum ON notes ((a + b)) WITH (local = true) WHERE a > 0;");
     runBackupCommand("dump");
     String dump = Files.readString(dumpFile);
     String expectedContents = runSql(kindb, CONTENTS_QUERY);
@@ -131,7 +134,9 @@ class BackupTest {
     loadDumpWithPsql(postgres);
     assertThat(runSql(postgres, CONTENTS_QUERY)).isEqualTo(expectedContents);
 
-    runSql(kindb, "DROP TABLE replies, notes, \"Odd; \"\"name\"; DROP SEQUENCE tickets; DROP TABLE moods; DROP TYPE \"Mood\"");
+    runSql(
+        kindb,
+        "DROP TABLE replies, notes, \"Odd; \"\"name\"; DROP SEQUENCE tickets; DROP TABLE moods; DROP TYPE \"Mood\"");
     runBackupCommand("restore");
     runBackupCommand("dump");
     assertThat(Files.readString(dumpFile).lines())

@@ -1,6 +1,5 @@
 package io.kindb.server;
 
-import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
 import io.kindb.kvclient.ClusterView;
@@ -17,6 +16,7 @@ import io.kindb.runtime.LoopCalls;
 import io.kindb.runtime.NodeRuntime;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.storage.Storage;
 import io.kindb.transaction.cascade.CascadeDriver;

@@ -1,7 +1,8 @@
 package io.kindb.cli.backup;
 
-import java.util.regex.Pattern;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /** The comments of a dump that {@link Restore} interprets. Other clients ignore them. */
 final class DumpFormat {
   static final String HEADER_PREFIX = "-- KinDB dump, format ";
@@ -24,11 +25,16 @@ final class DumpFormat {
   }
 
   /** Replaces {@code clause} in a CREATE INDEX, but not in its quoted names and strings. */
-private static String replaceClause(String statement, String clause, String replacement) {
-  Matcher matcher = Pattern.compile("'[^']*+'|\"[^\"]*+\"|(" + Pattern.quote(clause) + ")").matcher(statement);
-  while (statement.stripLeading().startsWith("CREATE INDEX") && matcher.find()) {
-    if (matcher.group(1) != null) { return statement.substring(0, matcher.start()) + replacement + statement.substring(matcher.end()); }
+  private static String replaceClause(String statement, String clause, String replacement) {
+    Matcher matcher =
+        Pattern.compile("'[^']*+'|\"[^\"]*+\"|(" + Pattern.quote(clause) + ")").matcher(statement);
+    while (statement.stripLeading().startsWith("CREATE INDEX") && matcher.find()) {
+      if (matcher.group(1) != null) {
+        return statement.substring(0, matcher.start())
+            + replacement
+            + statement.substring(matcher.end());
+      }
+    }
+    return statement;
   }
-  return statement;
-}
 }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows with enum, array and json columns, while the enum gains labels and the table gains and loses
- * plain, partial and expression indexes. Each row repeats its label in all three columns, and labels sort as their texts do, so
- * every query can check its own snapshot.
+ * plain, partial and expression indexes. Each row repeats its label in all three columns, and
+ * labels sort as their texts do, so every query can check its own snapshot.
  */
 final class DocumentWorkload implements Workload {
   private static final int DOCUMENT_COUNT = 40;
@@ -31,9 +31,12 @@ final class DocumentWorkload implements Workload {
           "DROP INDEX IF EXISTS documents_state",
           "CREATE INDEX IF NOT EXISTS documents_tags ON documents (tags)",
           "DROP INDEX IF EXISTS documents_tags",
-"CREATE INDEX IF NOT EXISTS documents_body ON documents ((body ->> 'state'))", "DROP INDEX IF EXISTS documents_body",
-"CREATE INDEX IF NOT EXISTS documents_unassigned ON documents (slug) WHERE author_id IS NULL", "DROP INDEX IF EXISTS documents_unassigned",
-"CREATE UNIQUE INDEX IF NOT EXISTS documents_assigned ON documents (author_id, upper(slug)) WHERE author_id IS NOT NULL AND NOT archived", "DROP INDEX IF EXISTS documents_assigned");
+          "CREATE INDEX IF NOT EXISTS documents_body ON documents ((body ->> 'state'))",
+          "DROP INDEX IF EXISTS documents_body",
+          "CREATE INDEX IF NOT EXISTS documents_unassigned ON documents (slug) WHERE author_id IS NULL",
+          "DROP INDEX IF EXISTS documents_unassigned",
+          "CREATE UNIQUE INDEX IF NOT EXISTS documents_assigned ON documents (author_id, upper(slug)) WHERE author_id IS NOT NULL AND NOT archived",
+          "DROP INDEX IF EXISTS documents_assigned");
 
   private static final Set<SqlState> WRITE_ERRORS =
       Set.of(SqlState.FOREIGN_KEY_VIOLATION, SqlState.UNIQUE_VIOLATION);
@@ -89,8 +92,12 @@ final class DocumentWorkload implements Workload {
                       choices.drawText(
                           "archived = NOT archived", "slug = " + drawSlug(), "slug = upper(slug)"),
                       id);
-          case 5 -> formatInsert(id, label) + " ON CONFLICT (lower(slug)) WHERE NOT archived DO UPDATE SET archived = true";
-default -> formatInsert(id, label) + " ON CONFLICT (id) DO UPDATE SET state = excluded.state, tags = excluded.tags, body = excluded.body";
+          case 5 ->
+              formatInsert(id, label)
+                  + " ON CONFLICT (lower(slug)) WHERE NOT archived DO UPDATE SET archived = true";
+          default ->
+              formatInsert(id, label)
+                  + " ON CONFLICT (id) DO UPDATE SET state = excluded.state, tags = excluded.tags, body = excluded.body";
         };
     return client
         .execute(sql)
@@ -145,9 +152,20 @@ default -> formatInsert(id, label) + " ON CONFLICT (id) DO UPDATE SET state = ex
       case 0 -> "SELECT ARRAY[state::text, body ->> 'state', NULL], tags[1] || tags FROM documents";
       case 1 ->
           "SELECT json_agg(id ORDER BY state, id), json_agg(id ORDER BY tags, id) FROM documents";
-      case 2 -> "SELECT count(*), count(DISTINCT lower(slug)) FROM (SELECT * FROM documents OFFSET 0) d WHERE NOT archived";
-case 3, 4 -> formatComparison(choices.drawText("state >= '%s'", "tags = '{%s,NULL}'", "body ->> 'state' = '%s'").formatted(label));
-default -> formatComparison(choices.drawText("NOT archived", "lower(slug) = " + drawSlug() + " AND NOT archived", "author_id IS NULL", "author_id IS NOT NULL AND NOT archived"));
+      case 2 ->
+          "SELECT count(*), count(DISTINCT lower(slug)) FROM (SELECT * FROM documents OFFSET 0) d WHERE NOT archived";
+      case 3, 4 ->
+          formatComparison(
+              choices
+                  .drawText("state >= '%s'", "tags = '{%s,NULL}'", "body ->> 'state' = '%s'")
+                  .formatted(label));
+      default ->
+          formatComparison(
+              choices.drawText(
+                  "NOT archived",
+                  "lower(slug) = " + drawSlug() + " AND NOT archived",
+                  "author_id IS NULL",
+                  "author_id IS NOT NULL AND NOT archived"));
     };
   }
 

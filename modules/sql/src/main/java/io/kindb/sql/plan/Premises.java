@@ -77,7 +77,9 @@ record Premises(List<BoundExpression> conjuncts) {
           branches.stream().allMatch(branch -> implies(BoundAnd.splitConjuncts(branch), goal));
       case BoundComparison(var operator, BoundConstant left, var right)
           when !(right instanceof BoundConstant) ->
-          implies(new BoundComparison(operator.swapOperands(), right, left), goal);
+          implies(
+              new BoundComparison(operator.swapOperands(), /* left= */ right, /* right= */ left),
+              goal);
       case BoundComparison(var operator, var left, BoundConstant right)
           when operator == ComparisonOperator.EQUAL ->
           holdsForValue(goal, left, right.value());
