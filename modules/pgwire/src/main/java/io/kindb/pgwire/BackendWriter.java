@@ -1,5 +1,7 @@
 package io.kindb.pgwire;
 
+import java.nio.charset.StandardCharsets;
+import io.kindb.runtime.ByteWriter;
 import static io.kindb.pgwire.OutputBuffer.writeString;
 
 import io.kindb.catalog.SqlException;
@@ -46,32 +48,38 @@ record BackendWriter(OutputBuffer output) {
   }
 
   void writeEmptyMessage(EmptyMessage message) {
-    output.endMessage(output.beginMessage(message.type));
+    output.beginMessage(message.type);
+    output.endMessage();
   }
 
   void writeAuthentication(AuthenticationStep step, String data) {
-    ByteBuf message = output.beginMessage('R').writeInt(step.code);
-    ByteBufUtil.writeUtf8(message, data);
-    output.endMessage(message);
+    ByteWriter message = output.beginMessage('R');
+    message.writeInt(step.code);
+    message.writeRaw(data.getBytes(StandardCharsets.UTF_8));
+    output.endMessage();
   }
 
   /** Tells the client that only minor version 0 is served, without the protocol options named. */
   void writeNegotiateProtocolVersion(List<String> unknownOptions) {
-    ByteBuf message =
-        output.beginMessage('v').writeInt(3 << Short.SIZE).writeInt(unknownOptions.size());
+    ByteWriter message = output.beginMessage('v');
+    message.writeInt(3 << Short.SIZE);
+    message.writeInt(unknownOptions.size());
     unknownOptions.forEach(option -> writeString(message, option));
-    output.endMessage(message);
+    output.endMessage();
   }
 
   void writeBackendKeyData(CancelKey key) {
-    output.endMessage(output.beginMessage('K').writeInt(key.processId()).writeInt(key.secret()));
+    ByteWriter message = output.beginMessage('K');
+    message.writeInt(key.processId());
+    message.writeInt(key.secret());
+    output.endMessage();
   }
 
   void writeParameterStatus(String name, String value) {
-    ByteBuf message = output.beginMessage('S');
+    ByteWriter message = output.beginMessage('S');
     writeString(message, name);
     writeString(message, value);
-    output.endMessage(message);
+    output.endMessage();
   }
 
   void writeReadyForQuery(TransactionStatus status) {
@@ -81,19 +89,20 @@ record BackendWriter(OutputBuffer output) {
           case IN_BLOCK -> 'T';
           case FAILED -> 'E';
         };
-    output.endMessage(output.beginMessage('Z').writeByte(code));
+    output.beginMessage('Z').writeByte(code);
+    output.endMessage();
   }
 
   void writeCommandComplete(String commandTag) {
-    ByteBuf message = output.beginMessage('C');
-    writeString(message, commandTag);
-    output.endMessage(message);
+    writeString(output.beginMessage('C'), commandTag);
+    output.endMessage();
   }
 
   void writeParameterDescription(List<Integer> typeOids) {
-    ByteBuf message = output.beginMessage('t').writeShort(typeOids.size());
+    ByteWriter message = output.beginMessage('t');
+    message.writeShort(typeOids.size());
     typeOids.forEach(message::writeInt);
-    output.endMessage(message);
+    output.endMessage();
   }
 
   /** Writes RowDescription, or NoData if {@code columns} is null. */
@@ -102,32 +111,33 @@ record BackendWriter(OutputBuffer output) {
       writeEmptyMessage(EmptyMessage.NO_DATA);
       return;
     }
-    ByteBuf message = output.beginMessage('T').writeShort(columns.size());
+    ByteWriter message = output.beginMessage('T');
+    message.writeShort(columns.size());
     for (int index = 0; index < columns.size(); index++) {
       ResultColumn column = columns.get(index);
       writeString(message, column.name());
-      message
-          .writeInt(column.tableId())
-          .writeShort(column.columnNumber())
-          .writeInt(column.typeOid());
-      message.writeShort(column.type().getLength()).writeInt(column.typeModifier());
+      message.writeInt(column.tableId());
+      message.writeShort(column.columnNumber());
+      message.writeInt(column.typeOid());
+      message.writeShort(column.type().getLength());
+      message.writeInt(column.typeModifier());
       message.writeShort(FormatCodes.isBinary(formats, index) ? 1 : 0);
     }
-    output.endMessage(message);
+    output.endMessage();
   }
 
   /** Writes CopyInResponse or CopyOutResponse, with the text format overall and for each column. */
   void writeCopyResponse(boolean isCopyIn, int columnCount) {
-    output.endMessage(
-        output
-            .beginMessage(isCopyIn ? 'G' : 'H')
-            .writeByte(0)
-            .writeShort(columnCount)
-            .writeZero(columnCount * Short.BYTES));
+    ByteWriter message = output.beginMessage(isCopyIn ? 'G' : 'H');
+    message.writeByte(0);
+    message.writeShort(columnCount);
+    message.writeRaw(new byte[columnCount * Short.BYTES]);
+    output.endMessage();
   }
 
   void writeCopyData(byte[] data, int length) {
-    output.endMessage(output.beginMessage('d').writeBytes(data, 0, length));
+    output.beginMessage('d').writeRaw(data, 0, length);
+    output.endMessage();
   }
 
   void writeError(SqlException error) {
@@ -144,18 +154,24 @@ record BackendWriter(OutputBuffer output) {
   }
 
   private void writeReport(char type, String severity, SqlException report) {
-    ByteBuf message = output.beginMessage(type);
-    writeString(message.writeByte('S'), severity);
-    writeString(message.writeByte('V'), severity);
-    writeString(message.writeByte('C'), report.getSqlState().getCode());
-    writeString(message.writeByte('M'), String.valueOf(report.getMessage()));
+    ByteWriter message = output.beginMessage(type);
+    writeField(message, 'S', severity);
+    writeField(message, 'V', severity);
+    writeField(message, 'C', report.getSqlState().getCode());
+    writeField(message, 'M', String.valueOf(report.getMessage()));
     report
         .getFields()
-        .forEach((field, text) -> writeString(message.writeByte(getFieldCode(field)), text));
+        .forEach((field, text) -> writeField(message, getFieldCode(field), text));
     if (report.getFields().containsKey(SqlException.Field.TABLE)) {
-      writeString(message.writeByte('s'), "public");
+      writeField(message, 's', "public");
     }
-    output.endMessage(message.writeByte(0));
+    message.writeByte(0);
+    output.endMessage();
+  }
+
+  private static void writeField(ByteWriter message, char code, String text) {
+    message.writeByte(code);
+    writeString(message, text);
   }
 
   private static char getFieldCode(SqlException.Field field) {

@@ -103,7 +103,7 @@ final class FrontendDecoder extends ByteToMessageDecoder {
       return null;
     }
     FrontendMessage message =
-        new MessageParser(input.skipBytes(Integer.BYTES).readSlice(length - Integer.BYTES))
+        new MessageParser(input.skipBytes(Integer.BYTES), length - Integer.BYTES)
             .parseInitialMessage();
     hasStarted = message instanceof FrontendMessage.Startup;
     if (message instanceof FrontendMessage.SslRequest && input.isReadable()) {
@@ -138,7 +138,7 @@ final class FrontendDecoder extends ByteToMessageDecoder {
     receivingLargeMessage = false;
     decodedByteCount += length;
     try {
-      return new MessageParser(input.skipBytes(1 + Integer.BYTES).readSlice(length - Integer.BYTES))
+      return new MessageParser(input.skipBytes(1 + Integer.BYTES), length - Integer.BYTES)
           .parseTypedMessage(type);
     } catch (SqlException error) {
       return new FrontendMessage.Rejected(type, error);

@@ -1,5 +1,7 @@
 package io.kindb.pgwire;
 
+import io.netty.buffer.ByteBufUtil;
+import io.kindb.runtime.ByteReader;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.session.CancelKey;
@@ -12,11 +14,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the body of one message. Malformed content raises a {@link SqlException}. */
-record MessageParser(ByteBuf body) {
+record MessageParser(ByteReader body) {
   private static final int PROTOCOL_MAJOR_VERSION = 3;
   private static final int CANCEL_REQUEST_CODE = 80_877_102;
   private static final int SSL_REQUEST_CODE = 80_877_103;
   private static final int GSS_ENCRYPTION_REQUEST_CODE = 80_877_104;
+
+  /** Consumes the next {@code length} bytes of {@code input}. */
+  MessageParser(ByteBuf input, int length) {
+    this(new ByteReader(ByteBufUtil.getBytes(input, input.readerIndex(), length)));
+    input.skipBytes(length);
+  }
 
   /** Parses one of the messages that have no type code. */
   FrontendMessage parseInitialMessage() {
@@ -44,11 +52,11 @@ record MessageParser(ByteBuf body) {
           case 'C' -> new FrontendMessage.Close(readIsPortal(), readString());
           case 'S' -> new FrontendMessage.Sync();
           case 'H' -> new FrontendMessage.Flush();
-          case 'd' -> new FrontendMessage.CopyData(readBytes(body.readableBytes()));
+          case 'd' -> new FrontendMessage.CopyData(readWholeBody());
           case 'c' -> new FrontendMessage.CopyDone();
           case 'f' -> new FrontendMessage.CopyFail(readString());
           case 'X' -> new FrontendMessage.Terminate();
-          case 'p' -> new FrontendMessage.SaslResponse(readBytes(body.readableBytes()));
+          case 'p' -> new FrontendMessage.SaslResponse(readWholeBody());
           default -> throw SqlException.createUnsupported("the FunctionCall message");
         });
   }
@@ -74,7 +82,7 @@ record MessageParser(ByteBuf body) {
   private short[] readFormats() {
     var formats = new short[readCount(Short.BYTES)];
     for (int index = 0; index < formats.length; index++) {
-      formats[index] = body.readShort();
+      formats[index] = (short) body.readShort();
       FormatCodes.checkCode(formats[index]);
     }
     return formats;
@@ -91,7 +99,7 @@ record MessageParser(ByteBuf body) {
   }
 
   private boolean readIsPortal() {
-    byte kind = requireBytes(1).readByte();
+    int kind = requireBytes(1).readByte();
     if (kind != 'P' && kind != 'S') {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message subtype " + kind);
     }
@@ -100,16 +108,20 @@ record MessageParser(ByteBuf body) {
 
   /** Reads an element count, and checks that the body can hold that many elements. */
   private int readCount(int minElementBytes) {
-    int count = requireBytes(Short.BYTES).readUnsignedShort();
+    int count = requireBytes(Short.BYTES).readShort();
     requireBytes(count * minElementBytes);
     return count;
   }
 
   private String readString() {
-    int length = body.bytesBefore((byte) 0);
-    String text = length == 0 ? "" : Utf8.decode(readBytes(length));
-    body.skipBytes(1);
-    return text;
+    byte[] bytes = body.getBuffer();
+    int start = bytes.length - body.getRemaining();
+    int end = start;
+    while (end < bytes.length && bytes[end] != 0) {
+      end++;
+    }
+    requireBytes(end + 1 - start).skip(end + 1 - start);
+    return end == start ? "" : Utf8.decode(bytes, start, end - start);
   }
 
   private int readInt() {
@@ -117,21 +129,23 @@ record MessageParser(ByteBuf body) {
   }
 
   private byte[] readBytes(int length) {
-    requireBytes(length);
-    var bytes = new byte[length];
-    body.readBytes(bytes);
-    return bytes;
+    return requireBytes(length).readRaw(length);
   }
 
-  private ByteBuf requireBytes(int byteCount) {
-    if (byteCount < 0 || byteCount > body.readableBytes()) {
+  private byte[] readWholeBody() {
+    body.skip(body.getRemaining());
+    return body.getBuffer();
+  }
+
+  private ByteReader requireBytes(int byteCount) {
+    if (byteCount < 0 || byteCount > body.getRemaining()) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "insufficient data left in message");
     }
     return body;
   }
 
   private FrontendMessage checkEnd(FrontendMessage message) {
-    if (body.isReadable()) {
+    if (body.getRemaining() > 0) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message format");
     }
     return message;

@@ -1,20 +1,24 @@
 package io.kindb.pgwire;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.runtime.ByteWriter;
+import io.kindb.runtime.Bytes;
 import io.netty.channel.Channel;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Frames backend messages into one pooled buffer, which exists only between the first write and the
- * next flush. An idle connection therefore holds no buffer.
+ * Frames backend messages into one buffer, which exists only between the first write and the next
+ * flush. An idle connection therefore holds no buffer. The buffer is on the heap, since each write
+ * to a pooled one has several checks.
  */
 final class OutputBuffer {
-  private static final int INITIAL_CAPACITY = 1024;
+  private static final int INITIAL_CAPACITY = 512;
   private static final int FLUSH_THRESHOLD_BYTES = 32 << 10;
 
   private final Channel channel;
-  private @Nullable ByteBuf buffer;
+  private @Nullable ByteWriter buffer;
 
   /** The end of the last complete message. Bytes after it are never sent. */
   private int completedLength;
@@ -24,38 +28,43 @@ final class OutputBuffer {
   }
 
   /** Writes a string and its terminator. */
-  static void writeString(ByteBuf message, String text) {
-    ByteBufUtil.writeUtf8(message, text.replace('\0', '?'));
+  static void writeString(ByteWriter message, String text) {
+    message.writeRaw(text.replace('\0', '?').getBytes(StandardCharsets.UTF_8));
     message.writeByte(0);
   }
 
   /** Starts a message, in place of any that a failure left incomplete. Returns its buffer. */
-  ByteBuf beginMessage(char type) {
+  ByteWriter beginMessage(char type) {
     if (buffer == null) {
-      buffer = channel.alloc().ioBuffer(INITIAL_CAPACITY);
+      buffer = new ByteWriter(INITIAL_CAPACITY);
     }
-    return buffer.writerIndex(completedLength).writeByte(type).writeInt(0);
+    buffer.truncate(completedLength);
+    buffer.writeByte(type);
+    buffer.writeInt(0);
+    return buffer;
   }
 
-  /** Completes the message whose body has been written to {@code message}. */
-  void endMessage(ByteBuf message) {
-    int lengthIndex = completedLength + 1;
-    completedLength = message.writerIndex();
-    message.setInt(lengthIndex, completedLength - lengthIndex);
+  /** Completes the message whose body has been written to the result of {@link #beginMessage}. */
+  void endMessage() {
+    ByteWriter message = requireNonNull(buffer);
+    int lengthOffset = completedLength + 1;
+    completedLength = message.getSize();
+    Bytes.setInt(message.getBuffer(), lengthOffset, completedLength - lengthOffset);
     if (completedLength >= FLUSH_THRESHOLD_BYTES) {
       flush();
     }
   }
 
-  /** Hands the buffer to the channel, which releases it even if it is closed. */
   @SuppressWarnings("FutureReturnValueIgnored") // A void promise reports failure to the pipeline.
   void flush() {
-    ByteBuf pending = buffer;
+    ByteWriter pending = buffer;
     if (pending != null) {
-      pending.writerIndex(completedLength);
+      int length = completedLength;
       buffer = null;
       completedLength = 0;
-      channel.writeAndFlush(pending, channel.voidPromise());
+      channel.writeAndFlush(
+          channel.alloc().ioBuffer(length).writeBytes(pending.getBuffer(), 0, length),
+          channel.voidPromise());
     }
   }
 }

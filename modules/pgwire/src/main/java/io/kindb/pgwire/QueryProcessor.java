@@ -116,8 +116,8 @@ final class QueryProcessor {
       case FrontendMessage.Execute(String portalName, int rowLimit) -> {
         endpoint.expectPortalResults(
             session.describePortal(portalName).resultFormats(), session.getTimeZone());
-        yield session
-            .execute(portalName, rowLimit, syncFollows)
+        Promise<Boolean> execution = session.execute(portalName, rowLimit, syncFollows);
+        yield rowLimit == 0 ? execution : execution
             .then(
                 isSuspended ->
                     isSuspended ? acknowledge(EmptyMessage.PORTAL_SUSPENDED) : Promise.done());

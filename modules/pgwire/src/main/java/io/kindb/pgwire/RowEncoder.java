@@ -18,9 +18,6 @@ final class RowEncoder {
   private final short[] formats;
   private final ZoneId zone;
 
-  /** A row is assembled here, since each write to a pooled buffer has several checks. */
-  private final ByteWriter row = new ByteWriter(256);
-
   RowEncoder(List<ResultColumn> columns, short[] formats, ZoneId zone) {
     codecs = new TypeCodec[columns.size()];
     Arrays.setAll(codecs, index -> TypeCodec.of(columns.get(index).type()));
@@ -30,15 +27,15 @@ final class RowEncoder {
 
   /** Writes a whole row, or nothing if a value cannot be encoded. */
   void writeRow(OutputBuffer output, @Nullable Object[] values) {
-    row.truncate(0);
+    ByteWriter row = output.beginMessage('D');
     row.writeShort(codecs.length);
     for (int index = 0; index < codecs.length; index++) {
-      writeValue(index, values[index]);
+      writeValue(row, index, values[index]);
     }
-    output.endMessage(output.beginMessage('D').writeBytes(row.getBuffer(), 0, row.getSize()));
+    output.endMessage();
   }
 
-  private void writeValue(int columnIndex, @Nullable Object value) {
+  private void writeValue(ByteWriter row, int columnIndex, @Nullable Object value) {
     row.writeInt(NULL_LENGTH);
     if (value == null) {
       return;
