@@ -1,16 +1,14 @@
 package io.kindb.pgwire;
 
-import java.nio.charset.StandardCharsets;
-import io.kindb.runtime.ByteWriter;
 import static io.kindb.pgwire.OutputBuffer.writeString;
 
 import io.kindb.catalog.SqlException;
+import io.kindb.runtime.ByteWriter;
 import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.session.SessionClient;
 import io.kindb.sql.session.TransactionStatus;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -159,9 +157,7 @@ record BackendWriter(OutputBuffer output) {
     writeField(message, 'V', severity);
     writeField(message, 'C', report.getSqlState().getCode());
     writeField(message, 'M', String.valueOf(report.getMessage()));
-    report
-        .getFields()
-        .forEach((field, text) -> writeField(message, getFieldCode(field), text));
+    report.getFields().forEach((field, text) -> writeField(message, getFieldCode(field), text));
     if (report.getFields().containsKey(SqlException.Field.TABLE)) {
       writeField(message, 's', "public");
     }

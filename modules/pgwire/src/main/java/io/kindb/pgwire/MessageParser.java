@@ -1,12 +1,12 @@
 package io.kindb.pgwire;
 
-import io.netty.buffer.ByteBufUtil;
-import io.kindb.runtime.ByteReader;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.ByteReader;
 import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.type.Utf8;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

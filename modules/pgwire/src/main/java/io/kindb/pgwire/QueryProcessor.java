@@ -117,8 +117,9 @@ final class QueryProcessor {
         endpoint.expectPortalResults(
             session.describePortal(portalName).resultFormats(), session.getTimeZone());
         Promise<Boolean> execution = session.execute(portalName, rowLimit, syncFollows);
-        yield rowLimit == 0 ? execution : execution
-            .then(
+        yield rowLimit == 0
+            ? execution
+            : execution.then(
                 isSuspended ->
                     isSuspended ? acknowledge(EmptyMessage.PORTAL_SUSPENDED) : Promise.done());
       }

@@ -27,6 +27,7 @@ public final class NodeProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
   private static final int FATAL_ERROR_EXIT_STATUS = 70;
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 25;
+  private static final long FIRST_PLACEMENT_DELAY_MILLIS = 2_000;
 
   private final ServerOptions options;
   private final DataDirectory directory;
@@ -86,7 +87,13 @@ public final class NodeProcess {
             "event loops run on CPUs {}, other threads on {}",
             placement.loopCpus(),
             placement.spareCpus());
-        var _ = timer.scheduleWithFixedDelay(() -> placeThreads(placement), 2, 2, TimeUnit.SECONDS);
+        var placer = new ThreadPlacer(placement);
+        var _ =
+            timer.scheduleWithFixedDelay(
+                () -> placeThreads(placer),
+                FIRST_PLACEMENT_DELAY_MILLIS,
+                ThreadPlacer.INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
       }
       boolean storeValid;
       do {
@@ -103,9 +110,9 @@ public final class NodeProcess {
     }
   }
 
-  private static void placeThreads(ThreadPlacement placement) {
+  private static void placeThreads(ThreadPlacer placer) {
     try {
-      placement.placeThreads();
+      placer.updatePlacement();
     } catch (RuntimeException exception) {
       LOGGER.error("threads are no longer placed on CPUs", exception);
       throw exception;

@@ -1,16 +1,9 @@
 package io.kindb.server.process;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Gives each event loop a CPU of its own, and keeps the log's syncs, the compiler and RocksDB on
@@ -20,7 +13,6 @@ public record ThreadPlacement(List<Integer> loopCpus, List<Integer> spareCpus) {
   /** Leaves all threads to the operating system. */
   public static final ThreadPlacement NONE = new ThreadPlacement(List.of(), List.of());
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPlacement.class);
   private static final Pattern LOOP_THREAD_NAME = Pattern.compile("loop-\\d+-(\\d+)");
 
   /** With fewer CPUs for each node, the spare one would be idle for too large a share. */
@@ -57,34 +49,18 @@ public record ThreadPlacement(List<Integer> loopCpus, List<Integer> spareCpus) {
     return Stream.concat(loopCpus.stream(), spareCpus.stream()).toList();
   }
 
-  /** Must be repeated, because a new thread inherits the CPUs of the one that creates it. */
-  void placeThreads() {
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-      threads.forEach(this::placeThread);
-    } catch (IOException exception) {
-      throw new UncheckedIOException("cannot list the threads of this process", exception);
-    }
-  }
-
-  /** The collector may use every CPU, since the loops wait for its pauses. */
-  List<Integer> selectCpus(String threadName) {
+  /**
+   * The collector may use every CPU, since the loops wait for its pauses. So may a compiler that
+   * has a backlog, since the loops run slow code until it ends.
+   */
+  List<Integer> selectCpus(String threadName, boolean isCompilerBusy) {
     Matcher loop = LOOP_THREAD_NAME.matcher(threadName);
     if (loop.matches()) {
       return List.of(loopCpus.get(Integer.parseInt(loop.group(1)) - 1));
     }
-    return threadName.startsWith("GC Thread") || threadName.equals("VM Thread")
+    boolean isCollector = threadName.startsWith("GC Thread") || threadName.equals("VM Thread");
+    return isCollector || (isCompilerBusy && threadName.contains("CompilerThre"))
         ? listCpus()
         : spareCpus;
-  }
-
-  private void placeThread(Path thread) {
-    try {
-      List<Integer> cpus = selectCpus(Files.readString(thread.resolve("comm")).strip());
-      if (!CpuAffinity.restrictThread(Integer.parseInt(thread.getFileName().toString()), cpus)) {
-        LOGGER.debug("cannot restrict {} to CPUs {}", thread, cpus);
-      }
-    } catch (IOException exception) {
-      LOGGER.debug("{} has ended", thread, exception);
-    }
   }
 }

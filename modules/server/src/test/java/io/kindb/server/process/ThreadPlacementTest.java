@@ -13,11 +13,19 @@ class ThreadPlacementTest {
   @Test
   void localNodesShareOnlyTheSpareCpus() {
     ThreadPlacement placement = ThreadPlacement.selectDefault(TWELVE_CPUS, 3, 1, 3);
-    assertThat(placement.selectCpus("loop-1-1")).containsExactly(7);
-    assertThat(placement.selectCpus("loop-2-3")).containsExactly(9);
-    assertThat(placement.selectCpus("rocksdb:low")).containsExactly(13, 14, 15);
-    assertThat(placement.selectCpus("GC Thread#0")).containsExactly(7, 8, 9, 13, 14, 15);
+    assertThat(placement.selectCpus("loop-1-1", false)).containsExactly(7);
+    assertThat(placement.selectCpus("loop-2-3", false)).containsExactly(9);
+    assertThat(placement.selectCpus("rocksdb:low", false)).containsExactly(13, 14, 15);
+    assertThat(placement.selectCpus("GC Thread#0", false)).containsExactly(7, 8, 9, 13, 14, 15);
     assertThat(ThreadPlacement.divideCpus(placement.listCpus(), 3)).isEqualTo(placement);
+  }
+
+  @Test
+  void onlyBusyCompilerUsesTheCpusOfTheLoops() {
+    ThreadPlacement placement = ThreadPlacement.divideCpus(List.of(0, 1, 2), 2);
+    assertThat(placement.selectCpus("C2 CompilerThre", false)).containsExactly(2);
+    assertThat(placement.selectCpus("C2 CompilerThre", true)).containsExactly(0, 1, 2);
+    assertThat(placement.selectCpus("rocksdb:low", true)).containsExactly(2);
   }
 
   @Test
