@@ -148,7 +148,7 @@ public final class PartitionRouter {
           case CASCADE -> CASCADE_TARGET_DELAY_MILLIS;
           case BACKFILL -> BACKFILL_TARGET_DELAY_MILLIS;
           case CLEANUP -> CLEANUP_TARGET_DELAY_MILLIS;
-          case FOREGROUND -> throw new AssertionError("foreground requests have no window");
+          case FOREGROUND, AUDIT, MOVE -> throw new AssertionError(workClass + " has no window");
         };
     return new PeerWindows(loop, network::getLocalNodeId, targetDelayMillis);
   }

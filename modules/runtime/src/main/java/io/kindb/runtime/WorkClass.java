@@ -13,5 +13,11 @@ public enum WorkClass {
   CLEANUP,
   /** The scans and writes of schema changes. */
   @Tag(3)
-  BACKFILL
+  BACKFILL,
+  /** The scans of an integrity check. */
+  @Tag(4)
+  AUDIT,
+  /** The transfer of a partition's snapshot to another node. */
+  @Tag(5)
+  MOVE
 }

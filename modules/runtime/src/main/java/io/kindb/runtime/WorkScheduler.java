@@ -1,5 +1,6 @@
 package io.kindb.runtime;
 
+import java.util.function.Supplier;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -56,6 +57,21 @@ public final class WorkScheduler {
       sliceScheduled = true;
       loop.executeAtEndOfTurn(this::runSlice);
     }
+  }
+
+  /**
+   * Starts {@code operation} as a task of {@code workClass} without a deadline, and yields its
+   * result. Its work on the loop should not exceed {@link #MAX_TASK_COST}.
+   */
+  public <T> Promise<T> runOperation(WorkClass workClass, Supplier<Promise<T>> operation) {
+    var result = new Promise<T>();
+    submitTask(
+        WorkPriority.createFifo(workClass, loop),
+        () -> {
+          Promise.start(operation).forwardTo(result);
+          return MAX_TASK_COST;
+        });
+    return result;
   }
 
   /** Notes that the loop has served a client. It reads no clock, since every request calls it. */

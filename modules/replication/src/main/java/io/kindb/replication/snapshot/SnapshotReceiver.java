@@ -1,5 +1,6 @@
 package io.kindb.replication.snapshot;
 
+import io.kindb.runtime.WorkClass;
 import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.snapshot.SnapshotRequest.Chunk;
 import io.kindb.replication.snapshot.SnapshotRequest.Finish;
@@ -36,7 +37,11 @@ public final class SnapshotReceiver {
   }
 
   public void start() {
-    loop.getMessenger().serve(SnapshotRequest.SERVICE, (_, request) -> handleRequest(request));
+    loop.getMessenger()
+        .serve(
+            SnapshotRequest.SERVICE,
+            (_, request) ->
+                loop.getScheduler().runOperation(WorkClass.MOVE, () -> handleRequest(request)));
   }
 
   private Promise<Boolean> handleRequest(SnapshotRequest request) {

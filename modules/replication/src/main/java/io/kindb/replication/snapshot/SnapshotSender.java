@@ -1,5 +1,6 @@
 package io.kindb.replication.snapshot;
 
+import io.kindb.runtime.WorkClass;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.ReplicationOptions;
@@ -120,7 +121,8 @@ public final class SnapshotSender {
                 var request = new Chunk(transferId, offset, chunk.bytes());
                 nextKey = chunk.nextKey();
                 offset += chunk.bytes().length;
-                return call(request, STEP_TIMEOUT_MILLIS);
+                return loop.getScheduler()
+                    .runOperation(WorkClass.MOVE, () -> call(request, STEP_TIMEOUT_MILLIS));
               })
           .map(isOpen -> isOpen && nextKey != null);
     }

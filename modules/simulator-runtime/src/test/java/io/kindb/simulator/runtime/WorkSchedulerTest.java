@@ -1,6 +1,9 @@
 package io.kindb.simulator.runtime;
 
+import io.kindb.runtime.Unit;
+import io.kindb.runtime.Promise;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.WorkClass;
@@ -40,6 +43,22 @@ class WorkSchedulerTest {
     loop.execute(() -> completedNames.add("request"));
     simulation.runFor(10);
     assertThat(completedNames.indexOf("request")).isBetween(completedCount, completedCount + 1);
+  }
+
+  @Test
+  void operationWaitsForForegroundTasksAndYieldsItsFailure() {
+    var failure = new IllegalStateException("the scan failed");
+    Promise<Unit> result =
+        loop.getScheduler()
+            .runOperation(
+                WorkClass.AUDIT,
+                () -> {
+                  completedNames.add("audit");
+                  throw failure;
+                });
+    submitTask("foreground", WorkPriority.FOREGROUND);
+    assertThatThrownBy(() -> simulation.await(result)).isSameAs(failure);
+    assertThat(completedNames).containsExactly("foreground", "audit");
   }
 
   /** The task takes a millisecond of simulated CPU time. */

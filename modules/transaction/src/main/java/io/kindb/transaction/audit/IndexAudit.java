@@ -1,5 +1,7 @@
 package io.kindb.transaction.audit;
 
+import io.kindb.runtime.WorkScheduler;
+import io.kindb.runtime.WorkClass;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.KeyCodec;
@@ -22,7 +24,7 @@ import java.util.List;
  *     Their parents are in the partitions of the entries.
  */
 record IndexAudit(
-    KeyReader reader, int tableId, IndexSchema index, List<Edge> edges, EntryDigest digest) {
+    WorkScheduler scheduler, KeyReader reader, int tableId, IndexSchema index, List<Edge> edges, EntryDigest digest) {
   /** Each entry may need a parent from the disk, and the event loop waits for those reads. */
   private static final int ENTRIES_PER_FETCH = 256;
 
@@ -31,8 +33,8 @@ record IndexAudit(
     KeyCursor cursor = KeyCursor.open(reader, KeyRange.forPrefix(prefix, tableId), false);
     return Promise.repeatWhile(
         () ->
-            cursor
-                .fetchKeys(ENTRIES_PER_FETCH)
+            scheduler
+                .runOperation(WorkClass.AUDIT, () -> cursor.fetchKeys(ENTRIES_PER_FETCH))
                 .then(entries -> subtractEntries(entries).map(_ -> !entries.isEmpty())));
   }
 

@@ -1,5 +1,7 @@
 package io.kindb.transaction.audit;
 
+import io.kindb.runtime.WorkScheduler;
+import io.kindb.runtime.WorkClass;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.IndexSchema;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the references, index entries and unique keys of one table at a pinned snapshot. */
 final class TableAudit {
+  private final WorkScheduler scheduler;
   private final WriteScope scope;
   private final OrphanSearch orphanSearch;
   private final TableSchema table;
@@ -40,7 +43,8 @@ final class TableAudit {
   private final List<Edge> undigestedEdges = new ArrayList<>();
   private byte @Nullable [] previousUniqueKey;
 
-  TableAudit(WriteScope scope, OrphanSearch orphanSearch, TableSchema table, AuditTally tally) {
+  TableAudit(WorkScheduler scheduler, WriteScope scope, OrphanSearch orphanSearch, TableSchema table, AuditTally tally) {
+    this.scheduler = scheduler;
     this.scope = scope;
     this.orphanSearch = orphanSearch;
     this.table = table;
@@ -77,7 +81,7 @@ final class TableAudit {
     for (IndexSchema index : publicIndexes) {
       List<Edge> edges =
           digestedEdges.stream().filter(edge -> edge.getReverseIndex().equals(index)).toList();
-      var indexAudit = new IndexAudit(scope.keys(), table.getId(), index, edges, tally.digest);
+      var indexAudit = new IndexAudit(scheduler, scope.keys(), table.getId(), index, edges, tally.digest);
       checked = checked.then(_ -> indexAudit.scanEntries());
       if (index.isUnique()) {
         var range =
@@ -108,8 +112,12 @@ final class TableAudit {
                       if (rows.isEmpty()) {
                         return Promise.of(false);
                       }
-                      pages.add(cursor.fetchRows());
-                      return visitor.apply(rows).map(_ -> true);
+                      return scheduler.runOperation(
+                          WorkClass.AUDIT,
+                          () -> {
+                            pages.add(cursor.fetchRows());
+                            return visitor.apply(rows).map(_ -> true);
+                          });
                     }));
   }
 
