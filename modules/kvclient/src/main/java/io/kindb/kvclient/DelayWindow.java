@@ -1,45 +1,48 @@
 package io.kindb.kvclient;
 
 /**
- * The cost of background requests that may be in flight to one peer. They pass through the same
- * sockets, loops and logs as the requests of clients, so their delay above the recent minimum is
- * the queueing that clients see. The limit grows while that is below a target, and shrinks
- * otherwise.
+ * The cost of background requests that one event loop may have in flight, to all peers together.
+ * They pass through the same sockets, loops and logs as the requests of clients, so their delay
+ * rises with the queueing that clients see.
  *
- * <p>A limit below {@link #MIN_BURST_COST} is enforced by pauses between bursts.
+ * <p>The <i>base delay</i> is their mean delay while the limit is low. It is a mean because on a
+ * busy cluster nearly every delay exceeds the minimum by far, whatever the background work does.
+ * The limit grows while delays are below an allowed delay, which the caller derives from the base,
+ * and shrinks otherwise. It also grows by a constant in each round trip, which leaves a share to a
+ * loop that has measured a lower base than the others.
  */
 final class DelayWindow {
-  static final int MIN_BURST_COST = 256;
-  static final double MIN_LIMIT = 64;
-  static final double INITIAL_LIMIT = 1_024;
+  private static final double MIN_LIMIT = 256;
+  private static final double GROWTH_PER_ROUND_TRIP = 32;
+  private static final double BASE_DELAY_FACTOR = 1.25;
 
-  /** The gain from one window of timely responses. One window of late ones loses up to half. */
-  private static final double GROWTH_FRACTION = 0.125;
+  /** One round trip multiplies or divides the limit by at most this. */
+  private static final double MAX_DELAY_RATIO = 2;
 
-  /** The minimum delay is that of this period and the previous one. */
-  private static final long PERIOD_NANOS = 5_000_000_000L;
+  /** The requests whose delays are averaged for the base have this cost in all. */
+  private static final int BASE_SAMPLE_COST = 4_096;
 
-  private double limit = INITIAL_LIMIT;
+  /** After this time, the base is measured again if the limit is low. */
+  private static final long BASE_LIFETIME_NANOS = 5_000_000_000L;
+
+  private double limit = MIN_LIMIT;
   private int inFlightCost;
-  private long periodEndNanos = Long.MIN_VALUE;
-  private long minDelayNanos = Long.MAX_VALUE;
-  private long previousMinDelayNanos = Long.MAX_VALUE;
-  private double pauseNanos;
+  private double baseDelayNanos;
+  private long baseExpiryNanos = Long.MIN_VALUE;
+  private int sampleCost;
+  private double sampleLogSum;
+
+  double getLimit() {
+    return limit;
+  }
+
+  /** Returns the delay that is no sign of queueing, or 0 until the base is known. */
+  double getToleratedDelayNanos() {
+    return BASE_DELAY_FACTOR * baseDelayNanos;
+  }
 
   boolean hasCapacity() {
-    return limit < MIN_BURST_COST ? inFlightCost < MIN_BURST_COST : inFlightCost < limit;
-  }
-
-  /** Returns whether a burst must end, and be followed by a pause, before the next one starts. */
-  boolean needsPause() {
-    return pauseNanos >= 1e6;
-  }
-
-  /** Returns the pause that the finished requests require. Fractions carry over. */
-  long takePauseMillis() {
-    long pauseMillis = (long) (pauseNanos / 1e6);
-    pauseNanos -= pauseMillis * 1e6;
-    return pauseMillis;
+    return inFlightCost < limit;
   }
 
   void addRequest(int cost) {
@@ -47,28 +50,28 @@ final class DelayWindow {
   }
 
   /** Adjusts the limit to a request that was answered at {@code nowNanos}. */
-  void finishRequest(int cost, long delayNanos, long targetNanos, long nowNanos) {
-    long excessNanos = delayNanos - updateMinDelay(delayNanos, nowNanos);
-    double share = Math.min(1, cost / Math.max(limit, MIN_BURST_COST));
-    if (excessNanos > targetNanos) {
-      double loss = Math.min(0.5, 1 - (double) targetNanos / excessNanos);
-      limit = Math.max(MIN_LIMIT, limit * (1 - share * loss));
-    } else if (limit < INITIAL_LIMIT || 2 * inFlightCost >= limit) {
-      limit *= 1 + share * GROWTH_FRACTION;
-    }
-    if (limit < MIN_BURST_COST) {
-      pauseNanos += share * delayNanos * (MIN_BURST_COST / limit - 1);
+  void finishRequest(int cost, long delayNanos, double allowedNanos, long nowNanos) {
+    double ratio =
+        Math.clamp(allowedNanos / Math.max(1, delayNanos), 1 / MAX_DELAY_RATIO, MAX_DELAY_RATIO);
+    double share = Math.min(1, cost / limit);
+    double newLimit = limit * StrictMath.pow(ratio, share) + share * GROWTH_PER_ROUND_TRIP;
+    // Delays say nothing about a limit that is not used.
+    limit = Math.clamp(newLimit, MIN_LIMIT, 2 * inFlightCost >= limit ? Double.MAX_VALUE : limit);
+    if (nowNanos >= baseExpiryNanos && limit <= 2 * MIN_LIMIT) {
+      addBaseSample(cost, delayNanos, nowNanos);
     }
     inFlightCost -= cost;
   }
 
-  private long updateMinDelay(long delayNanos, long nowNanos) {
-    if (nowNanos >= periodEndNanos) {
-      periodEndNanos = nowNanos + PERIOD_NANOS;
-      previousMinDelayNanos = minDelayNanos;
-      minDelayNanos = Long.MAX_VALUE;
+  /** The mean is geometric, so that one slow peer or one pause hardly changes it. */
+  private void addBaseSample(int cost, long delayNanos, long nowNanos) {
+    sampleCost += cost;
+    sampleLogSum += cost * StrictMath.log1p((double) Math.max(0, delayNanos));
+    if (sampleCost >= BASE_SAMPLE_COST) {
+      baseDelayNanos = StrictMath.expm1(sampleLogSum / sampleCost);
+      baseExpiryNanos = nowNanos + BASE_LIFETIME_NANOS;
+      sampleCost = 0;
+      sampleLogSum = 0;
     }
-    minDelayNanos = Math.min(minDelayNanos, delayNanos);
-    return Math.min(minDelayNanos, previousMinDelayNanos);
   }
 }

@@ -47,13 +47,18 @@ public final class PartitionRouter {
 
   private static final long CASCADE_TARGET_DELAY_MILLIS = 2;
   private static final long BACKFILL_TARGET_DELAY_MILLIS = 5;
+
+  // A cleanup is answered with its partition's next log entry, which can take a whole tick. That
+  // hides all but severe queueing, so the number of its bursts is limited too.
   private static final long CLEANUP_TARGET_DELAY_MILLIS = 250;
+  private static final int MAX_CLEANUP_BURST_COUNT = 6;
 
   private final EventLoop loop;
   private final Network network;
   private final ClusterView cluster;
   private final FollowedTerms followedTerms;
-  private final Map<WorkClass, PeerWindows> windowsByClass = new EnumMap<>(WorkClass.class);
+  private final Map<WorkClass, BackgroundDispatcher> dispatchersByClass =
+      new EnumMap<>(WorkClass.class);
   private final PingLimiter pingLimiter;
   private @Nullable PartitionRoute[] routes = new PartitionRoute[0];
 
@@ -105,14 +110,14 @@ public final class PartitionRouter {
 
   /**
    * Calls {@code sender}, which sends one background request to the partition, when the {@link
-   * PeerWindows} allow it. Partitions without a leader share a window, and block no other.
+   * BackgroundDispatcher} allows it. Partitions without a leader share a queue, and block no other.
    */
   public void submitRequest(
       int partitionId, WorkPriority priority, Supplier<BackgroundRequest> sender) {
     PartitionRoute route = getRoute(partitionId);
     int nodeId = route.isLeaderMissing() ? Network.NO_NODE : route.getLeaderNodeId();
-    windowsByClass
-        .computeIfAbsent(priority.workClass(), this::createWindows)
+    dispatchersByClass
+        .computeIfAbsent(priority.workClass(), this::createDispatcher)
         .submitRequest(nodeId, priority, sender);
   }
 
@@ -141,16 +146,16 @@ public final class PartitionRouter {
     return activityByNodeId.size();
   }
 
-  /** A cleanup is answered with its partition's next log entry, which can take a whole tick. */
-  private PeerWindows createWindows(WorkClass workClass) {
-    long targetDelayMillis =
-        switch (workClass) {
-          case CASCADE -> CASCADE_TARGET_DELAY_MILLIS;
-          case BACKFILL -> BACKFILL_TARGET_DELAY_MILLIS;
-          case CLEANUP -> CLEANUP_TARGET_DELAY_MILLIS;
-          case FOREGROUND, AUDIT, MOVE -> throw new AssertionError(workClass + " has no window");
-        };
-    return new PeerWindows(loop, network::getLocalNodeId, targetDelayMillis);
+  private BackgroundDispatcher createDispatcher(WorkClass workClass) {
+    return switch (workClass) {
+      case CASCADE ->
+          new BackgroundDispatcher(loop, CASCADE_TARGET_DELAY_MILLIS, Integer.MAX_VALUE);
+      case BACKFILL ->
+          new BackgroundDispatcher(loop, BACKFILL_TARGET_DELAY_MILLIS, Integer.MAX_VALUE);
+      case CLEANUP ->
+          new BackgroundDispatcher(loop, CLEANUP_TARGET_DELAY_MILLIS, MAX_CLEANUP_BURST_COUNT);
+      case FOREGROUND, AUDIT, MOVE -> throw new AssertionError(workClass + " has no window");
+    };
   }
 
   private Promise<PartitionResponse> sendOnRoute(

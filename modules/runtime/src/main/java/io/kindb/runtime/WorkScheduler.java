@@ -1,10 +1,10 @@
 package io.kindb.runtime;
 
-import java.util.function.Supplier;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /**
  * Shares one event loop between requests and bulk work (I11). Tasks run in one slice per turn, and

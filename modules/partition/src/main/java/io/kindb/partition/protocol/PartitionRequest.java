@@ -31,7 +31,10 @@ public sealed interface PartitionRequest {
 
     @Override
     public boolean isDeferrable() {
-      return request instanceof Resolve resolve && resolve.isDeferrable();
+      return (request instanceof Resolve resolve && resolve.isDeferrable())
+          || (workClass == WorkClass.CASCADE
+              && request instanceof ApplySteps steps
+              && steps.longPoll());
     }
 
     /** The windows of cascades and backfills measure the delay of the direct link. */

@@ -1,6 +1,5 @@
 package io.kindb.replication.snapshot;
 
-import io.kindb.runtime.WorkClass;
 import io.kindb.replication.raft.EntryId;
 import io.kindb.replication.snapshot.SnapshotRequest.Chunk;
 import io.kindb.replication.snapshot.SnapshotRequest.Finish;
@@ -8,6 +7,7 @@ import io.kindb.replication.snapshot.SnapshotRequest.Offer;
 import io.kindb.runtime.Disk;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.WorkClass;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

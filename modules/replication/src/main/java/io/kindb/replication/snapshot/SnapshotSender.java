@@ -1,6 +1,5 @@
 package io.kindb.replication.snapshot;
 
-import io.kindb.runtime.WorkClass;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.replication.ReplicationOptions;
@@ -12,6 +11,7 @@ import io.kindb.replication.snapshot.SnapshotRequest.Offer;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.WorkClass;
 import io.kindb.storage.StorageSession;
 import io.kindb.storage.StorageSnapshot;
 import java.util.ArrayDeque;

@@ -1,11 +1,11 @@
 package io.kindb.simulator.runtime;
 
-import io.kindb.runtime.Unit;
-import io.kindb.runtime.Promise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkClass;
 import io.kindb.runtime.WorkPriority;
 import io.kindb.runtime.WorkScheduler;

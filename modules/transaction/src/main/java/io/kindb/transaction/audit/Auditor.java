@@ -93,7 +93,12 @@ public final class Auditor {
                 Promise.repeatWhile(
                     () ->
                         tables.hasNext()
-                            ? new TableAudit(gateway.loop().getScheduler(), scope, orphanSearch, tables.next(), tally)
+                            ? new TableAudit(
+                                    gateway.loop().getScheduler(),
+                                    scope,
+                                    orphanSearch,
+                                    tables.next(),
+                                    tally)
                                 .runPass(slice)
                                 .map(_ -> true)
                             : Promise.of(false)))

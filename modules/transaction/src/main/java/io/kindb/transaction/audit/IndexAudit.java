@@ -1,7 +1,5 @@
 package io.kindb.transaction.audit;
 
-import io.kindb.runtime.WorkScheduler;
-import io.kindb.runtime.WorkClass;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.KeyCodec;
@@ -12,6 +10,8 @@ import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.KeyValue;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkClass;
+import io.kindb.runtime.WorkScheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +24,12 @@ import java.util.List;
  *     Their parents are in the partitions of the entries.
  */
 record IndexAudit(
-    WorkScheduler scheduler, KeyReader reader, int tableId, IndexSchema index, List<Edge> edges, EntryDigest digest) {
+    WorkScheduler scheduler,
+    KeyReader reader,
+    int tableId,
+    IndexSchema index,
+    List<Edge> edges,
+    EntryDigest digest) {
   /** Each entry may need a parent from the disk, and the event loop waits for those reads. */
   private static final int ENTRIES_PER_FETCH = 256;
 

@@ -1,7 +1,5 @@
 package io.kindb.transaction.audit;
 
-import io.kindb.runtime.WorkScheduler;
-import io.kindb.runtime.WorkClass;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.IndexSchema;
@@ -13,6 +11,8 @@ import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.runtime.WorkClass;
+import io.kindb.runtime.WorkScheduler;
 import io.kindb.transaction.RowCursor;
 import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.constraint.Edges;
@@ -43,7 +43,12 @@ final class TableAudit {
   private final List<Edge> undigestedEdges = new ArrayList<>();
   private byte @Nullable [] previousUniqueKey;
 
-  TableAudit(WorkScheduler scheduler, WriteScope scope, OrphanSearch orphanSearch, TableSchema table, AuditTally tally) {
+  TableAudit(
+      WorkScheduler scheduler,
+      WriteScope scope,
+      OrphanSearch orphanSearch,
+      TableSchema table,
+      AuditTally tally) {
     this.scheduler = scheduler;
     this.scope = scope;
     this.orphanSearch = orphanSearch;
@@ -81,7 +86,8 @@ final class TableAudit {
     for (IndexSchema index : publicIndexes) {
       List<Edge> edges =
           digestedEdges.stream().filter(edge -> edge.getReverseIndex().equals(index)).toList();
-      var indexAudit = new IndexAudit(scheduler, scope.keys(), table.getId(), index, edges, tally.digest);
+      var indexAudit =
+          new IndexAudit(scheduler, scope.keys(), table.getId(), index, edges, tally.digest);
       checked = checked.then(_ -> indexAudit.scanEntries());
       if (index.isUnique()) {
         var range =

@@ -53,7 +53,12 @@ final class CascadeLevel {
   /** The fixed cost of a page, in entries. */
   private static final int PAGE_OVERHEAD = 8;
 
-  private static final long RETRY_DELAY_MILLIS = 20;
+  // Steps that are retried, or whose scan waits for a page, collect for some time. It grows with
+  // their requests, so that a long range is not sent to thousands of partitions a few steps at a
+  // time.
+  private static final long MIN_LINGER_MILLIS = 20;
+  private static final int REQUESTS_PER_LINGER_MILLI = 32;
+
   private static final long FAILURE_RETRY_DELAY_MILLIS = 5_000;
 
   final LevelGuard guard;
@@ -144,7 +149,6 @@ final class CascadeLevel {
       }
       Promise<Integer> pageSize = task.scanPage(PAGE_SIZE);
       if (!pageSize.isDone()) {
-        // The first steps of a long range are not sent alone, to thousands of partitions.
         scheduleSubmission();
         pageSize.onComplete(
             (_, _) -> guard.runGuarded(() -> pageSize.onValue(_ -> scheduleScan())));
@@ -198,7 +202,7 @@ final class CascadeLevel {
       gateway
           .loop()
           .schedule(
-              RETRY_DELAY_MILLIS,
+              Math.max(MIN_LINGER_MILLIS, unsubmittedOutboxes.size() / REQUESTS_PER_LINGER_MILLI),
               () -> {
                 submissionScheduled = false;
                 guard.runGuarded(this::submitOutboxes);

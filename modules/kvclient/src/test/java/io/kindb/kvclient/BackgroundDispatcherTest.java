@@ -12,39 +12,73 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class PeerWindowsTest {
-  private static final int LOCAL_NODE_ID = 1;
+class BackgroundDispatcherTest {
   private static final int PEER_NODE_ID = 2;
   private static final int COST = 240;
   private static final long TARGET_DELAY_MILLIS = 4;
 
   private final Simulation simulation = new Simulation(1);
   private final EventLoop loop = simulation.addNode(1).start().getEventLoop(0);
-  private final PeerWindows windows =
-      new PeerWindows(loop, () -> LOCAL_NODE_ID, TARGET_DELAY_MILLIS);
+  private final BackgroundDispatcher dispatcher =
+      new BackgroundDispatcher(loop, TARGET_DELAY_MILLIS, Integer.MAX_VALUE);
   private final List<Integer> sentLabels = new ArrayList<>();
 
   // A peer that serves one request per millisecond, behind a network.
   private long roundTripMillis = 30;
+  private long maxJitterMillis;
   private long peerIdleAtMillis;
   private long maxQueueMillis;
   private int responseCount;
   private boolean clientsActive = true;
 
   @Test
-  void fewPeersAreActiveAndStalledOnesMakeRoom() {
-    List.of(2, 3, 4, 2, 5, LOCAL_NODE_ID).forEach(nodeId -> submitUnanswered(nodeId, nodeId, 0));
-    simulation.runFor(PeerWindows.STALL_MILLIS - 1);
-    assertThat(sentLabels).containsExactly(LOCAL_NODE_ID, 2, 2, 3);
+  void onePeerIsActiveAtFirstAndMakesRoomWhenItStalls() {
+    List.of(2, 3, 4, 5, 6).forEach(nodeId -> submitUnanswered(nodeId, nodeId, 0));
+    simulation.runFor(BackgroundDispatcher.STALL_MILLIS - 1);
+    assertThat(sentLabels).containsExactly(2);
     simulation.runFor(2);
-    assertThat(sentLabels).endsWith(4, 5);
+    assertThat(sentLabels).containsExactly(2, 3);
   }
 
   @Test
   void earliestDeadlineLeavesFirst() {
     List.of(30, 10, 20).forEach(deadline -> submitUnanswered(PEER_NODE_ID, deadline, deadline));
-    simulation.runFor(1);
+    simulation.runFor(2 * BackgroundDispatcher.STALL_MILLIS);
     assertThat(sentLabels).containsExactly(10, 20, 30);
+  }
+
+  @Test
+  void stalledPeersDoNotSlowAnother() {
+    for (int count = 0; count < 3_000; count++) {
+      submitUnanswered(3 + count % 3, count, 0);
+    }
+    startBacklog();
+    simulation.runFor(1_000);
+    sentLabels.clear();
+    measureFor(1_000);
+    assertThat(responseCount).isGreaterThan(800);
+    assertThat(sentLabels).isNotEmpty();
+  }
+
+  @Test
+  void oneSenderKeepsManyPeersBusy() {
+    for (int count = 0; count < 20_000; count++) {
+      dispatcher.submitRequest(
+          count % 1_000,
+          new WorkPriority(WorkClass.CASCADE, 0, 0),
+          () -> new BackgroundRequest(COST, loop.sleep(5).andFinally(() -> responseCount++)));
+    }
+    // With two peers at a time, that would take 2.5 s or more.
+    simulation.runFor(500);
+    assertThat(responseCount).isEqualTo(20_000);
+  }
+
+  @Test
+  void delayThatVariesForOtherReasonsDoesNotCloseTheWindow() {
+    maxJitterMillis = 30;
+    startBacklog();
+    measureFor(1_000);
+    assertThat(responseCount).isGreaterThan(800);
   }
 
   @Test
@@ -52,30 +86,32 @@ class PeerWindowsTest {
     startBacklog();
     measureFor(1_000);
     assertThat(responseCount).isGreaterThan(800);
-    assertThat(maxQueueMillis).isLessThan(3 * TARGET_DELAY_MILLIS);
+    // The target, a quarter of the round trip, and one burst.
+    assertThat(maxQueueMillis).isLessThan(TARGET_DELAY_MILLIS + 8 + 10);
   }
 
   @Test
   void queueMayGrowWhileNoClientIsServed() {
     clientsActive = false;
+    roundTripMillis = 2;
     startBacklog();
     measureFor(1_000);
-    assertThat(maxQueueMillis).isGreaterThan(10 * TARGET_DELAY_MILLIS);
+    assertThat(maxQueueMillis).isGreaterThan(6 * TARGET_DELAY_MILLIS);
   }
 
   @Test
-  void delayFromOtherWorkCausesPausesButNoStandstill() {
+  void delayFromOtherWorkClosesTheWindowButCausesNoStandstill() {
     roundTripMillis = 1;
     startBacklog();
     roundTripMillis = 20;
     simulation.runFor(500);
     measureFor(1_000);
-    // One request per round trip would be 48.
-    assertThat(responseCount).isBetween(8, 24);
+    // One request for each round trip is 48.
+    assertThat(responseCount).isBetween(40, 50);
   }
 
   private void submitUnanswered(int nodeId, int label, long deadlineMillis) {
-    windows.submitRequest(
+    dispatcher.submitRequest(
         nodeId,
         new WorkPriority(WorkClass.CASCADE, 0, deadlineMillis),
         () -> {
@@ -98,7 +134,7 @@ class PeerWindowsTest {
   }
 
   private void submitRepeatedly() {
-    windows.submitRequest(
+    dispatcher.submitRequest(
         PEER_NODE_ID,
         // A start in the future keeps the job young, and its target constant.
         new WorkPriority(WorkClass.CASCADE, Long.MAX_VALUE, 0),
@@ -112,7 +148,8 @@ class PeerWindowsTest {
     if (clientsActive) {
       loop.getScheduler().recordForegroundRequest();
     }
-    return loop.sleep(peerIdleAtMillis - nowMillis + roundTripMillis)
+    long jitterMillis = loop.getRandom().nextLong(maxJitterMillis + 1);
+    return loop.sleep(peerIdleAtMillis - nowMillis + roundTripMillis + jitterMillis)
         .andFinally(
             () -> {
               responseCount++;
