@@ -180,6 +180,38 @@ class SnapshotReadTest extends PartitionTestBase {
   }
 
   @Test
+  void onlyAnUnchangedRowIsReadableWithoutBeforeImages() {
+    long inserted = commit(insertParent(ALONE, 1, 10));
+    partition.replaceLeader();
+    ReadTime time = createSnapshot(inserted);
+
+    assertThat(readValue(getParentKey(1), time)).isEqualTo(10L);
+    for (PartitionRequest request :
+        List.of(
+            new PartitionRequest.GetRows(TAG, time, List.of(getParentKey(2))),
+            new PartitionRequest.ScanRows(TAG, time, getParentKey(0), getParentKey(9), false, 100),
+            new PartitionRequest.Pin(7, inserted))) {
+      assertThat(partition.call(request)).isEqualTo(new PartitionResponse.SnapshotUnavailable());
+    }
+  }
+
+  @Test
+  void inheritedUpdateIsNotMistakenForAnInsert() {
+    commit(insertParent(ALONE, 1, 10));
+    PartitionRequest.Prepare update = updateParent(WITH_OTHERS, 1, 11);
+    prepare(update);
+    partition.replaceLeader();
+    long timestamp = partition.createId().timestamp();
+    partition.call(new PartitionRequest.Resolve(update.id(), timestamp + 1));
+
+    assertThat(
+            partition.call(
+                new PartitionRequest.GetRows(TAG, createSnapshot(timestamp), List.of(getParentKey(1)))))
+        .isEqualTo(new PartitionResponse.SnapshotUnavailable());
+    assertThat(readValue(getParentKey(1), ReadTime.LATEST)).isEqualTo(11L);
+  }
+
+  @Test
   void pinOutlivesTheLeaderThatHadTheBeforeImages() {
     long inserted = commit(insertParent(ALONE, 1, 10));
     commit(updateParent(ALONE, 1, 11));

@@ -182,17 +182,17 @@ public final class PartitionLeader {
       case PartitionRequest.ListTombstones _ -> tombstones.listRunningRoots();
       case PartitionRequest.AcquireLocks acquire ->
           dispatchAfterLoading(
-              acquire.locks().stream().map(LockRequest::key).toList(),
+              storage -> rowLocks.readLockedKeys(storage, acquire),
               () -> rowLocks.acquireLocks(acquire));
       case PartitionRequest.ReleaseLocks release -> rowLocks.releaseLocks(release);
       case PartitionRequest.DescribeLocks(TransactionId owner) -> rowLocks.describeLocks(owner);
       case PartitionRequest.AllocateSequenceValues allocate ->
           dispatchAfterLoading(
-              List.of(sequences.createKey(allocate.sequence())),
+              storage -> storage.get(sequences.createKey(allocate.sequence())),
               () -> sequences.allocateValues(allocate));
       case PartitionRequest.SetSequenceValue set ->
           dispatchAfterLoading(
-              List.of(sequences.createKey(set.sequence())), () -> sequences.setValue(set));
+              storage -> storage.get(sequences.createKey(set.sequence())), () -> sequences.setValue(set));
       case PartitionRequest.Pin pin -> reads.pin(pin);
       case PartitionRequest.AdvanceFence advance -> fence.advanceFence(advance);
       case PartitionRequest.DropRelations(int[] relationIds) ->
@@ -206,11 +206,11 @@ public final class PartitionLeader {
     };
   }
 
-  /** Runs {@code handler}, which cannot be repeated, once its {@code keys} are in memory. */
+  /** Runs {@code handler}, which cannot be repeated, once what {@code reads} reads is in memory. */
   private Promise<PartitionResponse> dispatchAfterLoading(
-      List<byte[]> keys, Supplier<Promise<PartitionResponse>> handler) {
+      Consumer<NonBlockingReader> reads, Supplier<Promise<PartitionResponse>> handler) {
     NonBlockingReader storage = leadership.storage.openReader();
-    storage.getAll(keys, PendingMutation.MAX_READ_BYTES);
+    reads.accept(storage);
     if (!storage.hasMisses()) {
       return handler.get();
     }

@@ -43,6 +43,10 @@ final class PendingMutation {
   private long writtenBytes;
   private Mutation mutation;
   private boolean conditionsChecked;
+
+  /** An inherited transaction's rows are not read, since they may be on the disk only. */
+  private boolean lacksBeforeImages;
+
   private long voteTimestamp;
 
   PendingMutation(
@@ -86,13 +90,9 @@ final class PendingMutation {
 
   /** Returns a locked row's stored value, which is kept as its before-image. */
   byte @Nullable [] readRow(byte[] key) {
-    return readRow(reader, key);
-  }
-
-  private byte @Nullable [] readRow(StorageReader source, byte[] key) {
     byte[] value = rowsByKey.get(key);
     if (value == null && !rowsByKey.containsKey(key)) {
-      value = source.get(key);
+      value = reader.get(key);
       setBeforeImage(key, value);
     }
     return value;
@@ -187,8 +187,7 @@ final class PendingMutation {
     if (!conditionsChecked) {
       for (Write write : mutation.writes()) {
         if (write instanceof Write.PutRow || write instanceof Write.RemoveRow) {
-          // Only an inherited transaction has unread rows, and its new leader cannot wait.
-          readRow(leadership.storage, write.key());
+          lacksBeforeImages |= !rowsByKey.containsKey(write.key());
         }
       }
     }
@@ -217,6 +216,9 @@ final class PendingMutation {
           insertsRows = true;
         }
       }
+    }
+    if (lacksBeforeImages) {
+      leadership.history.markUnreadableBefore(commitTimestamp);
     }
     if (insertsRows) {
       leadership.history.recordInserts(commitTimestamp, voteTimestamp);

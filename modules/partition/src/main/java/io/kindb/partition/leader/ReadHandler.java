@@ -52,37 +52,34 @@ final class ReadHandler {
       NonBlockingReader storage, PartitionRequest.Read request) {
     ReadTime.Snapshot time = startRead(request);
     PartitionResponse refusal = fence.findRefusal(request.tag());
-    if (refusal != null || time.timestamp() < leadership.history.getOldestReadableTimestamp()) {
+    if (refusal != null) {
       return refusal;
     }
     SnapshotView view = createView(storage, time.timestamp(), time.observedClock());
     PartitionResponse response = view.answerRead(request, hasTombstone);
-    if (view.isIncomplete() || view.isBlocked()) {
-      return null;
-    }
-    if (view.getRestartTimestamp() == 0) {
-      return response;
-    }
-    return request.time() instanceof ReadTime.Latest
-        ? null
-        : new PartitionResponse.Uncertain(view.getRestartTimestamp(), time.observedClock());
+    return switch (view.getOutcome()) {
+      case VALID -> response;
+      case UNCERTAIN ->
+          request.time() instanceof ReadTime.Latest
+              ? null
+              : new PartitionResponse.Uncertain(view.getRestartTimestamp(), time.observedClock());
+      case UNAVAILABLE, BLOCKED -> null;
+    };
   }
 
-  /** Is like {@link #readWithoutWaiting}, for a row that has not changed since the timestamp. */
+  /**
+   * Is like {@link #readWithoutWaiting}, for a row that has not changed since the timestamp. With
+   * no observed clock, every later write may precede the read.
+   */
   @Nullable StoredRow readUnchangedRow(NonBlockingReader storage, ReadBatch.RowRead read) {
     leadership.context.runtime().getClock().observeTimestamp(read.timestamp());
-    if (fence.findRefusal(FenceTag.forTransaction(read.catalogVersion())) != null
-        || leadership.pendingWrites.hasWrite(read.key())) {
+    if (fence.findRefusal(FenceTag.forTransaction(read.catalogVersion())) != null) {
       return null;
     }
-    byte[] value = storage.get(read.key());
-    if (value != null) {
-      // An index entry has no version, and is visible at every timestamp.
-      boolean visible = value.length == 0 || RowCodec.getVersion(value) <= read.timestamp();
-      return visible ? new StoredRow(value, false) : null;
-    }
-    return leadership.history.isUnchangedAfter(read.key(), read.timestamp())
-        ? new StoredRow(null, hasTombstone.test(read.key()))
+    SnapshotView view = createView(storage, read.timestamp(), Long.MAX_VALUE);
+    byte[] value = view.getValue(read.key());
+    return view.getOutcome() == SnapshotView.Outcome.VALID
+        ? new StoredRow(value, value == null && hasTombstone.test(read.key()))
         : null;
   }
 
@@ -114,6 +111,7 @@ final class ReadHandler {
 
   private PartitionResponse pinView(PartitionRequest.Pin request, SnapshotView view) {
     int partitionId = leadership.getPartitionId();
+    view.checkRetained();
     view.collectBlockers(
         Keys.createRelationPrefix(partitionId, 0), Keys.createRelationPrefix(partitionId + 1, 0));
     Supplier<PinnedState> factory =
@@ -123,7 +121,7 @@ final class ReadHandler {
                 leadership.history,
                 request.timestamp());
 
-    return !view.isBlocked()
+    return view.getOutcome() == SnapshotView.Outcome.VALID
             && leadership.context.pins().addPin(request.pinId(), partitionId, factory)
         ? new PartitionResponse.Pinned(leadership.context.runtime().getNetwork().getLocalNodeId())
         : new PartitionResponse.SnapshotUnavailable();
@@ -146,30 +144,28 @@ final class ReadHandler {
     }
 
     SnapshotView view = createView(storage, timestamp, observedClock);
-    boolean retained = timestamp >= leadership.history.getOldestReadableTimestamp();
-    PartitionResponse response = retained ? reader.apply(view) : null;
+    PartitionResponse response = reader.apply(view);
     if (storage.hasMisses()) {
       return storage
           .loadMisses()
           .then(_ -> attemptRead(storage, tag, timestamp, observedClock, mayAdvance, reader));
     }
-    if (response == null || view.isIncomplete()) {
-      return mayAdvance
-          ? attemptRead(storage, tag, leadership.nextTimestamp(), observedClock, true, reader)
-          : Promise.of(new PartitionResponse.SnapshotUnavailable());
-    }
-    if (view.isBlocked()) {
-      return Leadership.awaitReleases(view.getBlockers())
-          .then(_ -> attemptRead(storage, tag, timestamp, observedClock, mayAdvance, reader));
-    }
-    if (view.getRestartTimestamp() == 0) {
-      return leadership.confirmResponse(response);
-    }
-    // The reader keeps the observed clock, and a deposed leader's may precede acknowledged commits.
-    return mayAdvance
-        ? attemptRead(storage, tag, view.getRestartTimestamp(), observedClock, true, reader)
-        : leadership.confirmResponse(
-            new PartitionResponse.Uncertain(view.getRestartTimestamp(), observedClock));
+    return switch (view.getOutcome()) {
+      case VALID -> leadership.confirmResponse(response);
+      case UNAVAILABLE ->
+          mayAdvance
+              ? attemptRead(storage, tag, leadership.nextTimestamp(), observedClock, true, reader)
+              : Promise.of(new PartitionResponse.SnapshotUnavailable());
+      case BLOCKED ->
+          Leadership.awaitReleases(view.getBlockers())
+              .then(_ -> attemptRead(storage, tag, timestamp, observedClock, mayAdvance, reader));
+      // The reader keeps the observed clock, and a deposed leader's may precede acknowledged commits.
+      case UNCERTAIN ->
+          mayAdvance
+              ? attemptRead(storage, tag, view.getRestartTimestamp(), observedClock, true, reader)
+              : leadership.confirmResponse(
+                  new PartitionResponse.Uncertain(view.getRestartTimestamp(), observedClock));
+    };
   }
 
   private SnapshotView createView(NonBlockingReader storage, long timestamp, long observedClock) {

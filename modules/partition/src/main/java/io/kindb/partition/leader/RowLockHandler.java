@@ -1,5 +1,7 @@
 package io.kindb.partition.leader;
 
+import io.kindb.storage.StorageReader;
+import io.kindb.storage.NonBlockingReader;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
@@ -286,7 +288,7 @@ final class RowLockHandler {
       return new LockResult(
           Status.LOCKED, value, writes.getForgottenTimestamp(), writes.getLastWrite(key));
     }
-    boolean free = mode == RowLockMode.INSERT && value == null && isFree(key);
+    boolean free = mode == RowLockMode.INSERT && value == null && isFree(leadership.storage, key);
     return new LockResult(free ? Status.LOCKED_FREE : Status.LOCKED, value);
   }
 
@@ -294,12 +296,23 @@ final class RowLockHandler {
     return new LockResult(Status.ABSENT, null, leadership.movedKeys.getLastPossibleCommit(key), 0);
   }
 
-  private boolean isFree(byte[] key) {
+  /** Reads what answering {@code request} will read from storage, so that it can be loaded. */
+  void readLockedKeys(NonBlockingReader storage, AcquireLocks request) {
+    storage.getAll(
+        request.locks().stream().map(LockRequest::key).toList(), PendingMutation.MAX_READ_BYTES);
+    for (LockRequest lock : request.locks()) {
+      if (lock.mode() == RowLockMode.INSERT) {
+        isFree(storage, lock.key());
+      }
+    }
+  }
+
+  private boolean isFree(StorageReader storage, byte[] key) {
     Schema schema = leadership.context.schemas().findLatestSchema();
     boolean isRowKey = schema != null && schema.findTable(Keys.getRelationId(key)) != null;
     return isRowKey
         ? leadership.state.findTombstone(key) == null
-        : leadership.storage.scanKeys(key, Bytes.computePrefixEnd(key), 1).isEmpty();
+        : storage.scanKeys(key, Bytes.computePrefixEnd(key), 1).isEmpty();
   }
 
   private Promise<PartitionResponse> confirmResponse(PartitionResponse response) {

@@ -12,10 +12,9 @@ import java.util.NavigableMap;
 /**
  * A partition's state at one timestamp. It outlives the leadership and the replica that pinned it.
  */
-public final class PinnedState {
+public final class PinnedState implements ChangeSource {
   private static final PendingWrites NO_PENDING_WRITES = new PendingWrites();
 
-  private static final InsertVotes NO_INSERT_VOTES = new InsertVotes();
 
   private final StorageSnapshot storage;
   private final NavigableMap<byte[], Change> changes;
@@ -35,16 +34,26 @@ public final class PinnedState {
   /** Blocks. It may be called from any thread. */
   PartitionResponse answerRead(PartitionRequest.Read request) {
     var view =
-        new SnapshotView(
-            storage,
-            changes,
-            NO_INSERT_VOTES,
-            unreadableRanges,
-            NO_PENDING_WRITES,
-            timestamp,
-            ReadTime.Snapshot.CERTAIN);
+        new SnapshotView(storage, this, NO_PENDING_WRITES, timestamp, ReadTime.Snapshot.CERTAIN);
     PartitionResponse response = view.answerRead(request, _ -> false);
-    return view.isIncomplete() ? new PartitionResponse.SnapshotUnavailable() : response;
+    return view.getOutcome() == SnapshotView.Outcome.VALID
+        ? response
+        : new PartitionResponse.SnapshotUnavailable();
+  }
+
+  @Override
+  public NavigableMap<byte[], Change> getChangesAfter(long pinnedTimestamp) {
+    return changes;
+  }
+
+  @Override
+  public List<KeySpan> findUnreadableRanges(long pinnedTimestamp) {
+    return unreadableRanges;
+  }
+
+  @Override
+  public long findInsertVote(long commitTimestamp) {
+    return InsertVotes.UNKNOWN;
   }
 
   void close() {

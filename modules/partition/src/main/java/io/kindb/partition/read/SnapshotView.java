@@ -1,5 +1,6 @@
 package io.kindb.partition.read;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
@@ -23,11 +24,22 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to read a partition at a timestamp. While it reads, it notes the pending writers that
- * it should have waited for and the versions that make it uncertain. Its results are valid only if
- * there are neither and it is complete.
+ * One attempt to read a partition at a timestamp, and the only place that decides what such a read
+ * sees. While it reads, it notes the pending writers that it should have waited for and the
+ * versions that make it uncertain. Its results count only if the {@link Outcome} is valid.
  */
 public final class SnapshotView {
+  /** What the reads so far have shown. */
+  public enum Outcome {
+    VALID,
+    /** The changes that would have to be undone are no longer known. */
+    UNAVAILABLE,
+    /** The read must be repeated after the release of {@link #getBlockers}. */
+    BLOCKED,
+    /** A later commit may precede the read, which must move to {@link #getRestartTimestamp}. */
+    UNCERTAIN
+  }
+
   static final NavigableMap<byte[], Change> NO_CHANGES =
       Collections.unmodifiableNavigableMap(new TreeMap<>(Bytes.ORDER));
 
@@ -71,9 +83,7 @@ public final class SnapshotView {
   }
 
   private final StorageReader storage;
-  private final NavigableMap<byte[], Change> changes;
-  private final InsertVotes insertVotes;
-  private final List<KeySpan> unreadableRanges;
+  private final ChangeSource history;
   private final PendingWrites pendingWrites;
   private final long timestamp;
   private final long observedClock;
@@ -83,16 +93,12 @@ public final class SnapshotView {
 
   SnapshotView(
       StorageReader storage,
-      NavigableMap<byte[], Change> changes,
-      InsertVotes insertVotes,
-      List<KeySpan> unreadableRanges,
+      ChangeSource history,
       PendingWrites pendingWrites,
       long timestamp,
       long observedClock) {
     this.storage = storage;
-    this.changes = changes;
-    this.insertVotes = insertVotes;
-    this.unreadableRanges = unreadableRanges;
+    this.history = history;
     this.pendingWrites = pendingWrites;
     this.timestamp = timestamp;
     this.observedClock = observedClock;
@@ -104,23 +110,17 @@ public final class SnapshotView {
       PendingWrites pendingWrites,
       long timestamp,
       long observedClock) {
-    return new SnapshotView(
-        storage,
-        history.getChangesAfter(timestamp),
-        history.getInsertVotes(),
-        history.findUnreadableRanges(timestamp),
-        pendingWrites,
-        timestamp,
-        observedClock);
+    return new SnapshotView(storage, history, pendingWrites, timestamp, observedClock);
   }
 
-  /** Returns whether the read touched a relation whose state at the timestamp is lost. */
-  public boolean isIncomplete() {
-    return incomplete;
-  }
-
-  public boolean isBlocked() {
-    return !blockers.isEmpty();
+  public Outcome getOutcome() {
+    if (incomplete) {
+      return Outcome.UNAVAILABLE;
+    }
+    if (!blockers.isEmpty()) {
+      return Outcome.BLOCKED;
+    }
+    return restartTimestamp == 0 ? Outcome.VALID : Outcome.UNCERTAIN;
   }
 
   public List<LockOwner> getBlockers() {
@@ -234,26 +234,33 @@ public final class SnapshotView {
     pendingWrites.collectOwners(startKey, endKey, Math.max(timestamp, observedClock), blockers);
   }
 
+  /** Notes if the state at the timestamp is lost for the whole partition, so it cannot be pinned. */
+  public void checkRetained() {
+    incomplete |= history.findUnreadableRanges(timestamp).contains(VersionHistory.ALL_KEYS);
+  }
+
   private void checkReadable(byte[] startKey, byte[] endKey) {
-    for (KeySpan range : unreadableRanges) {
+    for (KeySpan range : history.findUnreadableRanges(timestamp)) {
       incomplete |=
           Bytes.ORDER.compare(startKey, range.endKey()) < 0
               && Bytes.ORDER.compare(range.startKey(), endKey) < 0;
     }
   }
 
-  private byte @Nullable [] getValue(byte[] key) {
-    if (!unreadableRanges.isEmpty()) {
-      checkReadable(key, Bytes.computeSuccessor(key));
-    }
+  /** Returns the value of {@code key} at the timestamp. Only a changed key needs the history. */
+  public byte @Nullable [] getValue(byte[] key) {
     if (pendingWrites.hasWrite(key)) {
       collectBlockers(key, Bytes.computeSuccessor(key));
     }
-    Change newest = changes.get(key);
-    byte[] value =
-        newest != null && newest.commitTimestamp > timestamp
-            ? undoChanges(newest)
-            : storage.get(key);
+    byte[] value = storage.get(key);
+    if (value != null && getVersion(value) <= timestamp) {
+      return value;
+    }
+    checkReadable(key, Bytes.computeSuccessor(key));
+    Change newest = history.getChangesAfter(timestamp).get(key);
+    if (newest != null && newest.commitTimestamp > timestamp) {
+      value = undoChanges(newest);
+    }
     return value == null || isInsertedLater(value) ? null : value;
   }
 
@@ -263,7 +270,8 @@ public final class SnapshotView {
     checkReadable(startKey, endKey);
     byte[] start = startKey;
     byte[] end = endKey;
-    while (Bytes.ORDER.compare(start, end) < 0) {
+    NavigableMap<byte[], Change> changes = history.getChangesAfter(timestamp);
+    while (!incomplete && Bytes.ORDER.compare(start, end) < 0) {
       var stored = new Batch(limit, maxBytes);
       storage.scan(start, end, descending, stored);
       byte[] coveredStart = stored.hasMore && descending ? stored.keys.getLast() : start;
@@ -273,7 +281,7 @@ public final class SnapshotView {
       Batch visible =
           changes.isEmpty()
               ? removeLaterInserts(stored)
-              : undoChanges(stored, coveredStart, coveredEnd, descending);
+              : undoChanges(stored, changes.subMap(coveredStart, coveredEnd).values(), descending);
       if (!visible.keys.isEmpty() || !stored.hasMore) {
         return visible;
       }
@@ -283,10 +291,10 @@ public final class SnapshotView {
     return new Batch(limit, maxBytes);
   }
 
-  private Batch undoChanges(Batch stored, byte[] startKey, byte[] endKey, boolean descending) {
+  private Batch undoChanges(Batch stored, Collection<Change> newestChanges, boolean descending) {
     var merged =
         new TreeMap<byte[], byte @Nullable []>(descending ? Bytes.ORDER.reversed() : Bytes.ORDER);
-    for (Change newest : changes.subMap(startKey, endKey).values()) {
+    for (Change newest : newestChanges) {
       if (newest.commitTimestamp > timestamp) {
         merged.put(newest.key, undoChanges(newest));
       }
@@ -328,9 +336,9 @@ public final class SnapshotView {
    * A row whose version follows the timestamp although its changes are undone did not exist yet.
    */
   private boolean isInsertedLater(byte[] value) {
-    long version = value.length == 0 ? 0 : RowCodec.getVersion(value);
+    long version = getVersion(value);
     if (version > timestamp && observedClock != ReadTime.Snapshot.CERTAIN) {
-      long voteTimestamp = insertVotes.findVote(version);
+      long voteTimestamp = history.findInsertVote(version);
       if (voteTimestamp == InsertVotes.UNKNOWN) {
         incomplete = true;
       } else if (voteTimestamp <= observedClock) {
@@ -338,6 +346,11 @@ public final class SnapshotView {
       }
     }
     return version > timestamp;
+  }
+
+  /** An index entry has no version, and is visible at every timestamp. */
+  private static long getVersion(byte[] value) {
+    return value.length == 0 ? 0 : RowCodec.getVersion(value);
   }
 
   /** Returns the value of a key before all its changes that follow the timestamp. */

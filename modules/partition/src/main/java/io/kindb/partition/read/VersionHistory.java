@@ -10,12 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The recent changes of one partition, as seen by its leader. Together with storage they give the
- * state at every timestamp from {@link #getOldestReadableTimestamp} on.
+ * state at every timestamp from {@link #oldestReadableTimestamp} on.
  *
  * <p>Added entries are not recorded. A reader that sees one too early rejects it at its row.
  * Inserted rows have no before-image either, since their version tells a reader to skip them.
  */
-public final class VersionHistory {
+public final class VersionHistory implements ChangeSource {
+  static final KeySpan ALL_KEYS = new KeySpan(new byte[0], new byte[] {-1, -1, -1});
 
   private record BulkRemoval(KeySpan range, long timestamp) {}
 
@@ -44,8 +45,9 @@ public final class VersionHistory {
     insertPeriod = budget.getPeriod();
   }
 
-  public long getOldestReadableTimestamp() {
-    return oldestReadableTimestamp;
+  /** Records a change at {@code timestamp} whose before-images are not known. */
+  public void markUnreadableBefore(long timestamp) {
+    oldestReadableTimestamp = Math.max(oldestReadableTimestamp, timestamp);
   }
 
   /** Records that a transaction inserted rows. */
@@ -61,8 +63,9 @@ public final class VersionHistory {
     }
   }
 
-  InsertVotes getInsertVotes() {
-    return insertVotes;
+  @Override
+  public long findInsertVote(long commitTimestamp) {
+    return insertVotes.findVote(commitTimestamp);
   }
 
   public void recordRowChange(
@@ -90,20 +93,11 @@ public final class VersionHistory {
     bulkRemovals.add(new BulkRemoval(range, timestamp));
   }
 
-  /**
-   * Returns whether {@code key} is known not to have been replaced or removed after {@code
-   * timestamp}.
-   */
-  public boolean isUnchangedAfter(byte[] key, long timestamp) {
-    if (timestamp < oldestReadableTimestamp || !findUnreadableRanges(timestamp).isEmpty()) {
-      return false;
+  @Override
+  public List<KeySpan> findUnreadableRanges(long timestamp) {
+    if (timestamp < oldestReadableTimestamp) {
+      return List.of(ALL_KEYS);
     }
-    Change newest = getChangesAfter(timestamp).get(key);
-    return newest == null || newest.commitTimestamp <= timestamp;
-  }
-
-  /** Returns the ranges whose state at {@code timestamp} is lost. */
-  List<KeySpan> findUnreadableRanges(long timestamp) {
     return bulkRemovals.isEmpty() || bulkRemovals.getLast().timestamp <= timestamp
         ? List.of()
         : bulkRemovals.stream()
@@ -112,10 +106,8 @@ public final class VersionHistory {
             .toList();
   }
 
-  /**
-   * Returns the newest change of each key; the map may omit those at or before {@code timestamp}.
-   */
-  NavigableMap<byte[], Change> getChangesAfter(long timestamp) {
+  @Override
+  public NavigableMap<byte[], Change> getChangesAfter(long timestamp) {
     while (!encodedGroups.isEmpty() && encodedGroups.getLast().maxTimestamp > timestamp) {
       encodedGroups.removeLast().decodeChanges().forEach(this::indexChange);
     }
@@ -139,7 +131,7 @@ public final class VersionHistory {
 
   /** Forgets {@code group}, which is the oldest one. */
   void evict(ChangeGroup group) {
-    oldestReadableTimestamp = Math.max(oldestReadableTimestamp, group.commitTimestamp);
+    markUnreadableBefore(group.commitTimestamp);
     if (group == newestGroup) {
       newestGroup = null;
     }
