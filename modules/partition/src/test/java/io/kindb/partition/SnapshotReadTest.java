@@ -206,7 +206,8 @@ class SnapshotReadTest extends PartitionTestBase {
 
     assertThat(
             partition.call(
-                new PartitionRequest.GetRows(TAG, createSnapshot(timestamp), List.of(getParentKey(1)))))
+                new PartitionRequest.GetRows(
+                    TAG, createSnapshot(timestamp), List.of(getParentKey(1)))))
         .isEqualTo(new PartitionResponse.SnapshotUnavailable());
     assertThat(readValue(getParentKey(1), ReadTime.LATEST)).isEqualTo(11L);
   }

@@ -4,7 +4,6 @@ import io.kindb.catalog.Keys;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.HeldLocks;
-import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadBatch;
@@ -192,7 +191,8 @@ public final class PartitionLeader {
               () -> sequences.allocateValues(allocate));
       case PartitionRequest.SetSequenceValue set ->
           dispatchAfterLoading(
-              storage -> storage.get(sequences.createKey(set.sequence())), () -> sequences.setValue(set));
+              storage -> storage.get(sequences.createKey(set.sequence())),
+              () -> sequences.setValue(set));
       case PartitionRequest.Pin pin -> reads.pin(pin);
       case PartitionRequest.AdvanceFence advance -> fence.advanceFence(advance);
       case PartitionRequest.DropRelations(int[] relationIds) ->

@@ -17,7 +17,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.NonBlockingReader;
-import io.kindb.storage.StorageReader;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

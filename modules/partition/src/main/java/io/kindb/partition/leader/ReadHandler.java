@@ -1,7 +1,6 @@
 package io.kindb.partition.leader;
 
 import io.kindb.catalog.Keys;
-import io.kindb.catalog.RowCodec;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -159,7 +158,8 @@ final class ReadHandler {
       case BLOCKED ->
           Leadership.awaitReleases(view.getBlockers())
               .then(_ -> attemptRead(storage, tag, timestamp, observedClock, mayAdvance, reader));
-      // The reader keeps the observed clock, and a deposed leader's may precede acknowledged commits.
+      // The reader keeps the observed clock, and a deposed leader's may precede acknowledged
+      // commits.
       case UNCERTAIN ->
           mayAdvance
               ? attemptRead(storage, tag, view.getRestartTimestamp(), observedClock, true, reader)

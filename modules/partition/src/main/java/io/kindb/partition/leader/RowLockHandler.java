@@ -1,7 +1,5 @@
 package io.kindb.partition.leader;
 
-import io.kindb.storage.StorageReader;
-import io.kindb.storage.NonBlockingReader;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.Schema;
@@ -23,6 +21,8 @@ import io.kindb.runtime.Bytes;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.storage.NonBlockingReader;
+import io.kindb.storage.StorageReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

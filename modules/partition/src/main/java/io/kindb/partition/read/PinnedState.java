@@ -15,7 +15,6 @@ import java.util.NavigableMap;
 public final class PinnedState implements ChangeSource {
   private static final PendingWrites NO_PENDING_WRITES = new PendingWrites();
 
-
   private final StorageSnapshot storage;
   private final NavigableMap<byte[], Change> changes;
 

@@ -1,6 +1,5 @@
 package io.kindb.partition.read;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Keys;
@@ -16,6 +15,7 @@ import io.kindb.runtime.Bytes;
 import io.kindb.storage.StorageReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -234,7 +234,9 @@ public final class SnapshotView {
     pendingWrites.collectOwners(startKey, endKey, Math.max(timestamp, observedClock), blockers);
   }
 
-  /** Notes if the state at the timestamp is lost for the whole partition, so it cannot be pinned. */
+  /**
+   * Notes if the state at the timestamp is lost for the whole partition, so it cannot be pinned.
+   */
   public void checkRetained() {
     incomplete |= history.findUnreadableRanges(timestamp).contains(VersionHistory.ALL_KEYS);
   }

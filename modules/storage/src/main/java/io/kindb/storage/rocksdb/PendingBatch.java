@@ -3,6 +3,8 @@ package io.kindb.storage.rocksdb;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.storage.Storage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -19,6 +21,13 @@ final class PendingBatch {
   private static final int INITIAL_CAPACITY_BYTES = 448;
   private static final int DELETE_RECORD = 0x0;
   private static final int PUT_RECORD = 0x1;
+
+  // The offsets of each record.
+  private static final int RECORD_START = 0;
+  private static final int KEY_START = 1;
+  private static final int KEY_END = 2;
+  private static final int OFFSETS_PER_RECORD = 3;
+
   private static final int FILTER_WORD_INDEX_BITS = 6;
 
   /** Covers a uuid and the first eight bytes of the next column. */
@@ -30,7 +39,8 @@ final class PendingBatch {
   private final long[] longPrefixFilter = new long[1 << FILTER_WORD_INDEX_BITS];
 
   private final ByteWriter records = new ByteWriter(INITIAL_CAPACITY_BYTES);
-  private int recordCount;
+  private final IntArrayList offsets = new IntArrayList();
+  private boolean isSorted = true;
 
   PendingBatch() {
     records.truncate(HEADER_SIZE_BYTES);
@@ -52,14 +62,15 @@ final class PendingBatch {
   }
 
   int getRecordCount() {
-    return recordCount;
+    return offsets.size() / OFFSETS_PER_RECORD;
   }
 
   void clear() {
     Arrays.fill(prefixFilter, 0);
     Arrays.fill(longPrefixFilter, 0);
     records.truncate(HEADER_SIZE_BYTES);
-    recordCount = 0;
+    offsets.clear();
+    isSorted = true;
   }
 
   int getSizeBytes() {
@@ -82,16 +93,61 @@ final class PendingBatch {
     return found;
   }
 
+  /**
+   * Returns the records in key order, with only the last one of each key. In that order an insert
+   * into the memtable starts where the previous one ended. A batch is atomic, so nothing else
+   * depends on its order.
+   */
   byte[] serialize() {
-    byte[] serialized = records.toByteArray();
+    int recordCount = getRecordCount();
+    if (isSorted) {
+      return addHeader(records.toByteArray(), recordCount);
+    }
+    int[] order = new int[recordCount];
+    Arrays.setAll(order, index -> index);
+    IntArrays.stableSort(order, this::compareKeys);
+    var sorted = new ByteWriter(records.getSize());
+    sorted.truncate(HEADER_SIZE_BYTES);
+    int keptCount = 0;
+    for (int position = 0; position < recordCount; position++) {
+      int index = order[position];
+      if (position + 1 == recordCount || compareKeys(index, order[position + 1]) != 0) {
+        int start = getOffset(index, RECORD_START);
+        int end = index + 1 < recordCount ? getOffset(index + 1, RECORD_START) : records.getSize();
+        sorted.writeRaw(records.getBuffer(), start, end - start);
+        keptCount++;
+      }
+    }
+    return addHeader(sorted.toByteArray(), keptCount);
+  }
+
+  private static byte[] addHeader(byte[] serialized, int recordCount) {
     Bytes.setInt(serialized, Long.BYTES, Integer.reverseBytes(recordCount));
     return serialized;
   }
 
+  private int compareKeys(int firstIndex, int secondIndex) {
+    return Arrays.compareUnsigned(
+        records.getBuffer(),
+        getOffset(firstIndex, KEY_START),
+        getOffset(firstIndex, KEY_END),
+        records.getBuffer(),
+        getOffset(secondIndex, KEY_START),
+        getOffset(secondIndex, KEY_END));
+  }
+
+  private int getOffset(int recordIndex, int field) {
+    return offsets.getInt(OFFSETS_PER_RECORD * recordIndex + field);
+  }
+
   private void addRecord(int type, byte[] key) {
+    int index = getRecordCount();
+    offsets.add(records.getSize());
     records.writeByte(type);
     records.writeBytes(key);
-    recordCount++;
+    offsets.add(records.getSize() - key.length);
+    offsets.add(records.getSize());
+    isSorted = isSorted && (index == 0 || compareKeys(index - 1, index) < 0);
     long hash = hashPrefix(key);
     addHash(prefixFilter, hash);
     for (int offset = Storage.FILTER_PREFIX_LENGTH;
