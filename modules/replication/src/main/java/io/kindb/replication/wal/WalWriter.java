@@ -13,6 +13,10 @@ public final class WalWriter {
   private record Waiter(long position, Runnable action) {}
 
   private static final int MAX_WAITER_COUNT = 100_000;
+  private static final long MAX_BACKLOG_BYTES = 32 << 20;
+
+  /** A waiting byte is in a log entry, and in a buffer that has up to twice its content's size. */
+  private static final int BUDGET_BYTES_PER_BACKLOG_BYTE = 8;
 
   private final WriteAheadLog wal;
   private final Storage storage;
@@ -67,6 +71,12 @@ public final class WalWriter {
   /** Returns a position below which all records are durable and can be read. */
   public long getDurablePosition() {
     return durablePosition;
+  }
+
+  /** Returns the size of the pending frame above which the log is backlogged. */
+  long getMaxBacklogBytes() {
+    return Math.min(
+        MAX_BACKLOG_BYTES, loop.getMemoryBudget().getCapacityBytes() / BUDGET_BYTES_PER_BACKLOG_BYTE);
   }
 
   /** Called on any thread after a sync that concerns this loop. */

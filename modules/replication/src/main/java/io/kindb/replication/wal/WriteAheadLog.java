@@ -34,7 +34,6 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private static final int BUFFER_BYTES = 16 << 10;
   private static final int MAX_REUSED_BUFFER_BYTES = 4 << 20;
-  private static final long MAX_BACKLOG_BYTES = 32 << 20;
 
   private final SegmentFiles segments;
   private final FrameFormat format;
@@ -114,7 +113,7 @@ public final class WriteAheadLog implements AutoCloseable {
   synchronized long appendRecord(WalWriter writer, ByteWriter prefix, byte[] payload) {
     long position = pendingFrame.addRecord(prefix, payload);
     pendingFrame.addWriter(writer);
-    if (pendingFrame.getSizeBytes() > MAX_BACKLOG_BYTES) {
+    if (pendingFrame.getSizeBytes() > writer.getMaxBacklogBytes()) {
       isBacklogged = true;
     }
     return position;

@@ -37,6 +37,17 @@ final class WriteAheadLogTest {
   private WalWriter writer;
 
   @Test
+  void backlogIsLimitedByTheMemoryBudget() {
+    int recordCount = 0;
+    while (!writer.isBacklogged()) {
+      writer.beginRecord();
+      writer.finishRecord(new byte[1 << 20]);
+      recordCount++;
+    }
+    assertThat((long) recordCount << 20).isEqualTo(loop.getMemoryBudget().getCapacityBytes() / 8);
+  }
+
+  @Test
   void recoversRecordsOfAllSizesAcrossSegments() {
     restart(disk, 0);
     List<String> texts = List.of("a", "b".repeat(150), "c".repeat(5 * SEGMENT_BYTES), "", "e");
