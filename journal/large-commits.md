@@ -26,10 +26,11 @@ could be told "unknown" although it had never run. I did not determine which of 
 
 | Option | Verdict |
 |---|---|
-| A longer timeout | Also delays the answer when a partition is really down |
+| A longer timeout alone | Repeats a large prepare, and the outcome is forgotten meanwhile |
+| Ask for the vote only if the leader answers a ping within 2 s | Built first, so that an outage would still be reported early. Two runs passed. A third, on four busy CPUs and with pauses for heap dumps, got 40003 five times |
 | Keep outcomes for 30 s always | Six times the memory at the highest commit rate |
 | Each gateway reports its oldest open attempt | Exact, but it costs every commit, and the report travels with the requests that are being dropped |
-| Ask a leader that answers pings for its vote, and keep outcomes longer on a loop that sees late attempts (chosen) | Nothing changes on a healthy node. The extension covers at most 50,000 attempts for each loop |
+| Ask for the vote during another 15 s, and keep outcomes longer on a loop that sees late attempts (chosen) | Nothing changes on a healthy node, but a real outage gives 40003 after 25 s instead of 10. The extension covers at most 50,000 attempts for each loop |
 
 ## The limit on a small node
 

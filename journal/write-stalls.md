@@ -45,8 +45,11 @@ Bulk work waited for the store, but client writes could still reach RocksDB's li
 |---|---|
 | Write with `noSlowdown` and keep refused batches | Reads must see those batches, so each needs an index, and their memory has no bound |
 | Postpone applying committed entries | Breaks the rule that the applied index equals the commit index, on which reads and leadership changes rely |
-| Turn RocksDB's limits off, and delay the log's next sync at the same limits (chosen) | The node then behaves as with a slow disk, which is simulated and measured: it accepts 32 MiB more, holds its commits, and gives its leaderships away |
+| Turn RocksDB's limits off, and delay the log's next sync at the same limits (chosen) | The node then behaves as with a slow disk, which is simulated and measured: it accepts a bounded backlog, holds its commits, and gives its leaderships away |
 
-The memtables can so exceed their budget by about 32 MiB. `WriteBacklogTest` writes with flushes stopped. The effect on latency was not measured.
+The memtables can so exceed their budget by about that backlog. `WriteBacklogTest` writes with flushes stopped. The effect on latency was not measured.
 
 The log on standard error was the last write from a loop. It now goes through a queue. The simulator fails any test in which a loop of a started node touches its disk.
+
+One stress run with 200 clients then exhausted the heap of a 512 MB node, whose live heap is otherwise 70 to 90 MB. I suspected the records that wait for the log: 32 MiB, beside a frame of
+the same size that is being written, none of it in the budget. The limit is now an eighth of the budget. But a planted stall of 6 s did not reproduce the exit without that change, so the cause is not proven.

@@ -29,10 +29,8 @@ import org.jspecify.annotations.Nullable;
  * sent to the participants, which recover the outcome among themselves.
  */
 public final class Committer {
-  private static final long PING_TIMEOUT_MILLIS = 2_000;
-
-  /** An overloaded partition keeps an outcome for the three timeouts that this allows. */
-  private static final int MAX_VOTE_RECOVERY_COUNT = 2;
+  /** With the timeout of the prepare, this stays within an overloaded partition's retention. */
+  private static final long VOTE_RECOVERY_MILLIS = 15_000;
 
   private final EventLoop loop;
   private final NodeRuntime runtime;
@@ -145,18 +143,12 @@ public final class Committer {
               participant.writes(),
               resolved,
               request.isCascadeAwaited() && participantIds.length == 1);
-      return awaitVote(
-          participant, router.send(participant.partitionId(), prepare, request.getWorkClass()), 0);
-    }
-
-    private Promise<?> awaitVote(
-        Participant participant, Promise<PartitionResponse> vote, int recoveryCount) {
+      Promise<PartitionResponse> vote =
+          router.send(participant.partitionId(), prepare, request.getWorkClass());
       vote.onComplete(
           (response, failure) -> {
-            if (failure instanceof UnreachableException
-                && recoveryCount < MAX_VOTE_RECOVERY_COUNT
-                && !outcome.isDone()) {
-              recoverVote(participant, recoveryCount + 1);
+            if (failure instanceof UnreachableException && !outcome.isDone()) {
+              recoverVote(participant);
             } else {
               handleVote(participant, response);
             }
@@ -165,22 +157,14 @@ public final class Committer {
     }
 
     /**
-     * A leader that still answers a ping is only overloaded. It is asked for the vote, which is no
-     * unless it has voted already, so that the client gets a result or a refusal.
+     * Asks for an overdue vote, which is no unless the partition has voted already. The request is
+     * small and waits for no lock, so an overloaded leader can answer it.
      */
-    private void recoverVote(Participant participant, int recoveryCount) {
-      int partitionId = participant.partitionId();
+    private void recoverVote(Participant participant) {
+      long deadlineMillis = loop.getMonotonicMillis() + VOTE_RECOVERY_MILLIS;
       router
-          .send(partitionId, PartitionRoute.PING, loop.getMonotonicMillis() + PING_TIMEOUT_MILLIS)
-          .onComplete(
-              (pong, _) -> {
-                if (pong == null) {
-                  handleVote(participant, null);
-                } else {
-                  awaitVote(
-                      participant, router.send(partitionId, new RecoverVote(id)), recoveryCount);
-                }
-              });
+          .send(participant.partitionId(), new RecoverVote(id), deadlineMillis)
+          .onComplete((response, _) -> handleVote(participant, response));
     }
 
     private void handleVote(Participant participant, @Nullable PartitionResponse response) {

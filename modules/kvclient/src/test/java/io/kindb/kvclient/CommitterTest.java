@@ -103,7 +103,7 @@ class CommitterTest {
   }
 
   @Test
-  void overdueVoteIsRecoveredFromALeaderThatAnswersPings() {
+  void overdueVoteIsRecovered() {
     var refusal = new PartitionResponse.Aborted(AbortReason.ALREADY_ABORTED, -1);
     recoveredVote = refusal;
     assertThat(commit(new Prepared(5), null))

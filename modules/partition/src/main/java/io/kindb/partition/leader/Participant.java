@@ -113,6 +113,7 @@ final class Participant {
   }
 
   Promise<PartitionResponse> recoverVote(TransactionId id) {
+    leadership.context.outcomeHorizon().recordRequest(id);
     Attempt attempt = attemptsById.get(id);
     if (attempt == null) {
       Promise<PartitionResponse> earlierVote = findVote(id);

@@ -15,7 +15,7 @@ public final class WalWriter {
   private static final int MAX_WAITER_COUNT = 100_000;
   private static final long MAX_BACKLOG_BYTES = 32 << 20;
 
-  /** A waiting byte is in a log entry, and in a buffer that has up to twice its content's size. */
+  /** The frame that is being written may be as large again, and each exceeds this by a record. */
   private static final int BUDGET_BYTES_PER_BACKLOG_BYTE = 8;
 
   private final WriteAheadLog wal;
@@ -76,7 +76,8 @@ public final class WalWriter {
   /** Returns the size of the pending frame above which the log is backlogged. */
   long getMaxBacklogBytes() {
     return Math.min(
-        MAX_BACKLOG_BYTES, loop.getMemoryBudget().getCapacityBytes() / BUDGET_BYTES_PER_BACKLOG_BYTE);
+        MAX_BACKLOG_BYTES,
+        loop.getMemoryBudget().getCapacityBytes() / BUDGET_BYTES_PER_BACKLOG_BYTE);
   }
 
   /** Called on any thread after a sync that concerns this loop. */

@@ -38,13 +38,15 @@ final class WriteAheadLogTest {
 
   @Test
   void backlogIsLimitedByTheMemoryBudget() {
+    restart(disk, 0);
     int recordCount = 0;
     while (!writer.isBacklogged()) {
       writer.beginRecord();
       writer.finishRecord(new byte[1 << 20]);
       recordCount++;
     }
-    assertThat((long) recordCount << 20).isEqualTo(loop.getMemoryBudget().getCapacityBytes() / 8);
+    assertThat((long) recordCount << 20)
+        .isEqualTo(node.getProcess().getMemoryBudget().getCapacityBytes() / 8);
   }
 
   @Test
