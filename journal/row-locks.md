@@ -40,7 +40,7 @@ the followers' memory looked sufficient. But a leader that started from a snapsh
 | The memory estimate of a row covers its locks | A block of 40,000 rows with six UNIQUE keys ran a 512 MB node out of heap | Each further lock counts 300 bytes |
 | A longer timeout is enough for that update | It still lost its locks in 2 of 2 runs, within 3 s. The stalled loop made the node report its links as down, and its own partitions failed over. No single pass over the rows dominated the profile | The commit yields the loop between its passes from 10,000 rows on. 3 of 3 runs committed, in about 2 s. The passes were [sliced later](large-commits.md) |
 | A cascade step can remove holders until it is first | It also removed the repeated copies of itself, which delayed the delete's acknowledgement | It removes only transactions |
-| A queue is slow because its scan first asks every partition for its clock, or fetches too few rows | Neither change helped: 360 to 690 claims a second on 20 jobs, against 1,250 in one run before. A queue within one partition reached 510 to 1,040 | Both reverted. The likely cost, not confirmed, is one round trip for each locked row that a worker skips |
+| A queue is slow because its scan first asks every partition for its clock, or fetches too few rows | Neither change helped: 360 to 690 claims a second on 20 jobs, against 1,250 in one run before. A queue within one partition reached 510 to 1,040 | Both reverted. [Later work](contended-transactions.md) found three costs that hid each other |
 
 The differential test against PostgreSQL agreed on 282 of its first 300 interleavings. Most of the rest were REPEATABLE READ: `ON CONFLICT`
 must look at the newest keys, and a row that has already changed must fail without a wait. It also found an older fault, in which an upsert reported a

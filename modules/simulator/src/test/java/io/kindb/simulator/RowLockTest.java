@@ -315,6 +315,53 @@ class RowLockTest extends RowLockTestBase {
     assertThat(countRows("tasks WHERE id = 31")).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SHARE", "KEY SHARE"})
+  void repeatableReadFailsAtADeletedRowBeforeItWaitsForTheNext(String strength) {
+    client.query("BEGIN; DELETE FROM tasks WHERE id = 11");
+    thirdClient.query("BEGIN; DELETE FROM tasks WHERE id = 12");
+    Promise<SqlResult> reader =
+        startBlocked(
+            otherClient,
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM tasks ORDER BY id FOR " + strength);
+
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(reader))).isEqualTo("40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN; "})
+  void upsertThatMeetsAConflictAfterItsWaitDoesNotWaitForItsOtherKeys(String prefix) {
+    client.query("BEGIN; INSERT INTO projects VALUES (4, 40, 0)");
+    thirdClient.query("BEGIN; DELETE FROM projects WHERE id = 3");
+    Promise<SqlResult> upsert =
+        startBlocked(
+            otherClient,
+            prefix
+                + "INSERT INTO projects VALUES (3, 40) ON CONFLICT (code) DO UPDATE SET counter = 1 RETURNING id");
+
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(upsert))).isEqualTo("[[4]]");
+  }
+
+  @Test
+  void upsertStopsWaitingForARowThatHasLostTheConflictingKey() {
+    client.query("BEGIN; UPDATE projects SET code = 31 WHERE id = 3");
+    Promise<SqlResult> reader =
+        startBlocked(thirdClient, "BEGIN; SELECT id FROM projects WHERE id = 3 FOR SHARE");
+    Promise<SqlResult> upsert =
+        startBlocked(
+            otherClient,
+            "INSERT INTO projects VALUES (4, 30) ON CONFLICT (code) DO UPDATE SET counter = 1 RETURNING id");
+
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(upsert))).isEqualTo("[[4]]");
+    assertThat(format(awaitUnblocked(reader))).isEqualTo("[[3]]");
+  }
+
   @Test
   void waitersAreServedInOrder() {
 
@@ -513,6 +560,11 @@ class RowLockTest extends RowLockTestBase {
           UPDATE projects SET counter = 5 WHERE id = 1 | SELECT id FROM projects WHERE id = 1 FOR SHARE     | 40001
           UPDATE projects SET counter = 5 WHERE id = 1 | SELECT counter FROM projects WHERE id = 1 FOR KEY SHARE | [[0]]
           UPDATE projects SET counter = 5 WHERE id = 1 | INSERT INTO tasks VALUES (14, 1)                  | INSERT 0 1
+          SELECT FROM projects WHERE id = 1 FOR UPDATE; UPDATE projects SET counter = 5 WHERE id = 1 | SELECT FROM projects WHERE id = 1 FOR KEY SHARE | 40001
+          SELECT FROM projects WHERE id = 1 FOR UPDATE; UPDATE projects SET counter = 5 WHERE id = 1 | INSERT INTO tasks VALUES (14, 1) | 40001
+          SELECT FROM projects WHERE id = 1 FOR UPDATE | INSERT INTO tasks VALUES (14, 1)                  | INSERT 0 1
+          UPDATE projects SET code = 11 WHERE id = 1; UPDATE projects SET code = 10 WHERE id = 1 | INSERT INTO tasks VALUES (14, 1) | 40001
+          UPDATE projects SET code = 21 WHERE id = 2   | UPDATE tasks SET id = 21, project_id = 2 WHERE id = 11 | 40001
           DELETE FROM projects WHERE id = 3            | DELETE FROM projects WHERE id = 3                 | 40001
           DELETE FROM projects WHERE id = 3            | INSERT INTO tasks VALUES (31, 3)                  | 40001
           DELETE FROM tasks WHERE id = 11              | DELETE FROM projects WHERE id = 1                 | DELETE 1

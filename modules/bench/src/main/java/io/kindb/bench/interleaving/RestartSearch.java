@@ -1,5 +1,6 @@
 package io.kindb.bench.interleaving;
 
+import io.kindb.bench.comparison.Outcome;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,11 +75,19 @@ record RestartSearch(ReferenceSystem reference, Trace trace) {
       listSelections(waiters)
           .forEach(order -> orders.putIfAbsent(order, WaitExplanation.QUEUE_DEADLOCK));
     }
+    if (index == trace.entries().size() - 1 && isGrantedSharedLock(trace.entries().get(index))) {
+      orders.putIfAbsent(waiters, WaitExplanation.QUEUED_SHARED_LOCK);
+    }
     if (commitsKeyChange(index)) {
       orders.putIfAbsent(waiters, WaitExplanation.ROW_IDENTITY);
     }
     orders.remove(List.of());
     return orders;
+  }
+
+  private static boolean isGrantedSharedLock(Trace.Entry entry) {
+    return entry.step().sql().matches("SELECT .* FOR (KEY )?SHARE.*")
+        && entry.subject().responses().get(entry.step().session()) instanceof Outcome.Rows;
   }
 
   private boolean commitsKeyChange(int index) {

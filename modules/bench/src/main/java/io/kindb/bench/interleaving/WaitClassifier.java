@@ -34,7 +34,7 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     if (ignoresWaitPolicy()) {
       return Optional.of(WaitExplanation.IGNORED_WAIT_POLICY);
     }
-    if (isOvertakingWaiter()) {
+    if (isOvertakingWaiter() || isReorderedByKeyShareLock()) {
       return Optional.of(WaitExplanation.OVERTAKING_WAITER);
     }
     if (isCheckOfNewestRows()) {
@@ -105,6 +105,33 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     return trace.entries().get(arrivalIndex).step().sql().contains("AND amount")
         && last.subject().responses().keySet().stream()
             .anyMatch(session -> trace.findLastStepIndex(session, lastIndex) < arrivalIndex);
+  }
+
+  /** Applies only if no waiter conflicts with a key-share lock, which can then be left out. */
+  private boolean isReorderedByKeyShareLock() throws SQLException {
+    int lastIndex = trace.entries().size() - 1;
+    if (!trace.entries().getLast().step().sql().equals("COMMIT") || lastIndex == 0) {
+      return false;
+    }
+    List<Step> waiters =
+        trace.entries().get(lastIndex - 1).subject().waitingSessions().stream()
+            .map(session -> getLastEntry(session).step())
+            .toList();
+    if (waiters.size() < 2
+        || waiters.stream()
+            .anyMatch(step -> step.freesKey() || step.sql().contains("FOR UPDATE"))) {
+      return false;
+    }
+    Trace unlocked = trace;
+    for (Trace.Entry entry : trace.entries()) {
+      Step step = entry.step();
+      if (step.sql().contains("FOR KEY SHARE") && !entry.hasWaited()) {
+        String query = step.sql().replaceFirst(" FOR KEY SHARE.*", "");
+        unlocked = unlocked.replaceStep(step, new Step(step.session(), Step.Kind.LOCK_FREE, query));
+      }
+    }
+    return !unlocked.equals(trace)
+        && new WaitClassifier(reference, unlocked).isReproducedByRace(MAX_RACE_COUNT);
   }
 
   private boolean ignoresWaitPolicy() throws SQLException {

@@ -29,8 +29,15 @@ public enum WaitExplanation {
   QUEUE_DEADLOCK,
 
   /**
-   * A commit wakes two waiters, and falsifies the filter of the later one. The subject serves them
-   * in order, and PostgreSQL lets the later one overtake. It gets no row on either system.
+   * PostgreSQL delays or refuses a shared lock only because another session waits for the row. It
+   * gives exactly the subject's trace when that waiter is restarted after the request.
+   */
+  QUEUED_SHARED_LOCK,
+
+  /**
+   * A commit wakes two waiters. The subject serves them in order, and PostgreSQL lets the later one
+   * overtake. Either that one gets no row on both systems, or PostgreSQL gives exactly the
+   * subject's trace without the key-share locks, which block neither waiter.
    */
   OVERTAKING_WAITER,
 

@@ -103,7 +103,7 @@ final class LockWaiter {
     if (response.results().getFirst().status() != LockResult.Status.BUSY) {
       return Promise.of(false);
     }
-    target.checkVersion(response.results().getFirst());
+    target.checkResult(response.results().getFirst());
     long nowMillis = gateway.loop().getMonotonicMillis();
     if (nowMillis >= deadlineMillis) {
       throw new SqlException(

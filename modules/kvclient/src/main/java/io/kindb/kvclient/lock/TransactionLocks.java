@@ -402,7 +402,7 @@ public final class TransactionLocks {
             answer == null
                 ? requireNonNull(findCoveringLock(window.get(index))).result
                 : answer.result;
-        window.get(index).checkVersion(result);
+        window.get(index).checkResult(result);
         if (result.status() == Status.BUSY && onConflict != OnConflict.SKIP) {
           if (onConflict == OnConflict.STOP) {
             results.add(result);

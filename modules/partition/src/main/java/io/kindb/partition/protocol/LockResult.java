@@ -40,6 +40,14 @@ public record LockResult(
     BUSY
   }
 
+  /**
+   * Returns whether a writer that excluded key-share locks is known to have followed {@code
+   * version}.
+   */
+  public boolean hasExclusiveWriteAfter(long version) {
+    return version < lastExclusiveWrite;
+  }
+
   public boolean isLocked() {
     return status == Status.LOCKED || status == Status.LOCKED_FREE;
   }

@@ -91,7 +91,9 @@ public final class ConstraintChecker {
    */
   private Promise<Unit> checkInTurn(WriteLocks locks) {
     return locks
-        .lockRowsAndKeys()
+        .lockRowsAndArbiters()
+        .then(_ -> new UniqueCheck(scope, request, new CommitPlan()).checkArbiters(deltas))
+        .then(_ -> locks.lockOtherKeys())
         .then(_ -> checkUniqueKeys())
         .then(_ -> checkRemovals())
         .then(_ -> SnapshotParentCheck.checkDeltas(scope, request, deltas))

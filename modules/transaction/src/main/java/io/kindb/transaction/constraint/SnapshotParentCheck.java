@@ -6,6 +6,7 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockTarget;
+import io.kindb.partition.protocol.LockResult;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.Promise;
@@ -17,7 +18,7 @@ import io.kindb.transaction.constraint.AncestorGraph.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,16 +80,29 @@ final class SnapshotParentCheck {
   }
 
   /**
-   * A child with a new primary key usually keeps its reference, which PostgreSQL does not check. So
-   * the other UNIQUE values of its parent may have changed.
+   * PostgreSQL does not check a reference that a child keeps under a new primary key. So that
+   * parent may have changed in any way that keeps it the same row.
    */
-  private static boolean isSameParent(Reference reference, @Nullable Row newest) {
+  private static boolean isSameParent(
+      WriteScope scope, Reference reference, @Nullable Row newest, LockResult lock) {
     Row parent = requireNonNull(reference.parent.getRow());
-    return reference.child.rekeyed()
-        ? newest != null
-            && newest.creationStamp() == parent.creationStamp()
-            && Arrays.equals(newest.key(), parent.key())
-        : RowToLock.hasSameIdentity(reference.edge.getParent(), parent, newest);
+    if (newest == null) {
+      return false;
+    }
+    if (isKeptReference(scope, reference)) {
+      return newest.creationStamp() == parent.creationStamp()
+          && Arrays.equals(newest.key(), parent.key());
+    }
+    return RowToLock.hasSameIdentity(reference.edge.getParent(), parent, newest)
+        && (newest.version() == parent.version() || !lock.hasExclusiveWriteAfter(parent.version()));
+  }
+
+  private static boolean isKeptReference(WriteScope scope, Reference reference) {
+    byte[] originKey = reference.child.originKey();
+    Row stored =
+        originKey == null ? null : requireNonNull(scope.buffer().findChange(originKey)).base();
+    return stored != null
+        && Arrays.equals(Edges.computeParentKey(reference.edge, stored), reference.parent.key);
   }
 
   /** The newest parents are read under their locks, so the result holds until the commit. */
@@ -100,22 +114,25 @@ final class SnapshotParentCheck {
     var newestGraph = new AncestorGraph(scope, _ -> false);
     var newestParents = new ArrayList<Node>(references.size());
     var targets = new ArrayList<LockTarget>();
-    Set<byte[]> rowKeys = KeyMap.createLookupSet();
+    Map<byte[], Integer> targetIndexesByKey = KeyMap.createLookupMap();
     for (Reference reference : references) {
       newestParents.add(newestGraph.addKey(reference.edge, reference.parent.key, false));
       byte[] rowKey = requireNonNull(reference.parent.getRow()).key();
-      if (rowKeys.add(rowKey)) {
+      if (targetIndexesByKey.putIfAbsent(rowKey, targets.size()) == null) {
         targets.add(new LockTarget(rowKey, RowLockMode.KEY_SHARE));
       }
     }
     return scope
         .locks()
         .acquireLocks(targets)
-        .then(_ -> newestGraph.load())
+        .then(locks -> newestGraph.load().map(_ -> locks))
         .map(
-            _ -> {
+            locks -> {
               for (int index = 0; index < references.size(); index++) {
-                if (!isSameParent(references.get(index), newestParents.get(index).getRow())) {
+                Reference reference = references.get(index);
+                byte[] rowKey = requireNonNull(reference.parent.getRow()).key();
+                LockResult lock = locks.get(requireNonNull(targetIndexesByKey.get(rowKey)));
+                if (!isSameParent(scope, reference, newestParents.get(index).getRow(), lock)) {
                   // An optimistic check may have skipped a violation that takes precedence.
                   throw new RetryException(
                       request.isOptimistic()

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +41,24 @@ final class UniqueCheck {
   }
 
   Promise<Unit> checkDeltas(List<RowDelta> deltas) {
+    return checkKeys(deltas, _ -> true);
+  }
+
+  /** Checks only the keys that ON CONFLICT found free. */
+  Promise<Unit> checkArbiters(List<RowDelta> deltas) {
+    return checkKeys(deltas, request.assumedAbsent());
+  }
+
+  private Promise<Unit> checkKeys(List<RowDelta> deltas, Predicate<byte[]> isChecked) {
     var claims = new ArrayList<Claim>();
     return scope
         .buffer()
         .runPass(deltas, delta -> addClaims(delta, claims))
-        .then(_ -> claims.isEmpty() ? Promise.done() : checkClaims(claims));
+        .then(
+            _ -> {
+              claims.removeIf(claim -> !isChecked.test(claim.key));
+              return claims.isEmpty() ? Promise.done() : checkClaims(claims);
+            });
   }
 
   private Promise<Unit> checkClaims(List<Claim> claims) {

@@ -19,14 +19,16 @@ import java.util.stream.Stream;
 
 /**
  * The row locks of buffered changes, in the order in which PostgreSQL waits for them: the replaced
- * rows, the new keys, and then the parents of new references. A parent that is referenced by a
- * UNIQUE key has to be found first, so {@link ReferenceCheck} locks it.
+ * rows, the keys that ON CONFLICT found free, the other new keys, and then the parents of new
+ * references. A parent that is referenced by a UNIQUE key has to be found first, so {@link
+ * ReferenceCheck} locks it.
  */
 final class WriteLocks {
   private final WriteScope scope;
   private final CheckRequest request;
   private final List<Row> replacedRows = new ArrayList<>();
   private final List<LockTarget> rowTargets = new ArrayList<>();
+  private final List<LockTarget> arbiterTargets = new ArrayList<>();
   private final List<LockTarget> keyTargets = new ArrayList<>();
   private final List<LockTarget> parentTargets = new ArrayList<>();
   private final Set<byte[]> parentKeys = KeyMap.createLookupSet();
@@ -44,7 +46,7 @@ final class WriteLocks {
     }
     Row row = delta.getNewRow();
     if (row != null && delta.changesKeyColumns()) {
-      addKeys(delta, row);
+      addKeys(request, delta, row);
       addParents(delta, row);
     }
   }
@@ -52,7 +54,9 @@ final class WriteLocks {
   /** Takes the locks up to the first that is busy, in one round trip. Yields whether it got all. */
   Promise<Boolean> tryLockAll() {
     List<LockTarget> targets =
-        Stream.of(rowTargets, keyTargets, parentTargets).flatMap(List::stream).toList();
+        Stream.of(rowTargets, arbiterTargets, keyTargets, parentTargets)
+            .flatMap(List::stream)
+            .toList();
     long[] lockCount = {scope.locks().getLockCount()};
     return scope
         .buffer()
@@ -73,11 +77,15 @@ final class WriteLocks {
             });
   }
 
-  Promise<Unit> lockRowsAndKeys() {
+  Promise<Unit> lockRowsAndArbiters() {
     return scope
         .locks()
-        .acquireLocks(Stream.concat(rowTargets.stream(), keyTargets.stream()).toList())
+        .acquireLocks(Stream.concat(rowTargets.stream(), arbiterTargets.stream()).toList())
         .map(this::checkVersions);
+  }
+
+  Promise<Unit> lockOtherKeys() {
+    return scope.locks().acquireLocks(keyTargets).map(_ -> Unit.VALUE);
   }
 
   Promise<Unit> lockParents() {
@@ -94,16 +102,21 @@ final class WriteLocks {
     return Unit.VALUE;
   }
 
-  private void addKeys(RowDelta delta, Row row) {
+  private void addKeys(CheckRequest request, RowDelta delta, Row row) {
     if (delta.change().base() == null) {
-      keyTargets.add(new LockTarget(row.key(), RowLockMode.INSERT));
+      addKey(request, row.key());
     }
     for (IndexSchema index : delta.table().getIndexes()) {
       byte[] prefix = RowConditions.computeNewUniqueKey(index, delta);
       if (prefix != null) {
-        keyTargets.add(new LockTarget(prefix, RowLockMode.INSERT));
+        addKey(request, prefix);
       }
     }
+  }
+
+  private void addKey(CheckRequest request, byte[] key) {
+    (request.assumedAbsent().test(key) ? arbiterTargets : keyTargets)
+        .add(new LockTarget(key, RowLockMode.INSERT));
   }
 
   private void addParents(RowDelta delta, Row row) {

@@ -240,7 +240,7 @@ final class BodyAttempt implements RowAccess {
       return getRows(table, List.<Object[]>of(keyValues));
     }
     RowLockMode triedMode = sharesPatchLock() ? RowLockMode.PATCH : mode;
-    var target = new LockTarget(key, triedMode, triedMode, LockTarget.ANY_VERSION, 0);
+    var target = new LockTarget(key, triedMode, triedMode, null, 0);
     return prepareRead(table)
         .then(
             _ ->
@@ -262,7 +262,7 @@ final class BodyAttempt implements RowAccess {
     Snapshot repeatable = state.getRepeatableSnapshot();
     long maxVersion = repeatable == null ? Long.MAX_VALUE : repeatable.getTimestamp();
     return getLocks()
-        .lockRows(rows, WaitPolicy.WAIT, false)
+        .lockConflicts(rows)
         .map(versions -> requireNonNull(conflictFinder).replaceHolders(rows, versions, maxVersion));
   }
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,21 @@ final class BodyLocks {
   /** See {@link RowAccess#lockRows}. With {@code repeatable}, a changed row fails the attempt. */
   Promise<List<@Nullable Row>> lockRows(
       List<RowToLock> rows, WaitPolicy policy, boolean repeatable) {
+    return lockRows(rows, policy, repeatable, repeatable ? BodyLocks::checkSnapshotVersion : null);
+  }
+
+  /**
+   * Locks the conflicts of an upsert. One that loses its keys fails the attempt, and ends its wait.
+   */
+  Promise<List<@Nullable Row>> lockConflicts(List<RowToLock> rows) {
+    return lockRows(rows, WaitPolicy.WAIT, false, BodyLocks::checkKeys);
+  }
+
+  private Promise<List<@Nullable Row>> lockRows(
+      List<RowToLock> rows,
+      WaitPolicy policy,
+      boolean repeatable,
+      @Nullable BiConsumer<RowToLock, LockResult> resultCheck) {
     var targets = new ArrayList<LockTarget>(rows.size());
     for (RowToLock row : rows) {
       // New storage gets no lock while a version with the old storage is live.
@@ -99,14 +115,14 @@ final class BodyLocks {
         throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
       }
       if (isStored(row.row())) {
-        boolean needsVersion =
-            repeatable && row.mode() != RowLockMode.KEY_SHARE && row.row().version() != 0;
         targets.add(
             new LockTarget(
                 row.row().key(),
                 row.mode(),
                 row.mode() == RowLockMode.DELETE ? RowLockMode.FOR_UPDATE : row.mode(),
-                needsVersion ? row.row().version() : LockTarget.ANY_VERSION,
+                resultCheck == null || row.row().version() == 0
+                    ? null
+                    : result -> resultCheck.accept(row, result),
                 row.row().version()));
       }
     }
@@ -130,6 +146,36 @@ final class BodyLocks {
     return releaseTentativeLock()
         .then(_ -> locks.acquireLocks(targets, onConflict))
         .map(results -> selectVersions(rows, results.iterator(), policy, repeatable));
+  }
+
+  private static void checkKeys(RowToLock target, LockResult result) {
+    byte[] value = result.value();
+    if (value == null
+        ? !result.isLocked()
+        : RowCodec.getVersion(value) > target.row().version()
+            && RowCodec.getKeyStamp(value) != target.row().keyStamp()) {
+      throw new RetryException(RetryException.Reason.KEY_CONFLICT);
+    }
+  }
+
+  private static void checkSnapshotVersion(RowToLock target, LockResult result) {
+    if (isOutdated(target, result)) {
+      throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+    }
+  }
+
+  /** Returns whether a result, granted or not, already fails a REPEATABLE READ statement. */
+  private static boolean isOutdated(RowToLock target, LockResult result) {
+    Row row = target.row();
+    byte[] value = result.value();
+    if (value == null || RowCodec.getVersion(value) <= row.version()) {
+      return value == null && !result.isLocked();
+    }
+    return target.mode() != RowLockMode.KEY_SHARE
+        || result.hasExclusiveWriteAfter(row.version())
+        || (!RowCodec.isHeaderOnly(value)
+            && !RowToLock.hasSameIdentity(
+                target.table(), row, target.table().getRowCodec().decodeRow(row.key(), value)));
   }
 
   /** See {@link RowAccess#findSkippedRows}. */
@@ -200,7 +246,7 @@ final class BodyLocks {
     }
     if (target.mode() == RowLockMode.KEY_SHARE
         && RowToLock.hasSameIdentity(target.table(), row, newest)
-        && (repeatable || !mayFollowExclusiveWrite(row, result))) {
+        && keepsReadVersion(row, result, repeatable)) {
       return row;
     }
     if (!repeatable) {
@@ -211,11 +257,12 @@ final class BodyLocks {
 
   /**
    * As in PostgreSQL, a key-share lock keeps the version that was read, unless a writer that
-   * excluded key-share locks has replaced it.
+   * excluded such locks has replaced it. If the leader has forgotten the writers since the
+   * snapshot, READ COMMITTED takes the newest version, and REPEATABLE READ does not fail.
    */
-  private boolean mayFollowExclusiveWrite(Row row, LockResult result) {
-    return row.version() < result.lastExclusiveWrite()
-        || snapshot.getTimestamp() < result.lastPossibleMove();
+  private boolean keepsReadVersion(Row row, LockResult result, boolean repeatable) {
+    return !result.hasExclusiveWriteAfter(row.version())
+        && (repeatable || snapshot.getTimestamp() >= result.lastPossibleMove());
   }
 
   /** No other transaction sees a row that this one has inserted. */
