@@ -205,7 +205,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   @Override
-  public int selectWitness(IntPredicate isPreferred) {
+  public int selectWitness(int readerNodeId) {
     return Network.NO_NODE;
   }
 

@@ -49,8 +49,8 @@ public interface Replica {
   boolean formsMajorityWith(int nodeId, long term);
 
   /**
-   * Returns a responsive follower that forms a majority with this leader, and if possible satisfies
-   * {@code isPreferred}. Returns {@link io.kindb.runtime.Network#NO_NODE} if there is none.
+   * Returns the follower that forms a majority with this leader and is expected to pass a message
+   * to {@code readerNodeId} soonest, or {@link io.kindb.runtime.Network#NO_NODE}.
    */
-  int selectWitness(IntPredicate isPreferred);
+  int selectWitness(int readerNodeId);
 }

@@ -50,6 +50,9 @@ public interface Messenger {
    */
   long getQueueDelayNanos();
 
+  /** Estimates how long a small message to {@code destinationNodeId} takes through a given peer. */
+  long estimateDelayNanos(int viaNodeId, int destinationNodeId);
+
   /** Calls {@code listener} with a peer's id when a connection to it is refused or closed. */
   void addDisconnectListener(IntConsumer listener);
 }

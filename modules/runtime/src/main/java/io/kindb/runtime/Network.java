@@ -25,7 +25,4 @@ public interface Network {
 
   /** Sets the node ids of each partition's replicas. The arrays must not be modified afterwards. */
   void setReplicaSets(List<int[]> replicaSets);
-
-  /** Returns whether two nodes replicate a partition together, and so exchange frames often. */
-  boolean arePeers(int firstNodeId, int secondNodeId);
 }

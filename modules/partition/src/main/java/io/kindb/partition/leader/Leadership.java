@@ -225,10 +225,8 @@ final class Leadership {
     return replica.formsMajorityWith(nodeId, term);
   }
 
-  /** Prefers a witness that has a busy link to {@code readerNodeId}. */
   int selectWitness(int readerNodeId) {
-    Network network = context.runtime().getNetwork();
-    return replica.selectWitness(nodeId -> network.arePeers(nodeId, readerNodeId));
+    return replica.selectWitness(readerNodeId);
   }
 
   PartitionResponse createNotLeader() {

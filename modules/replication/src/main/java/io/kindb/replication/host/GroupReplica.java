@@ -138,10 +138,10 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   }
 
   @Override
-  public int selectWitness(IntPredicate isPreferred) {
+  public int selectWitness(int readerNodeId) {
     return servingLeader == null
         ? Network.NO_NODE
-        : servingLeader.getConfirmer().selectWitness(isPreferred);
+        : servingLeader.getConfirmer().selectWitness(nodeId -> services.links.getWitnessCost(nodeId, readerNodeId));
   }
 
   @Override

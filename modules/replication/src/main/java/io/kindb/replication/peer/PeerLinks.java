@@ -121,6 +121,19 @@ public final class PeerLinks {
     return link.slowAtMillis != 0 ? Math.abs(link.slowAtMillis) + 2 : link.isFlushRequested ? 0 : 1;
   }
 
+  /**
+   * Prefers a peer that is healthy and has not been slow lately, then the one that is expected to
+   * pass a message to {@code readerNodeId} soonest.
+   */
+  public long getWitnessCost(int nodeId, int readerNodeId) {
+    PeerLink link = liveLinks.get(nodeId);
+    if (link == null) {
+      return Long.MAX_VALUE;
+    }
+    long delayNanos = loop.getMessenger().estimateDelayNanos(nodeId, readerNodeId);
+    return link.boot.isDegraded || link.slowAtMillis != 0 ? Long.MAX_VALUE / 2 + delayNanos : delayNanos;
+  }
+
   public boolean areFramesCostly() {
     return loop.getMessenger().getQueueDelayNanos() > 0;
   }

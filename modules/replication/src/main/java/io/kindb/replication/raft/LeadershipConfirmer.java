@@ -1,7 +1,7 @@
 package io.kindb.replication.raft;
 
 import io.kindb.runtime.Network;
-import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /**
  * Proves that a leader's term was current at some moment after a read began (ReadIndex).
@@ -39,19 +39,12 @@ public final class LeadershipConfirmer {
     return peer != null && peer.isVoter && members.getRequiredPeerCount() <= 1;
   }
 
-  /** Returns a peer that forms a majority with the leader and follows it, or {@code NO_NODE}. */
-  public int selectWitness(IntPredicate isPreferred) {
-    if (members.getRequiredPeerCount() != 1) {
-      return Network.NO_NODE;
-    }
+  /** Returns the cheapest peer that forms a majority with the leader, or {@code NO_NODE}. */
+  public int selectWitness(IntToLongFunction costByNodeId) {
     MemberProgress witness =
-        members.findCheapestPeer(
-            peer ->
-                peer.isFollowing()
-                    && state.context.getPeerCost(peer.nodeId)
-                        <= RaftContext.MAX_RESPONSIVE_PEER_COST
-                    && isPreferred.test(peer.nodeId));
-    witness = witness != null ? witness : members.findCheapestPeer(MemberProgress::isFollowing);
+        members.getRequiredPeerCount() == 1
+            ? members.findCheapestPeer(MemberProgress::isFollowing, costByNodeId)
+            : null;
     return witness == null ? Network.NO_NODE : witness.nodeId;
   }
 

@@ -1,5 +1,6 @@
 package io.kindb.replication.raft;
 
+import java.util.function.IntToLongFunction;
 import io.kindb.replication.Configuration;
 import java.util.SortedSet;
 import java.util.function.Predicate;
@@ -86,10 +87,14 @@ final class Members {
 
   /** Returns the reachable peer with the lowest cost among those that satisfy {@code filter}. */
   @Nullable MemberProgress findCheapestPeer(Predicate<MemberProgress> filter) {
+    return findCheapestPeer(filter, state.context::getPeerCost);
+  }
+
+  @Nullable MemberProgress findCheapestPeer(Predicate<MemberProgress> filter, IntToLongFunction costByNodeId) {
     MemberProgress cheapest = null;
     long lowestCost = Long.MAX_VALUE;
     for (MemberProgress peer : peers) {
-      long cost = filter.test(peer) ? state.context.getPeerCost(peer.nodeId) : Long.MAX_VALUE;
+      long cost = filter.test(peer) ? costByNodeId.applyAsLong(peer.nodeId) : Long.MAX_VALUE;
       if (cost < lowestCost) {
         cheapest = peer;
         lowestCost = cost;

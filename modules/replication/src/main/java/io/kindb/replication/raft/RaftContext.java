@@ -5,9 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The effects of one replica. No method calls back into the replica before it returns. */
 public interface RaftContext {
-  /** A higher {@link #getPeerCost} means that the peer is degraded or was slow lately. */
-  long MAX_RESPONSIVE_PEER_COST = 1;
-
   /** Sends at the end of the turn. The message is dropped if the peer is unreachable. */
   void send(int nodeId, RaftMessage message);
 

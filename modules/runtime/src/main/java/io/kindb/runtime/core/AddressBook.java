@@ -58,11 +58,6 @@ public final class AddressBook implements Network {
     peerGraph = createLazyGraph(replicaSets);
   }
 
-  @Override
-  public boolean arePeers(int firstNodeId, int secondNodeId) {
-    return getPeerGraph().arePeers(firstNodeId, secondNodeId);
-  }
-
   PeerGraph getPeerGraph() {
     return peerGraph.get();
   }

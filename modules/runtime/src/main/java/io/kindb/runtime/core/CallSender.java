@@ -27,7 +27,7 @@ final class CallSender {
   private static final long RESEND_CHECK_MILLIS = 25;
 
   private record OverlayCall(
-      OutgoingEnvelope<?> request, int nodeId, int relayNodeId, long resendMillis) {}
+      OutgoingEnvelope<?> request, int nodeId, long resendMillis) {}
 
   private final LoopMessenger messenger;
   private final AbstractEventLoop loop;
@@ -45,8 +45,12 @@ final class CallSender {
     loop = messenger.getLoop();
     pool = messenger.getConnectionPool();
     overlay = new Overlay(messenger);
-    relays = new Relays(messenger, this::selectRelay);
     routes = new CallRoutes(messenger, this);
+    relays = new Relays(messenger, overlay, routes);
+  }
+
+  Overlay getOverlay() {
+    return overlay;
   }
 
   Relays getRelays() {
@@ -93,20 +97,8 @@ final class CallSender {
       long timeoutMillis) {
     var response = new Promise<R>();
     long callId = pendingCalls.addCall(service, response, null, timeoutMillis);
-    relays.trySend(
-        createRequest(service, shard, callId, request),
-        nodeId,
-        relayNodeId,
-        /* isDirectLinkDown= */ true);
+    relays.sendOnDetour(createRequest(service, shard, callId, request), nodeId, relayNodeId);
     return response;
-  }
-
-  private int selectRelay(int nodeId) {
-    if (nodeId == messenger.getContext().getNetwork().getLocalNodeId()) {
-      return NO_NODE;
-    }
-    int relayNodeId = routes.getRelayNodeId(nodeId);
-    return relayNodeId != NO_NODE ? relayNodeId : overlay.selectRelay(nodeId);
   }
 
   private void sendDirectly(OutgoingEnvelope<?> request, Connection connection) {
@@ -121,9 +113,7 @@ final class CallSender {
   /** The first call is direct, so that both nodes have a connection whose end they notice. */
   private boolean trySendOnOverlay(OutgoingEnvelope<?> request, Connection connection) {
     int nodeId = connection.getPeerNodeId();
-    int relayNodeId = connection.getMeter().hasReceived() ? overlay.selectRelay(nodeId) : NO_NODE;
-    if (relayNodeId == NO_NODE
-        || !relays.trySend(request, nodeId, relayNodeId, /* isDirectLinkDown= */ false)) {
+    if (!connection.getMeter().hasReceived() || !relays.trySendOnOverlay(request, nodeId)) {
       return false;
     }
     if (overlayCalls.isEmpty()) {
@@ -134,7 +124,7 @@ final class CallSender {
             + TimeUnit.NANOSECONDS.toMillis(
                 RESEND_DELAY_PER_QUEUE_DELAY * messenger.getQueueDelayNanos());
     overlayCalls.add(
-        new OverlayCall(request, nodeId, relayNodeId, loop.getMonotonicMillis() + delayMillis));
+        new OverlayCall(request, nodeId, loop.getMonotonicMillis() + delayMillis));
     return true;
   }
 
@@ -143,7 +133,6 @@ final class CallSender {
     while (!overlayCalls.isEmpty() && overlayCalls.element().resendMillis <= nowMillis) {
       OverlayCall call = overlayCalls.remove();
       if (pendingCalls.isPending(call.request.replyTag())) {
-        overlay.avoidRelay(call.nodeId, call.relayNodeId);
         routes.recordRequest(call.nodeId);
         pool.getConnection(call.nodeId).append(call.request);
       }

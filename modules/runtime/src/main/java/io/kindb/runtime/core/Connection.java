@@ -53,6 +53,7 @@ public final class Connection implements ReplyPath {
     var reader = new ByteReader(receivedFrame);
     reader.readLong();
     meter.readHeader(reader, messenger.getLoop().getMonotonicNanos());
+    schedule.recordInput();
     messenger.receiveEnvelopes(this, reader);
   }
 
@@ -74,6 +75,11 @@ public final class Connection implements ReplyPath {
   @Override
   public void sendReply(OutgoingEnvelope<?> reply) {
     append(reply);
+  }
+
+  /** Includes the time for which an urgent message would now wait for its frame. */
+  long estimateRoundTripNanos(long nowNanos) {
+    return schedule.estimateWaitNanos(nowNanos) + meter.getRoundTripNanos();
   }
 
   RoundTripMeter getMeter() {

@@ -23,6 +23,7 @@ final class FramePacer {
   private static final int MIN_PEER_COUNT = 9;
 
   private static final int COST_PER_QUEUE_DELAY = 4;
+  private static final int UNANSWERED_COST_PER_QUEUE_DELAY = 4;
   private static final int DEFERRAL_PER_QUEUE_DELAY = 16;
   private static final long MAX_DEFERRAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Deferrable.MAX_DELAY_MILLIS);
@@ -132,6 +133,21 @@ final class FramePacer {
       }
       urgentMessageCount += isDeferrable ? 0 : 1;
       frameSizeBytes = newFrameSizeBytes;
+      requestCheck();
+    }
+
+    /** A frame from the peer lowers the cost of the waiting one. */
+    void recordInput() {
+      if (isWaiting) {
+        requestCheck();
+      }
+    }
+
+    long estimateWaitNanos(long nowNanos) {
+      return isPacing ? Math.max(0, computeDueNanos(urgentMessageCount + 1) - nowNanos) : 0;
+    }
+
+    private void requestCheck() {
       if (!isCheckRequested) {
         isCheckRequested = true;
         loop.executeAtFlush(checkTask);
@@ -168,13 +184,20 @@ final class FramePacer {
       if (messageCount == 0 || frameSizeBytes >= MAX_WAITING_FRAME_BYTES) {
         return true;
       }
-      long queueDelayNanos = meter.getQueueDelayNanos();
-      long deferralNanos = Math.min(DEFERRAL_PER_QUEUE_DELAY * queueDelayNanos, MAX_DEFERRAL_NANOS);
-      long costNanos = Math.min(COST_PER_QUEUE_DELAY * queueDelayNanos, MAX_DEFERRAL_NANOS);
-      return urgentMessageCount == 0
-          ? nowNanos - firstMessageNanos >= deferralNanos
-          : costNanos < TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS)
-              || nowNanos - previousFrameNanos >= costNanos / urgentMessageCount;
+      if (urgentMessageCount > 0) {
+        return nowNanos - computeDueNanos(urgentMessageCount) >= 0;
+      }
+      long deferralNanos = DEFERRAL_PER_QUEUE_DELAY * meter.getQueueDelayNanos();
+      return nowNanos - firstMessageNanos >= Math.min(deferralNanos, MAX_DEFERRAL_NANOS);
+    }
+
+    private long computeDueNanos(int urgentCount) {
+      if (COST_PER_QUEUE_DELAY * meter.getQueueDelayNanos() < TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS)) {
+        return previousFrameNanos;
+      }
+      int factor = meter.hasReceivedSince(previousFrameNanos) ? COST_PER_QUEUE_DELAY : UNANSWERED_COST_PER_QUEUE_DELAY;
+      long costNanos = factor * meter.getQueueDelayNanos();
+      return previousFrameNanos + Math.min(costNanos / urgentCount, MAX_DEFERRAL_NANOS);
     }
   }
 }

@@ -147,6 +147,11 @@ public final class LoopMessenger implements Messenger {
   }
 
   @Override
+  public long estimateDelayNanos(int viaNodeId, int destinationNodeId) {
+    return callSender.getOverlay().estimateDelayNanos(viaNodeId, destinationNodeId);
+  }
+
+  @Override
   public long getQueueDelayNanos() {
     return framePacer.getQueueDelayNanos();
   }

@@ -11,31 +11,16 @@ import org.jspecify.annotations.Nullable;
  * Chooses the relays of one loop's {@link Relayable} calls. See journal/overlay.md.
  *
  * <p>A node has about twelve replication peers in a cluster of any size. While frames are costly, a
- * call to any other node passes through a peer of both, if there is one. All messages then share
- * the frames of few links.
+ * message to any other node passes through a peer of both, if there is one. All messages then share
+ * the frames of few links. Each takes the relay by which it is expected to arrive first.
  */
 final class Overlay {
-  /**
-   * A busy link has a frame every few milliseconds, so a relay that is silent this long has none.
-   */
+  /** A link of the overlay has a frame every few milliseconds. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
-  /** The relays towards one node. */
-  private static final class Candidates {
-    int[] nodeIds = {};
-    @Nullable PeerGraph graph;
-
-    /** The first usable relay from this index on is taken. It starts at random, to spread load. */
-    int firstIndex;
-
-    Candidates(int firstIndex) {
-      this.firstIndex = firstIndex;
-    }
-  }
-
   private final LoopMessenger messenger;
-  private final Int2ObjectOpenHashMap<Candidates> candidatesByNodeId =
-      new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<int[]> candidatesByNodeId = new Int2ObjectOpenHashMap<>();
+  private @Nullable PeerGraph graph;
 
   Overlay(LoopMessenger messenger) {
     this.messenger = messenger;
@@ -47,47 +32,60 @@ final class Overlay {
     if (maxRoundTripNanos == 0) {
       return NO_NODE;
     }
-    Candidates candidates = getCandidates(nodeId);
     long nowNanos = messenger.getLoop().getMonotonicNanos();
-    for (int offset = 0; offset < candidates.nodeIds.length; offset++) {
-      int relayNodeId =
-          candidates
-              .nodeIds[Math.floorMod(candidates.firstIndex + offset, candidates.nodeIds.length)];
-      RoundTripMeter meter = messenger.getConnectionPool().getConnection(relayNodeId).getMeter();
-      if (meter.hasReceivedSince(nowNanos - MAX_SILENCE_NANOS)
-          && meter.getBaseRoundTripNanos() <= maxRoundTripNanos) {
-        return relayNodeId;
+    int bestNodeId = NO_NODE;
+    long bestDelayNanos = Long.MAX_VALUE;
+    for (int relayNodeId : listCandidates(nodeId)) {
+      Connection connection = messenger.getConnectionPool().getConnection(relayNodeId);
+      if (isActive(connection, nowNanos)
+          && connection.getMeter().getBaseRoundTripNanos() <= maxRoundTripNanos) {
+        long delayNanos = connection.estimateRoundTripNanos(nowNanos);
+        if (delayNanos < bestDelayNanos) {
+          bestNodeId = relayNodeId;
+          bestDelayNanos = delayNanos;
+        }
       }
     }
-    return NO_NODE;
+    return bestNodeId;
   }
 
-  /** Prefers another relay than {@code relayNodeId}, whose link to {@code nodeId} may be down. */
-  void avoidRelay(int nodeId, int relayNodeId) {
-    Candidates candidates = getCandidates(nodeId);
-    for (int index = 0; index < candidates.nodeIds.length; index++) {
-      if (candidates.nodeIds[index] == relayNodeId) {
-        candidates.firstIndex = index + 1;
-      }
-    }
+  /** Returns whether frames have lately passed to {@code nodeId} and back. */
+  boolean isLinkActive(int nodeId) {
+    return isActive(
+        messenger.getConnectionPool().getConnection(nodeId),
+        messenger.getLoop().getMonotonicNanos());
+  }
+
+  /** Each further hop is assumed to take as long as a round trip to {@code viaNodeId}. */
+  long estimateDelayNanos(int viaNodeId, int destinationNodeId) {
+    Connection connection = messenger.getConnectionPool().getConnection(viaNodeId);
+    long delayNanos = connection.estimateRoundTripNanos(messenger.getLoop().getMonotonicNanos());
+    return messenger.getFramePacer().getRelayBudgetNanos() == 0
+            || messenger.getContext().getNetwork().getPeerGraph().arePeers(viaNodeId, destinationNodeId)
+        ? delayNanos
+        : delayNanos + connection.getMeter().getRoundTripNanos();
+  }
+
+  private static boolean isActive(Connection connection, long nowNanos) {
+    return connection.getMeter().hasEchoSince(nowNanos - MAX_SILENCE_NANOS);
   }
 
   @SuppressWarnings("ReferenceEquality") // The address book replaces the graph when it changes.
-  private Candidates getCandidates(int nodeId) {
-    Candidates candidates = candidatesByNodeId.get(nodeId);
-    if (candidates == null) {
-      candidates = new Candidates(messenger.getLoop().getRandom().nextInt(Short.MAX_VALUE));
-      candidatesByNodeId.put(nodeId, candidates);
-    }
+  private int[] listCandidates(int nodeId) {
     NodeContext context = messenger.getContext();
-    PeerGraph graph = context.getNetwork().getPeerGraph();
-    if (candidates.graph != graph) {
+    PeerGraph currentGraph = context.getNetwork().getPeerGraph();
+    if (graph != currentGraph) {
+      graph = currentGraph;
+      candidatesByNodeId.clear();
+    }
+    int[] candidates = candidatesByNodeId.get(nodeId);
+    if (candidates == null) {
       int localNodeId = context.getNetwork().getLocalNodeId();
-      candidates.graph = graph;
-      candidates.nodeIds =
-          graph.arePeers(localNodeId, nodeId) && !context.isPacingForced()
+      candidates =
+          currentGraph.arePeers(localNodeId, nodeId) && !context.isPacingForced()
               ? new int[0]
-              : graph.listCommonPeers(localNodeId, nodeId);
+              : currentGraph.listCommonPeers(localNodeId, nodeId);
+      candidatesByNodeId.put(nodeId, candidates);
     }
     return candidates;
   }

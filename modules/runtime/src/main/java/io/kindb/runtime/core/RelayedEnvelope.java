@@ -2,20 +2,20 @@ package io.kindb.runtime.core;
 
 import io.kindb.runtime.Deferrable;
 import io.kindb.runtime.RecordCodec;
+import io.kindb.runtime.Tag;
 import io.kindb.runtime.Topic;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A request or a response that travels through other nodes.
  *
- * @param isDirectLinkDown whether the response to this request must take the same relay
  * @param claim what the recipient must verify before it forwards this response, or null
  * @param envelope an {@link Envelope} after its format version
  */
 record RelayedEnvelope(
     int originNodeId,
     int destinationNodeId,
-    boolean isDirectLinkDown,
+    Route route,
     boolean isDeferrable,
     long @Nullable [] claim,
     byte[] envelope)
@@ -23,9 +23,23 @@ record RelayedEnvelope(
   static final Topic<RelayedEnvelope> TOPIC =
       new Topic<>(80, RecordCodec.create(RelayedEnvelope.class));
 
-  /** Returns the message that a witness forwards in place of this one. */
-  RelayedEnvelope removeClaim(byte[] newEnvelope) {
+  enum Route {
+    /** The relay only saves frames. It returns the envelope if its own link is silent. */
+    @Tag(0)
+    OVERLAY,
+
+    /** The recipient forwards the envelope on its direct link. */
+    @Tag(1)
+    DIRECT,
+
+    /** The origin's direct link is down, so the response to a request takes the same relay. */
+    @Tag(2)
+    DETOUR
+  }
+
+  /** Returns the envelope for the next hop, which has no claim. */
+  RelayedEnvelope withRoute(Route newRoute, byte[] newEnvelope) {
     return new RelayedEnvelope(
-        originNodeId, destinationNodeId, false, isDeferrable, null, newEnvelope);
+        originNodeId, destinationNodeId, newRoute, isDeferrable, null, newEnvelope);
   }
 }

@@ -1,12 +1,13 @@
 package io.kindb.runtime.core;
 
+import org.jspecify.annotations.Nullable;
+import io.kindb.runtime.core.RelayedEnvelope.Route;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Witnessed;
-import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -16,17 +17,18 @@ import java.util.function.Predicate;
  * <p>Every frame carries its sender's clock, so the destination's clock passes the origin's.
  */
 final class Relays {
-  /** The cost of a larger envelope depends on its bytes, so it takes a relay only if it must. */
-  private static final int MAX_OPTIONAL_BYTES = 4 << 10;
+  /** The cost of a larger envelope depends on its bytes more than on its frames. */
+  private static final int MAX_OVERLAY_BYTES = 4 << 10;
 
   private final LoopMessenger messenger;
-  private final IntUnaryOperator relaySelector;
+  private final Overlay overlay;
+  private final CallRoutes routes;
   private Predicate<long[]> claimVerifier = _ -> false;
 
-  /** {@code relaySelector} returns the relay towards a node, or {@link Network#NO_NODE}. */
-  Relays(LoopMessenger messenger, IntUnaryOperator relaySelector) {
+  Relays(LoopMessenger messenger, Overlay overlay, CallRoutes routes) {
     this.messenger = messenger;
-    this.relaySelector = relaySelector;
+    this.overlay = overlay;
+    this.routes = routes;
     messenger.subscribe(RelayedEnvelope.TOPIC, (nodeId, _, relayed) -> receive(nodeId, relayed));
   }
 
@@ -34,18 +36,22 @@ final class Relays {
     claimVerifier = verifier;
   }
 
-  /** Returns false, and sends nothing, if {@code envelope} is large and has a direct link. */
-  boolean trySend(
-      OutgoingEnvelope<?> envelope, int nodeId, int relayNodeId, boolean isDirectLinkDown) {
-    byte[] bytes = encodeEnvelope(envelope);
-    if (bytes.length > MAX_OPTIONAL_BYTES && !isDirectLinkDown) {
+  /** Returns false, and sends nothing, if the overlay has no relay or {@code envelope} is large. */
+  boolean trySendOnOverlay(OutgoingEnvelope<?> envelope, int nodeId) {
+    int relayNodeId = overlay.selectRelay(nodeId);
+    if (relayNodeId == Network.NO_NODE) {
       return false;
     }
-    sendTo(
-        relayNodeId,
-        new RelayedEnvelope(
-            getLocalNodeId(), nodeId, isDirectLinkDown, envelope.isDeferrable(), null, bytes));
+    RelayedEnvelope relayed = wrapEnvelope(envelope, nodeId, Route.OVERLAY, null);
+    if (relayed.envelope().length > MAX_OVERLAY_BYTES) {
+      return false;
+    }
+    sendTo(relayNodeId, relayed);
     return true;
+  }
+
+  void sendOnDetour(OutgoingEnvelope<?> envelope, int nodeId, int relayNodeId) {
+    sendTo(relayNodeId, wrapEnvelope(envelope, nodeId, Route.DETOUR, null));
   }
 
   void sendThroughWitness(OutgoingEnvelope<?> response, int callerNodeId, Witnessed.Claim claim) {
@@ -54,32 +60,41 @@ final class Relays {
         "nodeId=%d is the witness of its own response",
         claim.witnessNodeId());
     sendTo(
-        claim.witnessNodeId(),
-        new RelayedEnvelope(
-            getLocalNodeId(),
-            callerNodeId,
-            false,
-            response.isDeferrable(),
-            claim.values(),
-            encodeEnvelope(response)));
+        claim.witnessNodeId(), wrapEnvelope(response, callerNodeId, Route.DIRECT, claim.values()));
   }
 
   private void receive(int sourceNodeId, RelayedEnvelope relayed) {
     int destinationNodeId = relayed.destinationNodeId();
     long[] claim = relayed.claim();
     if (claim != null) {
-      byte[] envelope = claimVerifier.test(claim) ? relayed.envelope() : encodeRefusal(relayed);
-      int relayNodeId = relaySelector.applyAsInt(destinationNodeId);
-      sendTo(
-          relayNodeId == Network.NO_NODE ? destinationNodeId : relayNodeId,
-          relayed.removeClaim(envelope));
-    } else if (destinationNodeId != getLocalNodeId()) {
+      forwardAsWitness(
+          relayed, claimVerifier.test(claim) ? relayed.envelope() : encodeRefusal(relayed));
+    } else if (destinationNodeId == getLocalNodeId()) {
+      messenger.receiveEnvelopes(
+          new RelayedPath(sourceNodeId, relayed.originNodeId(), relayed.route()),
+          new ByteReader(relayed.envelope()));
+    } else if (relayed.route() != Route.OVERLAY || overlay.isLinkActive(destinationNodeId)) {
       sendTo(destinationNodeId, relayed);
     } else {
-      messenger.receiveEnvelopes(
-          new RelayedPath(sourceNodeId, relayed.originNodeId(), relayed.isDirectLinkDown()),
-          new ByteReader(relayed.envelope()));
+      sendTo(sourceNodeId, relayed.withRoute(Route.DIRECT, relayed.envelope()));
     }
+  }
+
+  private void forwardAsWitness(RelayedEnvelope relayed, byte[] envelope) {
+    int nodeId = relayed.destinationNodeId();
+    int nextNodeId = routes.getRelayNodeId(nodeId);
+    Route route = Route.DIRECT;
+    if (nextNodeId == Network.NO_NODE && nodeId != getLocalNodeId()) {
+      nextNodeId = overlay.selectRelay(nodeId);
+      route = Route.OVERLAY;
+    }
+    sendTo(nextNodeId == Network.NO_NODE ? nodeId : nextNodeId, relayed.withRoute(route, envelope));
+  }
+
+  private RelayedEnvelope wrapEnvelope(
+      OutgoingEnvelope<?> envelope, int nodeId, Route route, long @Nullable [] claim) {
+    return new RelayedEnvelope(
+        getLocalNodeId(), nodeId, route, envelope.isDeferrable(), claim, encodeEnvelope(envelope));
   }
 
   private byte[] encodeRefusal(RelayedEnvelope relayed) {
@@ -108,12 +123,12 @@ final class Relays {
   private final class RelayedPath implements ReplyPath {
     private final int relayNodeId;
     private final int originNodeId;
-    private final boolean isDirectLinkDown;
+    private final Route route;
 
-    RelayedPath(int relayNodeId, int originNodeId, boolean isDirectLinkDown) {
+    RelayedPath(int relayNodeId, int originNodeId, Route route) {
       this.relayNodeId = relayNodeId;
       this.originNodeId = originNodeId;
-      this.isDirectLinkDown = isDirectLinkDown;
+      this.route = route;
     }
 
     @Override
@@ -123,7 +138,9 @@ final class Relays {
 
     @Override
     public void sendReply(OutgoingEnvelope<?> reply) {
-      if (!trySend(reply, originNodeId, relayNodeId, isDirectLinkDown)) {
+      if (route == Route.DETOUR) {
+        sendOnDetour(reply, originNodeId, relayNodeId);
+      } else if (!trySendOnOverlay(reply, originNodeId)) {
         messenger.getConnectionPool().getConnection(originNodeId).append(reply);
       }
     }

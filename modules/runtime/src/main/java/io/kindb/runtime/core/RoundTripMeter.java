@@ -24,6 +24,7 @@ final class RoundTripMeter {
   private static final int SMOOTHING_DIVISOR = 8;
 
   private boolean hasReceived;
+  private boolean hasEcho;
   private int peerSendMicros;
   private long receiveNanos;
   private long baseRoundTripNanos = Long.MAX_VALUE / 2;
@@ -42,6 +43,16 @@ final class RoundTripMeter {
     return baseRoundTripNanos;
   }
 
+  /** Returns the recent mean, or a second if none has been measured. */
+  long getRoundTripNanos() {
+    return Math.min(baseRoundTripNanos, MAX_ECHO_AGE_NANOS) + queueDelayNanos;
+  }
+
+  /** Returns whether a frame since {@code timeNanos} has shown that the peer receives frames. */
+  boolean hasEchoSince(long timeNanos) {
+    return hasEcho && hasReceivedSince(timeNanos);
+  }
+
   boolean hasReceived() {
     return hasReceived;
   }
@@ -52,10 +63,10 @@ final class RoundTripMeter {
 
   void writeHeader(byte[] frame, int offset, long nowNanos) {
     long ageNanos = nowNanos - receiveNanos;
-    boolean hasEcho = hasReceived && ageNanos < MAX_ECHO_AGE_NANOS;
+    boolean canEcho = hasReceived && ageNanos < MAX_ECHO_AGE_NANOS;
     Bytes.setInt(frame, offset, toMicros(nowNanos));
     Bytes.setInt(
-        frame, offset + Integer.BYTES, hasEcho ? peerSendMicros + toMicros(ageNanos) : NO_ECHO);
+        frame, offset + Integer.BYTES, canEcho ? peerSendMicros + toMicros(ageNanos) : NO_ECHO);
   }
 
   void readHeader(ByteReader reader, long nowNanos) {
@@ -67,7 +78,8 @@ final class RoundTripMeter {
     peerSendMicros = reader.readInt();
     int echoMicros = reader.readInt();
     long roundTripNanos = 1_000L * (toMicros(nowNanos) - echoMicros);
-    if (echoMicros != NO_ECHO && roundTripNanos >= 0) {
+    hasEcho = echoMicros != NO_ECHO;
+    if (hasEcho && roundTripNanos >= 0) {
       baseRoundTripNanos = Math.min(baseRoundTripNanos, roundTripNanos);
       long sampleNanos = Math.min(roundTripNanos - baseRoundTripNanos, MAX_SAMPLE_NANOS);
       queueDelayNanos += (sampleNanos - queueDelayNanos) / SMOOTHING_DIVISOR;

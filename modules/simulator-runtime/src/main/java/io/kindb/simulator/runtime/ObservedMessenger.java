@@ -58,6 +58,11 @@ record ObservedMessenger(
   }
 
   @Override
+  public long estimateDelayNanos(int viaNodeId, int destinationNodeId) {
+    return delegate.estimateDelayNanos(viaNodeId, destinationNodeId);
+  }
+
+  @Override
   public long getQueueDelayNanos() {
     return delegate.getQueueDelayNanos();
   }

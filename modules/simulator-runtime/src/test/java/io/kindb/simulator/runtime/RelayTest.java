@@ -1,5 +1,6 @@
 package io.kindb.simulator.runtime;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -79,15 +80,16 @@ class RelayTest {
   }
 
   @Test
-  void relayWithoutALinkToTheCalleeIsReplaced() {
+  void relayWithoutALinkToTheCalleeReturnsTheRequest() {
+    startPacing();
     for (int relayNodeId : List.of(3, 4)) {
-      simulation.getNetwork().heal();
-      startPacing();
       simulation.getNetwork().block(getNode(relayNodeId), getNode(2));
-      countHops(RELAYABLE);
-      warmLinks();
-      assertThat(countHops(RELAYABLE)).isEqualTo(4);
+      simulation.getNetwork().block(getNode(2), getNode(relayNodeId));
     }
+    simulation.runFor(100);
+    warmLinks(1, 2, 3, 4);
+    assertThat(countHops(RELAYABLE)).isEqualTo(4);
+    assertThat(callerNodeIds.getLast()).isEqualTo(1);
   }
 
   @Test
@@ -153,7 +155,18 @@ class RelayTest {
   }
 
   private void warmLinks() {
-    simulation.await(Promise.all(List.of(call(2, DIRECT), call(3, DIRECT), call(4, DIRECT))));
+    warmLinks(2, 3, 4);
+    warmLinks(2, 3, 4);
+    warmLinks(1, 2, 3, 4);
+  }
+
+  private void warmLinks(int callerNodeId, int... calleeNodeIds) {
+    Messenger caller = getMessenger(callerNodeId, 1);
+    simulation.await(
+        Promise.all(
+            IntStream.of(calleeNodeIds)
+                .mapToObj(nodeId -> caller.call(SERVICE, nodeId, 0, DIRECT, 1_000))
+                .toList()));
   }
 
   private long countHops(Request request) {
