@@ -174,7 +174,7 @@ final class FaultInjector {
               "fault: two-node partition",
               () -> network.partition(List.of(machine, cluster.getMachine(drawNode()))),
               network::heal);
-      case 17 -> suspendNode(nodeIndex);
+      case 17 -> suspendNodes(nodeIndex, random.nextBoolean() ? nodeIndex : drawNode());
       case 18 -> crashTwoNodes(nodeIndex);
       default -> IntStream.range(0, cluster.getNodeCount()).forEach(this::crashNode);
     }
@@ -192,21 +192,30 @@ final class FaultInjector {
     }
   }
 
-  /** Unlike a paused process, a suspended machine finds no news of elections when it wakes. */
-  private void suspendNode(int nodeIndex) {
-    SimulatedNode machine = cluster.getMachine(nodeIndex);
-    if (machine.isRunning()) {
+  /**
+   * Unlike a paused process, a suspended machine finds no news of elections when it wakes. If it has
+   * two nodes, each then still sends its reads to the other's deposed leaders.
+   */
+  private void suspendNodes(int... nodeIndexes) {
+    int[] indexes =
+        IntStream.of(nodeIndexes)
+            .distinct()
+            .filter(index -> cluster.getMachine(index).isRunning())
+            .toArray();
+    for (int index : indexes) {
       statistics.countEvent("fault: suspension");
-      machine.pause();
-      simulation.getNetwork().isolate(machine);
-      simulation.schedule(
-          random.nextInt(MAX_FAULT_MILLIS),
-          () -> {
-            resumeNode(nodeIndex);
-            wakeListeners.forEach(listener -> listener.accept(nodeIndex));
-            simulation.getNetwork().heal();
-          });
+      cluster.getMachine(index).pause();
+      simulation.getNetwork().isolate(cluster.getMachine(index));
     }
+    simulation.schedule(
+        random.nextInt(MAX_FAULT_MILLIS),
+        () -> {
+          for (int index : indexes) {
+            resumeNode(index);
+            wakeListeners.forEach(listener -> listener.accept(index));
+          }
+          simulation.getNetwork().heal();
+        });
   }
 
   /**
