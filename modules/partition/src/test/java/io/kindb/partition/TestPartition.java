@@ -31,7 +31,6 @@ import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** One partition whose log the test controls: proposals are applied only by {@link #applyLog}. */

@@ -3,7 +3,6 @@ package io.kindb.replication;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.storage.StorageSession;
-import java.util.function.IntPredicate;
 
 /** A state machine's handle on its Raft group. Used only on the group's event loop. */
 public interface Replica {

@@ -53,6 +53,9 @@ final class MoveTest {
   private static boolean survivesUnsyncedRemoval(int seed) {
     TestCluster cluster = createCluster(seed);
     TestNode removed = cluster.getNode(3);
+    // A commit index is durable only with a later entry, such as the first of a new leader.
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 3), 2);
+    cluster.moveGroup(GROUP_ID, List.of(1, 2, 3), 1);
     cluster.simulation.runFor(3 * cluster.options.checkpointIntervalMillis());
     removed.machine.setMaxBlockingLatencyMicros(3_600_000_000L);
     cluster.moveGroup(GROUP_ID, List.of(1, 2, 4), 1);

@@ -17,7 +17,6 @@ import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;
-import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkPriority;

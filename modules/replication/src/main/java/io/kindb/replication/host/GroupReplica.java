@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,7 +140,9 @@ final class GroupReplica implements Replica, SnapshotSender.Source {
   public int selectWitness(int readerNodeId) {
     return servingLeader == null
         ? Network.NO_NODE
-        : servingLeader.getConfirmer().selectWitness(nodeId -> services.links.getWitnessCost(nodeId, readerNodeId));
+        : servingLeader
+            .getConfirmer()
+            .selectWitness(nodeId -> services.links.getWitnessCost(nodeId, readerNodeId));
   }
 
   @Override

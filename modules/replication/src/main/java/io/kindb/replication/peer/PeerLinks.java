@@ -131,7 +131,9 @@ public final class PeerLinks {
       return Long.MAX_VALUE;
     }
     long delayNanos = loop.getMessenger().estimateDelayNanos(nodeId, readerNodeId);
-    return link.boot.isDegraded || link.slowAtMillis != 0 ? Long.MAX_VALUE / 2 + delayNanos : delayNanos;
+    return link.boot.isDegraded || link.slowAtMillis != 0
+        ? Long.MAX_VALUE / 2 + delayNanos
+        : delayNanos;
   }
 
   public boolean areFramesCostly() {

@@ -1,8 +1,8 @@
 package io.kindb.replication.raft;
 
-import java.util.function.IntToLongFunction;
 import io.kindb.replication.Configuration;
 import java.util.SortedSet;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +90,8 @@ final class Members {
     return findCheapestPeer(filter, state.context::getPeerCost);
   }
 
-  @Nullable MemberProgress findCheapestPeer(Predicate<MemberProgress> filter, IntToLongFunction costByNodeId) {
+  @Nullable MemberProgress findCheapestPeer(
+      Predicate<MemberProgress> filter, IntToLongFunction costByNodeId) {
     MemberProgress cheapest = null;
     long lowestCost = Long.MAX_VALUE;
     for (MemberProgress peer : peers) {

@@ -18,6 +18,11 @@ public final class WalWriter {
   /** The frame that is being written may be as large again, and each exceeds this by a record. */
   private static final int BUDGET_BYTES_PER_BACKLOG_BYTE = 8;
 
+  /**
+   * While frames are paced, an acknowledgement waits for its frame anyway, so syncs are paced too.
+   */
+  private static final long MAX_PACED_SYNC_INTERVAL_NANOS = 4_000_000;
+
   private final WriteAheadLog wal;
   private final Storage storage;
   private final EventLoop loop;
@@ -94,7 +99,9 @@ public final class WalWriter {
 
   private void startSync() {
     isSyncScheduled = false;
-    long delayNanos = wal.claimSync(loop.getMonotonicNanos());
+    long minIntervalNanos =
+        Math.min(loop.getMessenger().getQueueDelayNanos(), MAX_PACED_SYNC_INTERVAL_NANOS);
+    long delayNanos = wal.claimSync(loop.getMonotonicNanos(), minIntervalNanos);
     if (delayNanos == 0) {
       loop.executeBlocking(this::syncPendingFrame).onValue(_ -> handleSynced());
     } else if (delayNanos != WriteAheadLog.NO_SYNC_NEEDED && !isRetryScheduled) {

@@ -120,18 +120,20 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   /**
-   * Tries to make the caller the one that syncs the pending frame.
+   * Tries to make the caller the one that syncs the pending frame, at least {@code
+   * minIntervalNanos} after the start of the previous sync.
    *
    * @return zero if the caller must run {@link #syncPendingFrame}; the nanoseconds after which to
    *     try again; or {@link #NO_SYNC_NEEDED} if nothing is pending or a running sync will notify
    *     the caller
    */
-  synchronized long claimSync(long nowNanos) {
+  synchronized long claimSync(long nowNanos, long minIntervalNanos) {
     if (isSyncing || pendingFrame.getRecordCount() == 0) {
       return NO_SYNC_NEEDED;
     }
-    if (nowNanos - lastSyncNanos < syncIntervalNanos) {
-      return syncIntervalNanos - (nowNanos - lastSyncNanos);
+    long intervalNanos = Math.max(syncIntervalNanos, minIntervalNanos);
+    if (nowNanos - lastSyncNanos < intervalNanos) {
+      return intervalNanos - (nowNanos - lastSyncNanos);
     }
     isSyncing = true;
     lastSyncNanos = nowNanos;

@@ -26,8 +26,7 @@ final class CallSender {
   private static final int RESEND_DELAY_PER_QUEUE_DELAY = 32;
   private static final long RESEND_CHECK_MILLIS = 25;
 
-  private record OverlayCall(
-      OutgoingEnvelope<?> request, int nodeId, long resendMillis) {}
+  private record OverlayCall(OutgoingEnvelope<?> request, int nodeId, long resendMillis) {}
 
   private final LoopMessenger messenger;
   private final AbstractEventLoop loop;
@@ -123,8 +122,7 @@ final class CallSender {
         (request.isDeferrable() ? MIN_DEFERRABLE_RESEND_DELAY_MILLIS : MIN_RESEND_DELAY_MILLIS)
             + TimeUnit.NANOSECONDS.toMillis(
                 RESEND_DELAY_PER_QUEUE_DELAY * messenger.getQueueDelayNanos());
-    overlayCalls.add(
-        new OverlayCall(request, nodeId, loop.getMonotonicMillis() + delayMillis));
+    overlayCalls.add(new OverlayCall(request, nodeId, loop.getMonotonicMillis() + delayMillis));
     return true;
   }
 

@@ -10,10 +10,14 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>With few peers or few messages, a frame leaves at the end of its turn. Otherwise nearly every
  * message would be a packet, and the loop <i>paces</i>. A frame then has a <i>cost</i>, the delay
- * that it causes to other messages, which is estimated from its connection's queueing delay. It
- * leaves once the time since the previous frame, multiplied by the number of its messages that are
- * not {@link Deferrable}, reaches that cost. So a rarely used connection waits for nothing, a busy
- * one sends batches, and all send fewer frames as the network's queues grow.
+ * that it causes to other messages, which grows with the queueing delay and with the rate of those
+ * messages. It leaves once the time since the previous frame, multiplied by the number of its
+ * messages that are not {@link Deferrable}, reaches that cost. So a rarely used connection waits
+ * for nothing, a busy one sends batches, and all send fewer frames as the network's queues grow.
+ *
+ * <p>TCP acknowledges the second of two small segments in a packet of its own. So a frame costs
+ * more until the peer has sent one since the previous, and the two ends of a busy connection
+ * alternate.
  */
 final class FramePacer {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -22,8 +26,18 @@ final class FramePacer {
   /** With fewer peers, the messages of one turn share frames without waiting. */
   private static final int MIN_PEER_COUNT = 9;
 
-  private static final int COST_PER_QUEUE_DELAY = 4;
-  private static final int UNANSWERED_COST_PER_QUEUE_DELAY = 4;
+  /** A frame costs one queueing delay for each multiple of this in the loop's message rate. */
+  private static final long MESSAGES_PER_SECOND_PER_COST = 750;
+
+  /** A shorter queueing delay is partly jitter, which fewer frames would not reduce. */
+  private static final long SATURATED_QUEUE_DELAY_NANOS = 2_000_000;
+
+  private static final int MIN_COST_PER_QUEUE_DELAY = 4;
+
+  /** Bounds the wait on a connection whose frames have a single message. */
+  private static final int MAX_INTERVAL_PER_QUEUE_DELAY = 4;
+
+  private static final int MAX_UNANSWERED_INTERVAL_PER_QUEUE_DELAY = 8;
   private static final int DEFERRAL_PER_QUEUE_DELAY = 16;
   private static final long MAX_DEFERRAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Deferrable.MAX_DELAY_MILLIS);
@@ -43,7 +57,9 @@ final class FramePacer {
   private long windowFrameCount;
   private long windowQueueDelayNanos;
   private boolean isPacing;
-  private long meanQueueDelayNanos;
+  private long queueDelayNanos;
+  private long costNanos;
+  private long unansweredCostNanos;
 
   FramePacer(AbstractEventLoop loop, NodeContext context) {
     this.loop = loop;
@@ -52,7 +68,7 @@ final class FramePacer {
 
   /** Returns the mean queueing delay of the last window's frames, or 0 unless the loop paces. */
   long getQueueDelayNanos() {
-    return isPacing ? meanQueueDelayNanos : 0;
+    return queueDelayNanos;
   }
 
   /**
@@ -60,11 +76,7 @@ final class FramePacer {
    * saves, or 0 if frames are too cheap for any relay.
    */
   long getRelayBudgetNanos() {
-    long costNanos = COST_PER_QUEUE_DELAY * getQueueDelayNanos();
-    if (context.isPacingForced()) {
-      return Long.MAX_VALUE;
-    }
-    return costNanos >= TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS) ? costNanos : 0;
+    return context.isPacingForced() ? Long.MAX_VALUE : costNanos;
   }
 
   /** {@code flush} sends the connection's frame, and then calls {@link Schedule#recordFrame}. */
@@ -79,12 +91,25 @@ final class FramePacer {
         context.isPacingForced()
             || (windowPeerNodeIds.size() >= MIN_PEER_COUNT
                 && messagesPerSecond >= MIN_MESSAGES_PER_SECOND);
-    meanQueueDelayNanos = windowQueueDelayNanos / windowFrameCount;
+    queueDelayNanos = isPacing ? windowQueueDelayNanos / windowFrameCount : 0;
+    costNanos = computeCostNanos(queueDelayNanos, messagesPerSecond);
+    // The fuller the frames are, the sooner the peer has one.
+    unansweredCostNanos = costNanos * windowMessageCount / windowFrameCount;
     windowPeerNodeIds.clear();
     windowStartNanos = nowNanos;
     windowMessageCount = 0;
     windowFrameCount = 0;
     windowQueueDelayNanos = 0;
+  }
+
+  private static long computeCostNanos(long queueDelayNanos, long messagesPerSecond) {
+    long minCostNanos = MIN_COST_PER_QUEUE_DELAY * queueDelayNanos;
+    if (minCostNanos < TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS)) {
+      return 0;
+    }
+    double saturation = Math.min(1, (double) queueDelayNanos / SATURATED_QUEUE_DELAY_NANOS);
+    double costPerQueueDelay = saturation * messagesPerSecond / MESSAGES_PER_SECOND_PER_COST;
+    return Math.max(minCostNanos, (long) (costPerQueueDelay * queueDelayNanos));
   }
 
   private void checkWaitingSchedules() {
@@ -192,12 +217,13 @@ final class FramePacer {
     }
 
     private long computeDueNanos(int urgentCount) {
-      if (COST_PER_QUEUE_DELAY * meter.getQueueDelayNanos() < TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS)) {
-        return previousFrameNanos;
-      }
-      int factor = meter.hasReceivedSince(previousFrameNanos) ? COST_PER_QUEUE_DELAY : UNANSWERED_COST_PER_QUEUE_DELAY;
-      long costNanos = factor * meter.getQueueDelayNanos();
-      return previousFrameNanos + Math.min(costNanos / urgentCount, MAX_DEFERRAL_NANOS);
+      long intervalNanos =
+          meter.hasReceivedSince(previousFrameNanos)
+              ? Math.min(costNanos / urgentCount, MAX_INTERVAL_PER_QUEUE_DELAY * queueDelayNanos)
+              : Math.min(
+                  unansweredCostNanos / urgentCount,
+                  MAX_UNANSWERED_INTERVAL_PER_QUEUE_DELAY * queueDelayNanos);
+      return previousFrameNanos + Math.min(intervalNanos, MAX_DEFERRAL_NANOS);
     }
   }
 }

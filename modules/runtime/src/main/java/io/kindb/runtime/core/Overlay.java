@@ -61,7 +61,11 @@ final class Overlay {
     Connection connection = messenger.getConnectionPool().getConnection(viaNodeId);
     long delayNanos = connection.estimateRoundTripNanos(messenger.getLoop().getMonotonicNanos());
     return messenger.getFramePacer().getRelayBudgetNanos() == 0
-            || messenger.getContext().getNetwork().getPeerGraph().arePeers(viaNodeId, destinationNodeId)
+            || messenger
+                .getContext()
+                .getNetwork()
+                .getPeerGraph()
+                .arePeers(viaNodeId, destinationNodeId)
         ? delayNanos
         : delayNanos + connection.getMeter().getRoundTripNanos();
   }

@@ -1,14 +1,14 @@
 package io.kindb.runtime.core;
 
-import org.jspecify.annotations.Nullable;
-import io.kindb.runtime.core.RelayedEnvelope.Route;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Witnessed;
+import io.kindb.runtime.core.RelayedEnvelope.Route;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's part in calls that pass through other nodes: as their caller, their callee, a relay or

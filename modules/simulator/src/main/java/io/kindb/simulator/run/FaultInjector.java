@@ -193,8 +193,8 @@ final class FaultInjector {
   }
 
   /**
-   * Unlike a paused process, a suspended machine finds no news of elections when it wakes. If it has
-   * two nodes, each then still sends its reads to the other's deposed leaders.
+   * Unlike a paused process, a suspended machine finds no news of elections when it wakes. If it
+   * has two nodes, each then still sends its reads to the other's deposed leaders.
    */
   private void suspendNodes(int... nodeIndexes) {
     int[] indexes =
