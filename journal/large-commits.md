@@ -37,3 +37,14 @@ could be told "unknown" although it had never run. I did not determine which of 
 A transaction counts three times its bytes: as values, as encoded rows, and in the request. With a third of a 512 MB node's budget, an insert of 8 MB was refused
 by 4%. The share is now three eighths, like that of the message which may carry such an insert; the total that all classes get is unchanged. A block of 27 MB stays refused there. It would
 need 93 MB of a 77 MB budget before any replica had prepared it, so only spilling both the buffer and the prepared writes would admit it.
+
+## Results
+
+Three nodes of two loops on four CPUs that other jobs shared, one run each. "Before" precedes the smaller backlog of the log and the removal of the ping.
+
+| Workload | 512 MB | 1 GB |
+|---|---|---|
+| The twelve reproductions of the stress review, before | Eleven pass. The block of 27 MB gets 54000 | All pass |
+| `bench stress`, 48 clients, before | Passes | Passes |
+| `bench stress`, 200 clients, before | Two runs on six CPUs pass. One exhausts a heap ([write-stalls.md](write-stalls.md#no-stall-at-all)) | Passes |
+| `bench stress`, 200 clients, after | Seeds 1 to 4 pass | Not run |
