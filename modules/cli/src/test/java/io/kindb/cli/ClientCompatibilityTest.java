@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.zaxxer.hikari.HikariDataSource;
 import io.kindb.cli.HibernateEntities.Project;
 import io.kindb.cli.HibernateEntities.Task;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +38,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /**
  * Unmodified PostgreSQL clients on three real nodes. Each client deletes one of two projects with
@@ -208,6 +213,50 @@ class ClientCompatibilityTest {
       assertViolation(() -> statement.execute(INSERT_ORPHAN));
     }
     assertCascadeCompleted();
+  }
+
+  @Test
+  void transfersEnumsAndArraysInJdbcBatchAndBinaryCopy() throws Exception {
+    try (Connection connection = cluster.connect(0);
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          """
+          CREATE TYPE mood AS ENUM ('sad', 'happy');
+          CREATE TABLE notes (id int PRIMARY KEY, mood mood, history mood[], sizes int[], body json)""");
+      try (PreparedStatement insert =
+          connection.prepareStatement("INSERT INTO notes VALUES (?, ?, ?, ?, NULL)")) {
+        for (int id = 1; id <= 10; id++) {
+          insert.setInt(1, id);
+          insert.setObject(2, "happy", Types.OTHER);
+          insert.setObject(3, "{sad,NULL}", Types.OTHER);
+          insert.setObject(4, new int[] {id, 0});
+          insert.addBatch();
+        }
+        insert.executeBatch();
+      }
+      CopyManager copyManager = connection.unwrap(PGConnection.class).getCopyAPI();
+      var output = new ByteArrayOutputStream();
+      copyManager.copyOut("COPY notes TO STDOUT (FORMAT binary)", output);
+      statement.execute("DELETE FROM notes");
+      byte[] data = output.toByteArray();
+
+      for (int length : new int[] {0, 5, data.length - 3}) {
+        assertThatThrownBy(
+                () ->
+                    copyManager.copyIn(
+                        "COPY notes FROM STDIN BINARY", new ByteArrayInputStream(data, 0, length)))
+            .hasFieldOrPropertyWithValue("SQLState", "22P04");
+      }
+      // Chunks of 3 bytes split the header and every field length.
+      assertThat(
+              copyManager.copyIn("COPY notes FROM STDIN BINARY", new ByteArrayInputStream(data), 3))
+          .isEqualTo(10);
+      assertThat(
+              readColumn(
+                  statement.executeQuery("SELECT notes::text FROM notes WHERE id = 7"), "notes"))
+          .containsExactly("(7,happy,\"{sad,NULL}\",\"{7,0}\",)");
+      statement.execute("DROP TABLE notes; DROP TYPE mood");
+    }
   }
 
   @Test

@@ -124,12 +124,15 @@ record BackendWriter(OutputBuffer output) {
     output.endMessage();
   }
 
-  /** Writes CopyInResponse or CopyOutResponse, with the text format overall and for each column. */
-  void writeCopyResponse(boolean isCopyIn, int columnCount) {
+  /** Writes CopyInResponse or CopyOutResponse, with one format overall and for each column. */
+  void writeCopyResponse(boolean isCopyIn, int columnCount, boolean binary) {
+    int formatCode = binary ? 1 : 0;
     ByteWriter message = output.beginMessage(isCopyIn ? 'G' : 'H');
-    message.writeByte(0);
+    message.writeByte(formatCode);
     message.writeShort(columnCount);
-    message.writeRaw(new byte[columnCount * Short.BYTES]);
+    for (int index = 0; index < columnCount; index++) {
+      message.writeShort(formatCode);
+    }
     output.endMessage();
   }
 

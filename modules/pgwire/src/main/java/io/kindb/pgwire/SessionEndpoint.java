@@ -152,8 +152,8 @@ final class SessionEndpoint implements SessionClient {
   }
 
   @Override
-  public void beginCopyIn(int columnCount) {
-    writer.writeCopyResponse(true, columnCount);
+  public void beginCopyIn(int columnCount, boolean binary) {
+    writer.writeCopyResponse(true, columnCount, binary);
     writer.output().flush();
   }
 
@@ -183,8 +183,8 @@ final class SessionEndpoint implements SessionClient {
   }
 
   @Override
-  public void beginCopyOut(int columnCount) {
-    writer.writeCopyResponse(false, columnCount);
+  public void beginCopyOut(int columnCount, boolean binary) {
+    writer.writeCopyResponse(false, columnCount, binary);
   }
 
   @Override

@@ -190,7 +190,7 @@ final class ScriptedSession implements Session {
   }
 
   private Promise<Unit> readCopyData() {
-    client.beginCopyIn(1);
+    client.beginCopyIn(1, false);
     return Promise.repeatWhile(
         () ->
             client

@@ -6,11 +6,15 @@ import java.util.StringJoiner;
 /** Generates queries. One with a LIMIT always has a total order, so its result is determined. */
 record QueryGenerator(Choices choices, SchemaSpec schema, ValueGenerator values) {
   TestStatement generateQuery(TableSpec table) {
-    return switch (choices.drawInteger(0, schema.foreignKeys().isEmpty() ? 3 : 6)) {
+    return switch (choices.drawInteger(0, schema.foreignKeys().isEmpty() ? 4 : 8)) {
       case 0, 1 -> new TestStatement.Query(generateSelect(table), false);
       case 2 -> new TestStatement.Query(generateSelect(table) + generateOrderAndLimit(table), true);
       case 3 -> new TestStatement.Query(generateAggregate(table), false);
-      case 4 ->
+      case 4 -> new TestStatement.Query(generateDerivedTable(table), false);
+      case 5 ->
+          new TestStatement.Query(
+              generateRecursion(choices.drawElement(schema.foreignKeys())), false);
+      case 6 ->
           new TestStatement.Query(
               generateSubquery(choices.drawElement(schema.foreignKeys())), false);
       default ->
@@ -69,6 +73,40 @@ record QueryGenerator(Choices choices, SchemaSpec schema, ValueGenerator values)
     String group = choices.drawElement(table.columns()).name();
     return "SELECT %s, %s%s GROUP BY %s%s"
         .formatted(group, aggregates, source, group, choices.drawText("", " HAVING count(*) > 1"));
+  }
+
+  /** The outer condition can be pushed into some of the inner queries, and not into others. */
+  private String generateDerivedTable(TableSpec table) {
+    String select = "SELECT * FROM " + table.name();
+    String inner =
+        choices.drawText(
+            select,
+            select + generateOrderAndLimit(table),
+            select + " UNION ALL " + select,
+            "SELECT *, count(*) OVER () AS total FROM " + table.name(),
+            "SELECT %1$s, count(*) AS total FROM %2$s GROUP BY %1$s"
+                .formatted(ColumnSpec.joinNames(table.columns()), table.name()));
+    return choices
+            .drawText(
+                "SELECT * FROM (%s) d",
+                "WITH d AS (%s) SELECT * FROM d", "WITH d AS MATERIALIZED (%s) SELECT * FROM d")
+            .formatted(inner)
+        + " WHERE "
+        + values.generateCondition(table, "d.");
+  }
+
+  /** Follows {@code key} from id to id. The depth limit ends cycles. */
+  private String generateRecursion(ForeignKeySpec key) {
+    return """
+        WITH RECURSIVE r (id, depth) AS (SELECT id, 0 FROM %s WHERE %s UNION %s
+          SELECT c.id, depth + 1 FROM r JOIN %1$s p ON p.id = r.id JOIN %s c ON %s WHERE depth < 2)
+        SELECT * FROM r"""
+        .formatted(
+            key.parentTable(),
+            values.generateCondition(schema.getTable(key.parentTable()), ""),
+            choices.drawText("ALL", "DISTINCT"),
+            key.table(),
+            key.formatJoinCondition("c", "p"));
   }
 
   private String generateSubquery(ForeignKeySpec key) {

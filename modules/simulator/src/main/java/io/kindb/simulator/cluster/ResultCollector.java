@@ -58,7 +58,7 @@ final class ResultCollector implements SessionClient {
   public void reportParameter(String name, String value) {}
 
   @Override
-  public void beginCopyIn(int copyColumnCount) {}
+  public void beginCopyIn(int copyColumnCount, boolean binary) {}
 
   @Override
   public Promise<byte[]> readCopyData() {
@@ -66,7 +66,7 @@ final class ResultCollector implements SessionClient {
   }
 
   @Override
-  public void beginCopyOut(int copyColumnCount) {}
+  public void beginCopyOut(int copyColumnCount, boolean binary) {}
 
   @Override
   public void sendCopyData(byte[] line, int length) {}

@@ -148,12 +148,23 @@ final class DocumentWorkload implements Workload {
   /** Returns a query whose two columns must be equal in each row. */
   private String drawCheck() {
     String label = choices.drawElement(List.copyOf(acknowledgedLabels));
-    return switch (choices.drawIndex(8)) {
+    return switch (choices.drawIndex(10)) {
       case 0 -> "SELECT ARRAY[state::text, body ->> 'state', NULL], tags[1] || tags FROM documents";
       case 1 ->
           "SELECT json_agg(id ORDER BY state, id), json_agg(id ORDER BY tags, id) FROM documents";
       case 2 ->
           "SELECT count(*), count(DISTINCT lower(slug)) FROM (SELECT * FROM documents OFFSET 0) d WHERE NOT archived";
+      case 5 ->
+          """
+          WITH RECURSIVE tree AS (
+            SELECT id FROM documents d WHERE NOT EXISTS (SELECT FROM documents WHERE id = d.parent_id)
+            UNION ALL SELECT d.id FROM tree JOIN documents d ON d.parent_id = tree.id)
+          SELECT ARRAY(SELECT id FROM tree ORDER BY id), ARRAY(SELECT id FROM documents ORDER BY id)""";
+      case 6 ->
+          """
+          DECLARE document_cursor CURSOR FOR SELECT state::text, tags[1] FROM documents ORDER BY id;
+          MOVE %d IN document_cursor; FETCH ALL FROM document_cursor"""
+              .formatted(1 + choices.drawIndex(DOCUMENT_COUNT));
       case 3, 4 ->
           formatComparison(
               choices
@@ -172,7 +183,8 @@ final class DocumentWorkload implements Workload {
   /** OFFSET keeps {@code condition} out of the second scan, which therefore uses no index. */
   private static String formatComparison(String condition) {
     return """
-        SELECT ARRAY(SELECT id FROM documents WHERE %1$s ORDER BY id),
+        WITH visible AS (SELECT * FROM documents)
+        SELECT ARRAY(SELECT id FROM (SELECT * FROM visible) d WHERE %1$s ORDER BY id),
           ARRAY(SELECT id FROM (SELECT * FROM documents OFFSET 0) d WHERE %1$s ORDER BY id)"""
         .formatted(condition);
   }

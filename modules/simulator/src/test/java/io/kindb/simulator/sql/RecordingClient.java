@@ -126,7 +126,7 @@ final class RecordingClient implements SessionClient {
   }
 
   @Override
-  public void beginCopyIn(int columnCount) {}
+  public void beginCopyIn(int columnCount, boolean binary) {}
 
   @Override
   public Promise<byte[]> readCopyData() {
@@ -136,7 +136,7 @@ final class RecordingClient implements SessionClient {
   }
 
   @Override
-  public void beginCopyOut(int columnCount) {
+  public void beginCopyOut(int columnCount, boolean binary) {
     copyingOut = true;
   }
 

@@ -17,8 +17,19 @@ public record Query(
     return new Query(List.of(), body, List.of(), null, null, null);
   }
 
-  /** One non-recursive WITH item. {@code columnNames} is empty if the statement lists none. */
-  public record CommonTable(String name, List<String> columnNames, Query query) {}
+  /**
+   * One WITH item.
+   *
+   * @param columnNames empty if the statement lists none
+   * @param recursive whether its clause is WITH RECURSIVE
+   * @param materialized true for AS MATERIALIZED
+   */
+  public record CommonTable(
+      String name,
+      List<String> columnNames,
+      Query query,
+      boolean recursive,
+      boolean materialized) {}
 
   /** {@code FOR strength [OF tableNames] [NOWAIT | SKIP LOCKED]}. */
   public record RowLock(Strength strength, List<String> tableNames, WaitOption waitOption) {

@@ -65,6 +65,23 @@ public sealed interface SessionStatement extends Statement {
     }
   }
 
+  /**
+   * FETCH, or MOVE if it returns no rows. With {@link Direction#FORWARD}, {@code count} is a number
+   * of rows; otherwise it selects one row.
+   */
+  record Fetch(String cursorName, boolean returnsRows, Direction direction, long count)
+      implements SessionStatement {
+    /** BACKWARD is FORWARD with a negative count. */
+    public enum Direction {
+      FORWARD,
+      RELATIVE,
+      ABSOLUTE
+    }
+  }
+
+  /** CLOSE; {@code name} is null for ALL. */
+  record CloseCursor(@Nullable String name) implements SessionStatement {}
+
   /** DEALLOCATE; {@code name} is null for ALL. */
   record Deallocate(@Nullable String name) implements SessionStatement {}
 }

@@ -10,6 +10,7 @@ public sealed interface Statement
         DdlStatement,
         SessionStatement,
         Statement.Copy,
+        Statement.DeclareCursor,
         Statement.Explain,
         Statement.Maintenance {
 
@@ -25,6 +26,10 @@ public sealed interface Statement
       @Nullable Query query,
       boolean from,
       List<Option> options)
+      implements Statement {}
+
+  /** {@code DECLARE name CURSOR [WITH HOLD] FOR query}. */
+  record DeclareCursor(String name, boolean holdable, boolean noScroll, Query query, String sql)
       implements Statement {}
 
   /** EXPLAIN. The keywords ANALYZE and VERBOSE appear among the options. */

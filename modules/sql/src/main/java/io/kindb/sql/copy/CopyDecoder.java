@@ -6,15 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decodes COPY FROM data into rows of text fields. Its errors, and those passed to {@link
- * #addColumnContext} and {@link #addLineContext}, name the line as PostgreSQL's do.
- */
-public final class CopyDecoder {
+/** Decodes the text and CSV formats of COPY FROM. */
+public final class CopyDecoder implements RowDecoder {
   private static final int MAX_QUOTED_LENGTH = 100;
-
-  /** The position of a line in the input. */
-  public record Line(long number, int start, int end) {}
 
   private final CopyFormat format;
   private final String tableName;
@@ -33,12 +27,12 @@ public final class CopyDecoder {
     headerPending = format.header() != CopyFormat.Header.ABSENT;
   }
 
-  /** Appends {@code chunk} to the input. An empty chunk ends the input. */
+  @Override
   public void append(byte[] chunk) {
     scanner.append(chunk);
   }
 
-  /** Advances to the next row, or returns false if the input so far holds no complete row. */
+  @Override
   public boolean readRow() {
     while (findNextLine()) {
       try {
@@ -55,7 +49,7 @@ public final class CopyDecoder {
     return false;
   }
 
-  /** Returns a field of the current row, or null for SQL NULL. Throws if the line lacks it. */
+  @Override
   public @Nullable String getField(int columnIndex) {
     if (columnIndex >= fields.size()) {
       throw addLineContext(
@@ -70,7 +64,7 @@ public final class CopyDecoder {
     return format.forceNull().get(columnIndex) && text.equals(format.nullText()) ? null : text;
   }
 
-  /** Adds the current line, and the name and text of one of its fields, to {@code exception}. */
+  @Override
   public SqlException addColumnContext(SqlException exception, int columnIndex) {
     String text = getField(columnIndex);
     String quoted = text == null ? "null input" : quoteText(text);
@@ -80,20 +74,21 @@ public final class CopyDecoder {
         ", column " + columnNames.get(columnIndex) + ": " + quoted);
   }
 
-  /** Returns the position of the current line. It is valid until the next {@link #append}. */
+  @Override
   public Line getLine() {
     return new Line(scanner.getLineNumber(), scanner.getLineStart(), scanner.getLineEnd());
   }
 
+  @Override
   public boolean isInputEnded() {
     return scanner.isInputEnded();
   }
 
-  /** Adds the number and text of {@code line} to {@code exception}. */
+  @Override
   public SqlException addLineContext(SqlException exception, Line line) {
-    int length = Math.min(line.end - line.start, 4 * MAX_QUOTED_LENGTH + 1);
-    String text = new String(scanner.getBuffer(), line.start, length, StandardCharsets.UTF_8);
-    return addContext(exception, line.number, ": " + quoteText(text.replace('\0', '?')));
+    int length = Math.min(line.end() - line.start(), 4 * MAX_QUOTED_LENGTH + 1);
+    String text = new String(scanner.getBuffer(), line.start(), length, StandardCharsets.UTF_8);
+    return addContext(exception, line.number(), ": " + quoteText(text.replace('\0', '?')));
   }
 
   private SqlException addContext(SqlException exception, long lineNumber, String suffix) {

@@ -8,6 +8,7 @@ import java.util.BitSet;
  * @param nullText the unquoted field that denotes NULL
  */
 public record CopyFormat(
+    boolean binary,
     boolean csv,
     byte delimiter,
     String nullText,

@@ -34,9 +34,18 @@ public final class CopyFormatBuilder {
     boolean csv = isCsv();
     options.keySet().forEach(name -> checkOptionApplies(name, csv));
     checkEncoding();
+    boolean binary = getText("format", "text").equals("binary");
+    if (binary && (options.containsKey("delimiter") || options.containsKey("null"))) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "cannot specify DELIMITER or NULL in BINARY mode");
+    }
+    if (binary && getHeader() != CopyFormat.Header.ABSENT) {
+      throw createNotAllowed("cannot specify HEADER in BINARY mode");
+    }
     byte quote = getCharacter("quote", '"');
     var format =
         new CopyFormat(
+            binary,
             csv,
             getCharacter("delimiter", csv ? ',' : '\t'),
             getText("null", csv ? "" : "\\N"),
@@ -54,9 +63,9 @@ public final class CopyFormatBuilder {
   private boolean isCsv() {
     String name = getText("format", "text");
     return switch (name) {
-      case "text" -> false;
+      case "text", "binary" -> false;
       case "csv" -> true;
-      case "binary" -> throw SqlException.createUnsupported("COPY in binary format");
+
       default -> throw createInvalid("COPY format \"" + name + "\" not recognized");
     };
   }

@@ -2,8 +2,8 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.Column;
 import io.kindb.catalog.SqlException;
-import io.kindb.sql.copy.CopyDecoder;
 import io.kindb.sql.copy.CopyFormat;
+import io.kindb.sql.copy.RowDecoder;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Inserts the rows that the client sends, and emits them.
  *
  * @param columns the columns that each line lists
- * @param fieldValues for each of those, the conversion of the row of a line's texts
+ * @param fieldValues for each of those, the conversion of the row of a line's fields
  * @param columnValues for each column id, an expression over the row of converted fields
  */
 public record CopyFrom(
@@ -26,12 +26,8 @@ public record CopyFrom(
   public RowSource open(Frame frame, long rowLimit) {
     frame.getRowAccess().disableRetry();
     CopyInput input = frame.getExecution().getInvocation().copyInput();
-    input.beginCopyIn(columns.size());
-    var decoder =
-        new CopyDecoder(
-            format,
-            constraints.table().getTable().name(),
-            columns.stream().map(Column::name).toList());
+    input.beginCopyIn(columns.size(), format.binary());
+    var decoder = RowDecoder.create(format, constraints.table().getTable().name(), columns);
     RowSource lines = new CopyLineSource(frame, input, decoder, fieldValues);
     return lines.mapBatches(
         batch ->
@@ -41,14 +37,14 @@ public record CopyFrom(
                 .then(_ -> frame.evaluateRows(batch, line -> insertLine(frame, decoder, line))));
   }
 
-  private @Nullable Object[] insertLine(Frame frame, CopyDecoder decoder, @Nullable Object[] line) {
+  private @Nullable Object[] insertLine(Frame frame, RowDecoder decoder, @Nullable Object[] line) {
     try {
       @Nullable Object[] values =
           constraints.validateRow(frame, frame.evaluateAll(columnValues, line));
       frame.getRowAccess().insertRow(constraints.table(), values);
       return values;
     } catch (SqlException exception) {
-      throw decoder.addLineContext(exception, (CopyDecoder.Line) line[columns.size()]);
+      throw decoder.addLineContext(exception, (RowDecoder.Line) line[columns.size()]);
     }
   }
 

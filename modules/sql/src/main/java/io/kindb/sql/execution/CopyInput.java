@@ -4,7 +4,7 @@ import io.kindb.runtime.Promise;
 
 /** The client's data for COPY FROM STDIN. */
 public interface CopyInput {
-  void beginCopyIn(int columnCount);
+  void beginCopyIn(int columnCount, boolean binary);
 
   /** Yields the next chunk, or an empty array after the last. */
   Promise<byte[]> readCopyData();

@@ -2,26 +2,26 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.Promise;
-import io.kindb.sql.copy.CopyDecoder;
+import io.kindb.sql.copy.RowDecoder;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lines of COPY FROM, each as its converted fields followed by its {@link CopyDecoder.Line}.
- * The error of a line is raised only after the lines before it have been consumed, so the client
- * learns of the first bad line. No input is appended while a batch is in use.
+ * The lines of COPY FROM, each as its converted fields followed by its {@link RowDecoder.Line}. The
+ * error of a line is raised only after the lines before it have been consumed, so the client learns
+ * of the first bad line. No input is appended while a batch is in use.
  */
 final class CopyLineSource implements RowSource {
   private final Frame frame;
   private final CopyInput input;
-  private final CopyDecoder decoder;
+  private final RowDecoder decoder;
   private final List<BoundExpression> fieldValues;
   private @Nullable SqlException lineError;
 
   CopyLineSource(
-      Frame frame, CopyInput input, CopyDecoder decoder, List<BoundExpression> fieldValues) {
+      Frame frame, CopyInput input, RowDecoder decoder, List<BoundExpression> fieldValues) {
     this.frame = frame;
     this.input = input;
     this.decoder = decoder;

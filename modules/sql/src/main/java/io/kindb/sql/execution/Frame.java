@@ -53,6 +53,7 @@ public final class Frame extends SessionEvaluation {
   private final int depth;
   private @Nullable RowEvaluation evaluation;
   private @Nullable HeldBatches heldBatches;
+  private List<@Nullable Object[]> workingRows = List.of();
   private long reservedBytes;
 
   /** The size of the values that were computed for the current batch. */
@@ -71,7 +72,20 @@ public final class Frame extends SessionEvaluation {
   }
 
   Frame openChild(@Nullable Object[] childArguments) {
-    return new Frame(execution, childArguments, depth + 1);
+    var child = new Frame(execution, childArguments, depth + 1);
+    child.workingRows = workingRows;
+    return child;
+  }
+
+  /** Returns a frame for one run of a recursive term, which reads {@code rows}. */
+  Frame openIteration(List<@Nullable Object[]> rows) {
+    var iteration = new Frame(execution, arguments, depth);
+    iteration.workingRows = rows;
+    return iteration;
+  }
+
+  List<@Nullable Object[]> getWorkingRows() {
+    return workingRows;
   }
 
   void close() {

@@ -2,6 +2,7 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.ast.Statement;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,4 +54,6 @@ public interface SessionContext {
 
   /** Returns the longest wait for an advisory lock, or 0 for no limit. */
   long getLockTimeoutMillis();
+
+  List<Statement.DeclareCursor> listCursors();
 }

@@ -2,8 +2,10 @@ package io.kindb.sql.execution;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlException;
+import io.kindb.sql.ast.Statement;
 import io.kindb.sql.expression.EvaluationContext;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,11 @@ public class SessionEvaluation implements EvaluationContext {
   @Override
   public String getDatabaseName() {
     return session.getDatabaseName();
+  }
+
+  @Override
+  public List<Statement.DeclareCursor> listCursors() {
+    return session.listCursors();
   }
 
   @Override

@@ -2,7 +2,9 @@ package io.kindb.sql.expression;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlException;
+import io.kindb.sql.ast.Statement;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,10 @@ public interface EvaluationContext {
 
   /** Returns the value of {@code pg_backend_pid()}. */
   int getProcessId();
+
+  default List<Statement.DeclareCursor> listCursors() {
+    return List.of();
+  }
 
   /** Returns the value that SHOW would print, or null if the setting does not exist. */
   @Nullable String findSetting(String name);

@@ -77,6 +77,11 @@ public final class FunctionRegistry {
     return aggregates.containsKey(name);
   }
 
+  public boolean isVolatile(String name) {
+    return getScalarFunctions(name).stream()
+        .anyMatch(function -> function.volatility() == Volatility.VOLATILE);
+  }
+
   public boolean isSetFunction(String name) {
     return setFunctions.containsKey(name);
   }

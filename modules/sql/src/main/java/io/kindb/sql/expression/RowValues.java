@@ -10,6 +10,11 @@ import java.util.stream.Stream;
 
 /** Builds and inspects the values of row types. */
 public final class RowValues {
+  /** The text of a row doubles its quotes at each level. */
+  private static final int MAX_DEPTH = 6;
+
+  private static final int MAX_FIELD_COUNT = 10_000;
+
   private static final ScalarFunction CONSTRUCTOR =
       createFunction("ROW", false, arguments -> arguments.getValues().toArray());
   private static final ScalarFunction FIELD =
@@ -37,6 +42,12 @@ public final class RowValues {
         IntStream.range(0, names.size())
             .mapToObj(index -> new SqlType.Field(names.get(index), values.get(index).type()))
             .toList();
+    if (countNestedFields(fields, 1) > MAX_FIELD_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "a row value can have at most %d fields in %d levels"
+              .formatted(MAX_FIELD_COUNT, MAX_DEPTH));
+    }
     return new BoundCall(CONSTRUCTOR, values, SqlType.ofRow(fields));
   }
 
@@ -70,6 +81,16 @@ public final class RowValues {
   /** A row is NULL if all its fields are, and NOT NULL if none is. */
   static BoundExpression testNull(BoundExpression row, boolean negated) {
     return new BoundCall(negated ? IS_NOT_NULL : IS_NULL, List.of(row), SqlType.BOOLEAN);
+  }
+
+  /** Exceeds {@link #MAX_FIELD_COUNT} also if the rows are nested too deeply. */
+  private static long countNestedFields(List<SqlType.Field> fields, int depth) {
+    long fieldCount = depth > MAX_DEPTH && !fields.isEmpty() ? MAX_FIELD_COUNT + 1 : fields.size();
+    for (int index = 0; index < fields.size() && fieldCount <= MAX_FIELD_COUNT; index++) {
+      fieldCount +=
+          countNestedFields(fields.get(index).type().getScalarType().getFields(), depth + 1);
+    }
+    return fieldCount;
   }
 
   private static ScalarFunction createFunction(

@@ -18,6 +18,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NULLS;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ON;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ORDER;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RECURSIVE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROLLUP;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_after_ops;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_data_statement;
@@ -89,7 +90,8 @@ final class QueryConverter {
         RULE_with_clause,
         node -> {
           node.requireTokens(WITH);
-          return node.readRules(RULE_with_query, QueryConverter::convertCommonTable);
+          boolean recursive = node.acceptTokens(RECURSIVE);
+          return node.readRules(RULE_with_query, item -> convertCommonTable(item, recursive));
         });
   }
 
@@ -146,11 +148,10 @@ final class QueryConverter {
     return clauses.buildQuery();
   }
 
-  private static CommonTable convertCommonTable(SyntaxNode node) {
+  private static CommonTable convertCommonTable(SyntaxNode node, boolean recursive) {
     List<String> names = NameConverter.readIdentifiers(node);
     node.requireTokens(AS);
-    node.acceptTokens(NOT);
-    node.acceptTokens(MATERIALIZED);
+    boolean materialized = !node.acceptTokens(NOT, MATERIALIZED) && node.acceptTokens(MATERIALIZED);
     Query query =
         node.readRule(
             RULE_data_statement,
@@ -160,7 +161,8 @@ final class QueryConverter {
               }
               return readQuery(statement);
             });
-    return new CommonTable(names.getFirst(), names.subList(1, names.size()), query);
+    return new CommonTable(
+        names.getFirst(), names.subList(1, names.size()), query, recursive, materialized);
   }
 
   /** The grammar groups all set operators from the left, but INTERSECT must bind tighter. */

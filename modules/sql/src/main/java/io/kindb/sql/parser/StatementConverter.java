@@ -1,8 +1,11 @@
 package io.kindb.sql.parser;
 
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CLOSE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CREATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEALLOCATE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DISCARD;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.FETCH;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.MOVE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RESET;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_additional_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_analyze_keyword;
@@ -11,6 +14,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_co
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_copy_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_copy_to_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_data_statement;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_declare_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_explain_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_lock_table;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_schema_alter;
@@ -45,6 +49,7 @@ final class StatementConverter {
       case RULE_data_statement -> node.readNextRule(DmlConverter::convertDataStatement);
       case RULE_script_transaction ->
           node.readNextRule(StatementConverter::readTransactionStatement);
+      case RULE_declare_statement -> node.readNextRule(CursorConverter::convertDeclare);
       case RULE_set_statement -> node.readNextRule(SessionConverter::convertSet);
       case RULE_show_statement -> node.readNextRule(SessionConverter::convertShow);
       case RULE_explain_statement -> node.readNextRule(UtilityConverter::convertExplain);
@@ -70,6 +75,8 @@ final class StatementConverter {
   private static Statement readKeywordStatement(SyntaxNode node) {
     return switch (node.peekToken()) {
       case CREATE -> createDdl(node, DdlConverter.readCreate(node));
+      case FETCH, MOVE -> CursorConverter.readFetch(node);
+      case CLOSE -> CursorConverter.readClose(node);
       case VACUUM -> UtilityConverter.readVacuum(node);
       case RESET -> SessionConverter.readReset(node);
       case DISCARD -> SessionConverter.readDiscard(node);

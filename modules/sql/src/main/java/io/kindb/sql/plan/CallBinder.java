@@ -51,6 +51,9 @@ record CallBinder(Scope scope, String clause, CallCollector calls, Set<Kind> all
   @Nullable BoundExpression bindCall(Expression.FunctionCall call, ExpressionBinder binder) {
     String name = call.name().toString();
     PlanContext context = scope.environment().context();
+    if (context.getFunctions().isVolatile(name)) {
+      context.countEffect();
+    }
     if (call.window() != null) {
       if (clause.equals(AGGREGATE_ARGUMENTS)) {
         throw new SqlException(

@@ -1,5 +1,6 @@
 package io.kindb.sql.plan;
 
+import io.kindb.sql.execution.Aggregate;
 import io.kindb.sql.execution.Append;
 import io.kindb.sql.execution.Distinct;
 import io.kindb.sql.execution.Filter;
@@ -8,18 +9,22 @@ import io.kindb.sql.execution.Project;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.execution.Sort;
 import io.kindb.sql.expression.BoundColumn;
+import io.kindb.sql.expression.BoundComparison;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.expression.BoundInList;
 import io.kindb.sql.expression.BoundSlot;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
- * Keeps a derived table from computing what the enclosing query discards. As in PostgreSQL, a
- * select-list expression then raises no error for a row that the enclosing WHERE excludes, or in a
- * column that nothing reads.
+ * Keeps a derived table from reading and computing what the enclosing query discards. As in
+ * PostgreSQL, a select-list expression then raises no error for a row that the enclosing WHERE
+ * excludes, or in a column that nothing reads.
  */
 record DerivedTablePlanner(PlanContext context, JoinTree.Derived table) {
   /** Returns those of {@code conjuncts} that {@link #planRows} can apply. */
@@ -59,6 +64,10 @@ record DerivedTablePlanner(PlanContext context, JoinTree.Derived table) {
     if (predicates.isEmpty()) {
       return operator;
     }
+    Function<List<BoundExpression>, Operator> replanner = context.findReplanner(operator);
+    if (replanner != null) {
+      return replanner.apply(predicates);
+    }
     return switch (operator) {
       case Sort sort -> new Sort(pushFilter(sort.input(), predicates), sort.order());
       case Append append ->
@@ -74,6 +83,9 @@ record DerivedTablePlanner(PlanContext context, JoinTree.Derived table) {
             predicates.stream().filter(predicate -> !pushed.contains(predicate)).toList());
       }
       case Project project -> pushThroughProjection(project, predicates);
+
+      case Filter filter -> pushThroughFilter(filter, predicates);
+      case Aggregate aggregate -> pushThroughGrouping(aggregate, predicates);
       default -> Filter.of(operator, predicates);
     };
   }
@@ -95,6 +107,58 @@ record DerivedTablePlanner(PlanContext context, JoinTree.Derived table) {
       }
     }
     return Filter.of(new Project(pushFilter(project.input(), pushed), project.expressions()), kept);
+  }
+
+  /**
+   * The filter may guard a predicate against an error, so only comparisons of columns with key
+   * values pass it.
+   */
+  private Operator pushThroughFilter(Filter filter, List<BoundExpression> predicates) {
+    Map<Boolean, List<BoundExpression>> passing =
+        predicates.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    predicate ->
+                        isRepeatable(filter.predicate())
+                            && predicate.operands().stream()
+                                .allMatch(operand -> operand.operands().isEmpty())
+                            && (predicate instanceof BoundComparison
+                                || predicate instanceof BoundInList)));
+    return Filter.of(
+        new Filter(
+            pushFilter(filter.input(), passing.getOrDefault(true, List.of())), filter.predicate()),
+        passing.getOrDefault(false, List.of()));
+  }
+
+  /** A predicate on grouping columns removes whole groups, so it can precede the aggregation. */
+  private Operator pushThroughGrouping(Aggregate aggregate, List<BoundExpression> predicates) {
+    var keyColumns = new BitSet();
+    for (int index = 0; index < aggregate.keys().size(); index++) {
+      keyColumns.set(
+          aggregate.inputColumnCount() + index, aggregate.keys().get(index) instanceof BoundColumn);
+    }
+    List<BoundExpression> pushed =
+        keyColumns.isEmpty()
+            ? List.of()
+            : predicates.stream()
+                .filter(predicate -> context.readsOnly(predicate, keyColumns))
+                .toList();
+    Operator input =
+        pushFilter(
+            aggregate.input(),
+            pushed.stream()
+                .map(
+                    predicate ->
+                        replaceColumns(
+                            predicate,
+                            column ->
+                                aggregate
+                                    .keys()
+                                    .get(column.index() - aggregate.inputColumnCount())))
+                .toList());
+    return Filter.of(
+        aggregate.withInput(input),
+        predicates.stream().filter(predicate -> !pushed.contains(predicate)).toList());
   }
 
   private Operator pruneColumns(Operator operator, BitSet readColumns) {

@@ -5,9 +5,9 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.expression.BoundExpression;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +18,19 @@ import org.jspecify.annotations.Nullable;
  */
 record Environment(
     PlanContext context, @Nullable Correlation correlation, List<CommonTable> commonTables) {
+  /** An item of WITH RECURSIVE that has not been planned yet. Its name already hides a table's. */
+  private record LaterItem(String name) implements CommonTable {
+    @Override
+    public String getName() {
+      return name;
+    }
+
+    @Override
+    public QueryPlan planReference(Environment environment) {
+      throw SqlException.createUnsupported("a reference to the later WITH item \"" + name + "\"");
+    }
+  }
+
   static Environment createRoot(PlanContext context) {
     return new Environment(context, null, List.of());
   }
@@ -41,6 +54,10 @@ record Environment(
   /** Plans {@code items}, each of which sees those before it, and makes them visible. */
   Environment addCommonTables(List<Query.CommonTable> items) {
     Environment environment = this;
+    for (Query.CommonTable item : items) {
+      environment =
+          item.recursive() ? environment.addCommonTable(new LaterItem(item.name())) : environment;
+    }
     var names = new HashSet<String>();
     for (Query.CommonTable item : items) {
       if (!names.add(item.name())) {
@@ -48,12 +65,16 @@ record Environment(
             SqlState.DUPLICATE_ALIAS,
             "WITH query name \"" + item.name() + "\" specified more than once");
       }
-      var tables = new ArrayList<>(environment.commonTables);
-      tables.add(new CommonTable(item, environment));
-      context.addCommonTable(tables.getLast());
-      environment = new Environment(context, correlation, tables);
+      var table = new WithItem(item, environment);
+      context.addWithItem(table);
+      environment = environment.addCommonTable(table);
     }
     return environment;
+  }
+
+  Environment addCommonTable(CommonTable table) {
+    return new Environment(
+        context, correlation, Stream.concat(commonTables.stream(), Stream.of(table)).toList());
   }
 
   @Nullable CommonTable findCommonTable(QualifiedName name) {

@@ -46,6 +46,7 @@ final class FromBinder {
   private final Query.@Nullable RowLock lock;
   private final Map<String, JoinTree.Stored> lockedTables = new LinkedHashMap<>();
   private int columnCount;
+  private boolean readsWorkingTable;
 
   /** Whether the item that is being bound is on the nullable side of an outer join. */
   private boolean nullable;
@@ -81,6 +82,10 @@ final class FromBinder {
                     OutputColumn.listColumns(table.getTable(), 0),
                     TableColumn.SYSTEM_COLUMN_NAMES))),
         items);
+  }
+
+  boolean readsWorkingTable() {
+    return readsWorkingTable;
   }
 
   int getColumnCount() {
@@ -133,7 +138,8 @@ final class FromBinder {
             : new FromItem.Alias(relation.name().name(), List.of());
     CommonTable commonTable = environment.findCommonTable(relation.name());
     if (commonTable != null) {
-      return addDerived(commonTable.getPlan(), List.of(), alias);
+      readsWorkingTable |= commonTable instanceof RecursivePlanner;
+      return addDerived(commonTable.planReference(environment), List.of(), alias);
     }
     VirtualTable virtualTable = context.findSystemTable(relation.name());
     if (virtualTable != null) {
@@ -290,7 +296,12 @@ final class FromBinder {
   private Items bindSide(FromItem item, Scope lateralScope, boolean nullableSide) {
     boolean enclosingNullable = nullable;
     nullable |= nullableSide;
-    Items items = bindItem(item, lateralScope);
+    Items items =
+        nullableSide
+            ? context
+                .getRecursion()
+                .excludeWorkingTable("within an outer join", () -> bindItem(item, lateralScope))
+            : bindItem(item, lateralScope);
     nullable = enclosingNullable;
     return items;
   }

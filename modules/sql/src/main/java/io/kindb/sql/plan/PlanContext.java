@@ -13,7 +13,9 @@ import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Query;
 import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.sql.ddl.CatalogRelation;
+import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.SequenceCall;
+import io.kindb.sql.execution.SleepCall;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.expression.BindingScope;
 import io.kindb.sql.expression.BoundColumn;
@@ -31,9 +33,13 @@ import io.kindb.sql.system.VirtualTable;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +57,13 @@ final class PlanContext {
   private final ExpressionBinder binder;
   private final List<Slot> slots = new ArrayList<>();
   private @Nullable Schema schema;
-  private final List<CommonTable> commonTables = new ArrayList<>();
+  private final List<WithItem> withItems = new ArrayList<>();
+  private final Set<Query.CommonTable> inlinedItems =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+  private final RecursionState recursion = new RecursionState();
+  private final IdentityHashMap<Operator, Function<List<BoundExpression>, Operator>>
+      replannersBySource = new IdentityHashMap<>();
+  private int effectCount;
   private final Map<List<Integer>, BoundIndex> boundIndexes = new HashMap<>();
   private boolean locksRows;
   private boolean prefersLiterals;
@@ -163,6 +175,7 @@ final class PlanContext {
 
   BoundSlot addSlot(Slot slot, SqlType type, int typeModifier) {
     slots.add(slot);
+    effectCount += slot.hasSideEffects() || slot instanceof SleepCall ? 1 : 0;
     return new BoundSlot(slots.size() - 1, type, typeModifier);
   }
 
@@ -174,12 +187,48 @@ final class PlanContext {
     return List.copyOf(slots);
   }
 
-  void addCommonTable(CommonTable table) {
-    commonTables.add(table);
+  void addWithItem(WithItem item) {
+    withItems.add(item);
   }
 
-  List<CommonTable> getCommonTables() {
-    return commonTables;
+  List<WithItem> getWithItems() {
+    return withItems;
+  }
+
+  /** Returns a context for planning the statement again, with {@code items} inlined. */
+  PlanContext createInliningContext(List<WithItem> items) {
+    var context = new PlanContext(functions, systemRelations, parameterTypes, schemaSupplier);
+    items.forEach(item -> context.inlinedItems.add(item.getItem()));
+    return context;
+  }
+
+  boolean isInlined(Query.CommonTable item) {
+    return inlinedItems.contains(item);
+  }
+
+  RecursionState getRecursion() {
+    return recursion;
+  }
+
+  /**
+   * {@code replanner} gives the rows of the FROM clause {@code source} that satisfy further
+   * conjuncts.
+   */
+  void addReplanner(Operator source, Function<List<BoundExpression>, Operator> replanner) {
+    replannersBySource.put(source, replanner);
+  }
+
+  @Nullable Function<List<BoundExpression>, Operator> findReplanner(Operator source) {
+    return replannersBySource.get(source);
+  }
+
+  /** Counts a call or a lock that must not be evaluated more or less often than the query says. */
+  void countEffect() {
+    effectCount++;
+  }
+
+  int getEffectCount() {
+    return effectCount;
   }
 
   /** Counts a FROM item, a set operation or a window call, each of which may nest the others. */
@@ -195,7 +244,9 @@ final class PlanContext {
   /** Plans a subquery of an expression. Its operators do not stack with those of later ones. */
   QueryPlan planSubquery(Environment environment, Query query) {
     int enclosingCount = stackedOperatorCount;
-    QueryPlan plan = QueryPlanner.planQuery(environment, query);
+    QueryPlan plan =
+        recursion.excludeWorkingTable(
+            "within a subquery", () -> QueryPlanner.planQuery(environment, query));
     stackedOperatorCount = enclosingCount;
     return plan;
   }
@@ -210,6 +261,7 @@ final class PlanContext {
 
   void recordRowLock() {
     locksRows = true;
+    effectCount++;
   }
 
   boolean locksRows() {

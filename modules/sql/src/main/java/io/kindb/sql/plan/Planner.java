@@ -1,12 +1,15 @@
 package io.kindb.sql.plan;
 
 import io.kindb.catalog.Schema;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.system.SystemRelations;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Plans the statements that read or write rows. It holds no state of any statement. */
@@ -29,8 +32,33 @@ public final class Planner {
    */
   public Plan planStatement(
       Statement statement, ParameterTypes parameterTypes, Supplier<Schema> schemaSupplier) {
-    return new StatementPlanner(
-            new PlanContext(functions, systemRelations, parameterTypes, schemaSupplier))
-        .planStatement(statement);
+    var context = new PlanContext(functions, systemRelations, parameterTypes, schemaSupplier);
+    Plan plan = new StatementPlanner(context).planStatement(statement);
+    return context.getWithItems().isEmpty() ? plan : inlineItems(statement, context, plan);
+  }
+
+  /**
+   * Plans {@code statement} again if {@code context}, which gave {@code plan}, has a {@link
+   * WithItem} to inline.
+   */
+  private static Plan inlineItems(Statement statement, PlanContext context, Plan plan) {
+    List<WithItem> items = context.getWithItems();
+    if (items.stream().anyMatch(item -> item.needsInlining() && !item.canInline())) {
+      throw SqlException.createUnsupported(
+          "a WITH item that refers to a column of an enclosing query and is not read just once, by its own query");
+    }
+    List<WithItem> inlined = items.stream().filter(WithItem::canInline).toList();
+    try {
+      return inlined.isEmpty()
+          ? plan
+          : new StatementPlanner(context.createInliningContext(inlined)).planStatement(statement);
+    } catch (SqlException error) {
+      // Inlining nests the items, and can so exceed a limit that they meet one by one.
+      if (error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX
+          || items.stream().anyMatch(WithItem::needsInlining)) {
+        throw error;
+      }
+      return plan;
+    }
   }
 }

@@ -2,7 +2,6 @@ package io.kindb.sql.plan;
 
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
-import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
@@ -42,10 +41,5 @@ record QueryPlan(Operator operator, List<OutputColumn> columns) {
 
   List<BoundExpression> getValues() {
     return columns.stream().map(OutputColumn::value).toList();
-  }
-
-  /** Returns the columns of a plan that has no unknown types. */
-  List<BoundColumn> getBoundColumns() {
-    return columns.stream().map(column -> (BoundColumn) column.value()).toList();
   }
 }

@@ -4,9 +4,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Query;
-import io.kindb.sql.execution.Append;
-import io.kindb.sql.execution.Distinct;
-import io.kindb.sql.execution.HashSetOperation;
 import io.kindb.sql.execution.Limit;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
@@ -35,7 +32,8 @@ final class QueryPlanner {
       case Query.Values values ->
           planTrailingClauses(environment, query, planValues(environment, values));
       case Query.SetOperation operation ->
-          planTrailingClauses(environment, query, planSetOperation(environment, operation));
+          planTrailingClauses(
+              environment, query, SetOperationPlanner.planOperation(environment, operation));
     };
   }
 
@@ -64,8 +62,7 @@ final class QueryPlanner {
     return count;
   }
 
-  private static QueryPlan planTrailingClauses(
-      Environment environment, Query query, QueryPlan body) {
+  static QueryPlan planTrailingClauses(Environment environment, Query query, QueryPlan body) {
     if (query.lock() != null) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -102,51 +99,5 @@ final class QueryPlanner {
               new BoundColumn(index, rows.getFirst().getLast().type(), -1)));
     }
     return new QueryPlan(new Values(rows), columns);
-  }
-
-  private static QueryPlan planSetOperation(Environment environment, Query.SetOperation operation) {
-    environment.context().countStackedOperator();
-    QueryPlan left = planQuery(environment, operation.left());
-    QueryPlan right = planQuery(environment, operation.right());
-    String name = operation.operator().name();
-    if (left.columns().size() != right.columns().size()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR, "each " + name + " query must have the same number of columns");
-    }
-    var leftValues = new ArrayList<BoundExpression>();
-    var rightValues = new ArrayList<BoundExpression>();
-    var columns = new ArrayList<OutputColumn>();
-    for (OutputColumn column : left.columns()) {
-      int index = columns.size();
-      List<BoundExpression> pair =
-          environment
-              .context()
-              .getCoercer()
-              .coerceToCommonType(
-                  List.of(column.value(), right.columns().get(index).value()), name);
-      leftValues.add(pair.getFirst());
-      rightValues.add(pair.getLast());
-      columns.add(
-          OutputColumn.of(column.name(), new BoundColumn(index, pair.getFirst().type(), -1)));
-    }
-    Operator leftInput = Project.of(left.operator(), leftValues);
-    Operator rightInput = Project.of(right.operator(), rightValues);
-    var union = new QueryPlan(new Append(List.of(leftInput, rightInput)), columns);
-    if (operation.operator() == Query.SetOperation.Operator.UNION && operation.all()) {
-      return union;
-    }
-    List<BoundColumn> keys = union.getBoundColumns();
-    keys.forEach(environment.context()::requireComparable);
-    Operator operator =
-        switch (operation.operator()) {
-          case UNION -> new Distinct(union.operator(), keys);
-          case INTERSECT, EXCEPT ->
-              new HashSetOperation(
-                  operation.operator() == Query.SetOperation.Operator.INTERSECT,
-                  operation.all() ? leftInput : new Distinct(leftInput, keys),
-                  rightInput,
-                  keys);
-        };
-    return new QueryPlan(operator, columns);
   }
 }

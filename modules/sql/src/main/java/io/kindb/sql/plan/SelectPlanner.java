@@ -7,11 +7,13 @@ import io.kindb.sql.ast.Query;
 import io.kindb.sql.execution.Filter;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.RowOrder;
+import io.kindb.sql.execution.Sort;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundExpression;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -55,12 +57,15 @@ final class SelectPlanner {
             .bindConjuncts(select.having());
     boolean grouped =
         !calls.getAggregates().isEmpty() || !select.groupBy().isEmpty() || select.having() != null;
+    if (!calls.getAggregates().isEmpty() && fromBinder.readsWorkingTable()) {
+      throw RecursionState.createInvalidReference("in a query with aggregate functions");
+    }
     boolean plainRows = !grouped && calls.isEmpty();
     List<BoundExpression> keys = select.groupBy().stream().map(this::bindGroupingKey).toList();
     JoinPlanner.Partial source =
-        new JoinPlanner(context, fromBinder.getColumnCount(), collectReadColumns(keys, having))
-            .planTree(
-                from.tree(), conjuncts, plainRows ? translateOrder(order) : DesiredOrder.NONE);
+        planSource(
+            collectReadColumns(keys, having),
+            plainRows ? translateOrder(order) : DesiredOrder.NONE);
     boolean ordered = source.ordered() && plainRows && !translateOrder(order).keys().isEmpty();
     Operator operator = grouped ? planGrouping(source.operator(), keys, having) : source.operator();
     List<JoinTree.Stored> lockedTables = listLockedTables(plainRows && distinctColumns.isEmpty());
@@ -99,6 +104,32 @@ final class SelectPlanner {
     for (Expression child : expression.getChildren()) {
       refuseConditionalSetCalls(child, isConditional || hasConditions);
     }
+  }
+
+  /** Plans the FROM and WHERE clauses, in a way that lets an enclosing query add conjuncts. */
+  private JoinPlanner.Partial planSource(BitSet readColumns, DesiredOrder order) {
+    var planner = new JoinPlanner(context, fromBinder.getColumnCount(), readColumns);
+    JoinPlanner.Partial source = planner.planTree(from.tree(), conjuncts, order);
+    if (!(from.tree() instanceof JoinTree.Derived)) {
+      // The enclosing query asks once for each join order that it considers.
+      var sourcesByFilter = new HashMap<List<BoundExpression>, Operator>();
+      context.addReplanner(
+          source.operator(),
+          filters ->
+              sourcesByFilter.computeIfAbsent(
+                  filters,
+                  _ -> {
+                    JoinPlanner.Partial filtered =
+                        planner.planTree(
+                            from.tree(),
+                            Stream.concat(conjuncts.stream(), filters.stream()).toList(),
+                            order);
+                    return source.ordered() && !filtered.ordered()
+                        ? Sort.of(filtered.operator(), new RowOrder(order.keys()))
+                        : filtered.operator();
+                  }));
+    }
+    return source;
   }
 
   private BitSet collectReadColumns(List<BoundExpression> keys, List<BoundExpression> having) {

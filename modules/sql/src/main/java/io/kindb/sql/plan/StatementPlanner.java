@@ -50,6 +50,7 @@ final class StatementPlanner {
             plan.columns(),
             null);
       }
+      case Statement.DeclareCursor cursor -> planCursor(cursor);
       case DmlStatement write -> planWrite(write);
       case Statement.Copy copy -> copy.from() ? planCopyFrom(copy) : planCopyTo(copy);
       case Statement.Explain explain -> planExplain(explain);
@@ -61,6 +62,14 @@ final class StatementPlanner {
       case SessionStatement _, DdlStatement _ ->
           throw SqlException.createUnsupported("EXPLAIN of a utility statement");
     };
+  }
+
+  private Plan planCursor(Statement.DeclareCursor cursor) {
+    Plan plan = planStatement(cursor.query());
+    if (cursor.holdable() && context.locksRows()) {
+      throw SqlException.createUnsupported("DECLARE CURSOR WITH HOLD with a locking clause");
+    }
+    return plan;
   }
 
   private Plan planWrite(DmlStatement statement) {
@@ -97,16 +106,22 @@ final class StatementPlanner {
   private Plan planCopyFrom(Statement.Copy copy) {
     var target = new TargetTable(context, requireNonNull(copy.table()));
     List<Column> columns = target.resolveColumns(copy.columnNames());
+    CopyFormat format = createCopyFormat(copy, columns.stream().map(Column::name).toList());
     var fieldValues = new ArrayList<BoundExpression>();
     var convertedFields = new ArrayList<BoundExpression>();
     for (Column column : columns) {
       int index = fieldValues.size();
       fieldValues.add(
-          context.getCoercer().coerceToColumn(new BoundColumn(index, SqlType.UNKNOWN, -1), column));
+          context
+              .getCoercer()
+              .coerceToColumn(
+                  new BoundColumn(
+                      index, format.binary() ? SqlType.of(column.type()) : SqlType.UNKNOWN, -1),
+                  column));
       convertedFields.add(
           new BoundColumn(index, fieldValues.getLast().type(), column.type().modifier()));
     }
-    CopyFormat format = createCopyFormat(copy, columns.stream().map(Column::name).toList());
+
     var operator =
         new CopyFrom(
             format,
@@ -160,8 +175,9 @@ final class StatementPlanner {
     ExplainOptions options = ExplainOptions.parseOptions(explain.options());
     Plan explained = planStatement(explain.statement());
     PlanDescription description = explained.root().describeMeasured();
-    for (CommonTable table : context.getCommonTables()) {
-      description = description.addChild(table.describe());
+    for (PlanDescription item :
+        context.getWithItems().stream().flatMap(WithItem::describe).toList()) {
+      description = description.addChild(item);
     }
     for (Slot slot : explained.slots()) {
       if (slot instanceof Subquery subquery) {

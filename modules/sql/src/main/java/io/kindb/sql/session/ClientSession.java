@@ -7,6 +7,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.activity.SessionStatus;
+import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.transaction.StatementSettings;
 import java.time.ZoneId;
@@ -89,7 +90,7 @@ final class ClientSession implements Session {
 
   @Override
   public StatementDescription describeStatement(String statementName) {
-    return abortOnFailure(() -> objects.getStatement(statementName).getDescription());
+    return abortOnFailure(() -> getStatement(statementName).getDescription());
   }
 
   @Override
@@ -100,7 +101,7 @@ final class ClientSession implements Session {
       short[] resultFormats) {
     abortOnFailure(
         () -> {
-          PreparedStatement statement = objects.getStatement(statementName);
+          PreparedStatement statement = getStatement(statementName);
           dispatcher.checkAllowed(statement.findStatement());
           var portal = new Portal(statement, parameters, resultFormats);
           portal.setSavepointNumber(block.getLastSavepointNumber());
@@ -129,7 +130,18 @@ final class ClientSession implements Session {
 
   @Override
   public PortalDescription describePortal(String portalName) {
-    return abortOnFailure(() -> objects.getPortal(portalName).describe());
+    List<ResultColumn> cursorColumns = state.getCursors().findColumns(portalName);
+    return cursorColumns != null
+        ? new PortalDescription(cursorColumns, new short[0])
+        : abortOnFailure(() -> objects.getPortal(portalName).describe());
+  }
+
+  /** The columns of a FETCH are those of its cursor. */
+  private PreparedStatement getStatement(String statementName) {
+    PreparedStatement statement = objects.getStatement(statementName);
+    return statement.findStatement() instanceof SessionStatement.Fetch fetch && fetch.returnsRows()
+        ? statement.withColumns(state.getCursors().findColumns(fetch.cursorName()))
+        : statement;
   }
 
   @Override
@@ -294,6 +306,7 @@ final class ClientSession implements Session {
   public void abortTransaction() {
     insertGroup.discardResults();
     objects.closePortalsStartedAfter(block.getInnermostSavepointNumber());
+    state.getCursors().closeDeclaredAfter(block.getInnermostSavepointNumber());
     block.abort();
   }
 
@@ -361,6 +374,7 @@ final class ClientSession implements Session {
       cancel();
     } else {
       objects.closePortals();
+      state.getCursors().closeAll();
       block.rollback();
       state.getAdvisoryLocks().unlockAll();
     }

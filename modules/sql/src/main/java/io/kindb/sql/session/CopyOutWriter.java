@@ -1,6 +1,7 @@
 package io.kindb.sql.session;
 
 import io.kindb.runtime.ByteWriter;
+import io.kindb.sql.copy.BinaryCopyEncoder;
 import io.kindb.sql.copy.CopyEncoder;
 import io.kindb.sql.copy.CopyFormat;
 import io.kindb.sql.type.TypeCodec;
@@ -11,25 +12,38 @@ import org.jspecify.annotations.Nullable;
 final class CopyOutWriter {
   private final SessionState state;
   private final CopyEncoder encoder;
+  private final @Nullable BinaryCopyEncoder binaryEncoder;
   private final List<TypeCodec> codecs;
 
   CopyOutWriter(SessionState state, CopyFormat format, List<ResultColumn> columns) {
     this.state = state;
     encoder = new CopyEncoder(format);
     codecs = columns.stream().map(column -> TypeCodec.of(column.type())).toList();
-    state.getClient().beginCopyOut(columns.size());
+    state.getClient().beginCopyOut(columns.size(), format.binary());
+    binaryEncoder = format.binary() ? new BinaryCopyEncoder(codecs) : null;
     if (format.header() != CopyFormat.Header.ABSENT) {
       sendLine(encoder.encodeHeader(columns.stream().map(ResultColumn::name).toList()));
     }
   }
 
   void writeRow(@Nullable Object[] row) {
+    if (binaryEncoder != null) {
+      sendLine(binaryEncoder.encodeRow(row));
+      return;
+    }
     @Nullable String[] fields = new String[codecs.size()];
     for (int index = 0; index < fields.length; index++) {
       fields[index] =
           row[index] == null ? null : codecs.get(index).formatText(row[index], state.getTimeZone());
     }
     sendLine(encoder.encodeRow(fields));
+  }
+
+  void endCopy() {
+    if (binaryEncoder != null) {
+      sendLine(binaryEncoder.encodeTrailer());
+    }
+    state.getClient().endCopyOut();
   }
 
   private void sendLine(ByteWriter line) {

@@ -54,7 +54,7 @@ final class InsertGroup {
                         services,
                         state,
                         interruption,
-                        schema -> new PlanRun.ResolvedPlan(statement.getPlan(schema), parameters)))
+                        schema -> statement.resolvePlan(schema, parameters)))
             .toList();
     state.getBlock().beginImplicit();
     return state

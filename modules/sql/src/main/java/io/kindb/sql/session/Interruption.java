@@ -22,8 +22,11 @@ final class Interruption {
   }
 
   void cancel(String reason) {
+    cancel(createError(reason));
+  }
+
+  private void cancel(SqlException error) {
     if (!cancellation.isCancelled()) {
-      SqlException error = createError(reason);
       cancellation.cancel(error);
       if (listener != null) {
         listener.accept(error);
@@ -37,6 +40,20 @@ final class Interruption {
     var wait = new Promise<T>();
     listener = wait::fail;
     return wait;
+  }
+
+  /** Cancels this statement if {@code caller} is canceled while it waits for {@code step}. */
+  <T> Promise<T> cancelWith(Interruption caller, Promise<T> step) {
+    if (caller.cancellation.isCancelled()) {
+      cancel("the cancellation of its caller");
+    }
+    caller.listener =
+        error -> {
+          if (!step.isDone()) {
+            cancel(error);
+          }
+        };
+    return step;
   }
 
   /** Returns a promise that completes on cancellation. It replaces the statement's last wait. */

@@ -93,7 +93,7 @@ final class NamedObjects {
         .forEach(this::closePortal);
   }
 
-  private static void checkCount(int count, int maxCount, String kind) {
+  static void checkCount(int count, int maxCount, String kind) {
     if (count >= maxCount) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can have at most " + maxCount + " " + kind);

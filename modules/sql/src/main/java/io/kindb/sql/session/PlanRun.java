@@ -208,8 +208,8 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   }
 
   @Override
-  public void beginCopyIn(int columnCount) {
-    state.getClient().beginCopyIn(columnCount);
+  public void beginCopyIn(int columnCount, boolean binary) {
+    state.getClient().beginCopyIn(columnCount, binary);
   }
 
   @Override

@@ -141,7 +141,6 @@ final class Portal implements PlanRun.PlanResolver {
 
   @Override
   public PlanRun.ResolvedPlan resolvePlan(Supplier<Schema> schemaSupplier) {
-    CachedPlan cached = statement.getPlan(schemaSupplier);
-    return new PlanRun.ResolvedPlan(cached, cached.resolveLabels(parameters));
+    return statement.resolvePlan(schemaSupplier, parameters);
   }
 }

@@ -79,11 +79,21 @@ final class PreparedStatement {
       source = source.withParameterTypes(parameterTypes);
       cached = source.getPlan(schemaSupplier);
     }
-    if (cached.plan().copyFormat() == null && !hasDescribedColumns(cached.columns())) {
+    if (description.columns() != null && !hasDescribedColumns(cached.columns())) {
       throw createChangedResultError();
     }
     checkedPlan = cached;
     return cached;
+  }
+
+  PlanRun.ResolvedPlan resolvePlan(Supplier<Schema> schemaSupplier, @Nullable Object[] parameters) {
+    CachedPlan cached = getPlan(schemaSupplier);
+    return new PlanRun.ResolvedPlan(cached, cached.resolveLabels(parameters));
+  }
+
+  /** Returns this FETCH with the columns that its cursor has now. */
+  PreparedStatement withColumns(@Nullable List<ResultColumn> columns) {
+    return new PreparedStatement(named, reportedText, source, parameterTypes, columns, kind);
   }
 
   private boolean hasDescribedColumns(@Nullable List<ResultColumn> columns) {

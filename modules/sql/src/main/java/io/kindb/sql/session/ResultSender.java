@@ -35,7 +35,7 @@ final class ResultSender {
       return sendBatches(Long.MAX_VALUE, writer::writeRow)
           .map(
               _ -> {
-                state.getClient().endCopyOut();
+                writer.endCopy();
                 return false;
               });
     }

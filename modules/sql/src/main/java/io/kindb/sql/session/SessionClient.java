@@ -37,8 +37,8 @@ public interface SessionClient {
   /** Reports a setting for ParameterStatus: all of them while the session opens, then changes. */
   void reportParameter(String name, String value);
 
-  /** Starts COPY FROM STDIN in text or CSV format. */
-  void beginCopyIn(int columnCount);
+  /** Starts COPY FROM STDIN. */
+  void beginCopyIn(int columnCount, boolean binary);
 
   /**
    * Yields the next non-empty chunk of COPY data, or an empty array after the last. Fails with
@@ -46,8 +46,8 @@ public interface SessionClient {
    */
   Promise<byte[]> readCopyData();
 
-  /** Starts COPY TO STDOUT in text or CSV format. */
-  void beginCopyOut(int columnCount);
+  /** Starts COPY TO STDOUT. */
+  void beginCopyOut(int columnCount, boolean binary);
 
   /** Sends the first {@code length} bytes of {@code line}, which is not retained. */
   void sendCopyData(byte[] line, int length);

@@ -3,6 +3,7 @@ package io.kindb.sql.session;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.execution.RowSource;
@@ -39,11 +40,11 @@ final class SessionCommands {
         .toList();
   }
 
-  Promise<StatementResult> execute(SessionStatement statement, Cancellation cancellation) {
+  Promise<StatementResult> execute(SessionStatement statement, Interruption interruption) {
     return switch (statement) {
       case SessionStatement.Begin begin ->
           complete(begin.commandTag(), () -> beginBlock(begin.modes()));
-      case SessionStatement.Commit _ -> commitBlock(cancellation);
+      case SessionStatement.Commit _ -> commitBlock(interruption);
       case SessionStatement.Rollback _ -> complete("ROLLBACK", this::rollbackBlock);
       case SessionStatement.Savepoint(String name) ->
           complete("SAVEPOINT", () -> block.createSavepoint(name));
@@ -51,19 +52,53 @@ final class SessionCommands {
           complete("RELEASE", () -> block.releaseSavepoint(name));
       case SessionStatement.RollbackToSavepoint(String name) ->
           block
-              .rollbackToSavepoint(name, objects::closePortalsStartedAfter)
+              .rollbackToSavepoint(name, this::closeStartedAfter)
               .map(_ -> StatementResult.ofTag("ROLLBACK"));
       case SessionStatement.SetTransaction set -> complete("SET", () -> setTransaction(set));
       case SessionStatement.SetParameter set -> complete("SET", () -> setParameter(set));
       case SessionStatement.ResetParameter reset ->
           complete("RESET", () -> resetParameter(reset.name()));
       case SessionStatement.ShowParameter show -> Promise.of(showParameter(show));
-      case SessionStatement.SetConstraints set -> setConstraints(set, cancellation);
+      case SessionStatement.SetConstraints set ->
+          setConstraints(set, interruption.getCancellation());
+      case SessionStatement.Fetch fetch -> state.getCursors().fetchRows(fetch, interruption);
+      case SessionStatement.CloseCursor(String name) ->
+          name == null
+              ? complete("CLOSE CURSOR ALL", state.getCursors()::closeAll)
+              : complete("CLOSE CURSOR", () -> state.getCursors().closeCursor(name));
       case SessionStatement.Discard discard ->
           complete("DISCARD " + discard.target(), () -> discardState(discard.target()));
       case SessionStatement.Deallocate(String name) ->
           complete(name == null ? "DEALLOCATE ALL" : "DEALLOCATE", () -> deallocate(name));
     };
+  }
+
+  /**
+   * A failure to hold the rows of a cursor ends the transaction, as any failure of a commit does.
+   */
+  Promise<Unit> commitTransaction(Interruption interruption) {
+    SessionCursors cursors = state.getCursors();
+    if (cursors.isEmpty()) {
+      return block.commit(() -> state.createStatementSettings(interruption.getCancellation()));
+    }
+    return cursors
+        .commitTransaction(
+            interruption,
+            () -> block.commit(() -> state.createStatementSettings(interruption.getCancellation())))
+        .recover(
+            failure -> {
+              closeStartedAfter(0);
+              block.rollback();
+              return Promise.failed(failure);
+            });
+  }
+
+  /**
+   * Closes the portals and cursors of the savepoint's subtransaction, or all if its number is 0.
+   */
+  private void closeStartedAfter(long savepointNumber) {
+    objects.closePortalsStartedAfter(savepointNumber);
+    state.getCursors().closeDeclaredAfter(savepointNumber);
   }
 
   private static Promise<StatementResult> complete(String commandTag, Runnable action) {
@@ -81,19 +116,18 @@ final class SessionCommands {
     block.beginExplicit();
   }
 
-  private Promise<StatementResult> commitBlock(Cancellation cancellation) {
+  private Promise<StatementResult> commitBlock(Interruption interruption) {
     if (block.getStatus() == TransactionStatus.FAILED) {
       return complete("ROLLBACK", this::rollbackBlock);
     }
     prepareBlockEnd();
-    return block
-        .commit(() -> state.createStatementSettings(cancellation))
-        .map(_ -> StatementResult.ofTag("COMMIT"));
+    return commitTransaction(interruption).map(_ -> StatementResult.ofTag("COMMIT"));
   }
 
   private void rollbackBlock() {
 
     prepareBlockEnd();
+    state.getCursors().closeDeclaredAfter(0);
     block.rollback();
   }
 
@@ -188,6 +222,7 @@ final class SessionCommands {
           SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
     objects.closePortals();
+    state.getCursors().closeAll();
     objects.removeNamedStatements();
     state.getSettings().resetAll();
     state.getSequenceValues().clear();

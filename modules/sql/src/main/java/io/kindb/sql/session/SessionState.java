@@ -8,6 +8,7 @@ import io.kindb.kvclient.lock.LockSettings;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.SessionActivity;
 import io.kindb.sql.activity.SessionStatus;
+import io.kindb.sql.ast.Statement;
 import io.kindb.sql.execution.SessionContext;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.sql.execution.SessionSequences;
@@ -34,6 +35,7 @@ final class SessionState implements SessionContext {
   private final SessionActivity activity;
   private final SessionSequences sequenceValues = new SessionSequences();
 
+  private final SessionCursors cursors = new SessionCursors();
   private long transactionStartMicros;
   private long statementStartMicros;
   private long pausedStatementBytes;
@@ -72,6 +74,15 @@ final class SessionState implements SessionContext {
 
   SessionSettings getSettings() {
     return settings;
+  }
+
+  SessionCursors getCursors() {
+    return cursors;
+  }
+
+  @Override
+  public List<Statement.DeclareCursor> listCursors() {
+    return cursors.listDeclarations();
   }
 
   TransactionBlock getBlock() {

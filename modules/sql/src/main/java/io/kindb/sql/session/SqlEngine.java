@@ -10,6 +10,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.ActivityMonitor;
+import io.kindb.sql.ast.Statement;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.ExecutionServices;
 import io.kindb.sql.expression.ParameterTypes;
@@ -162,6 +163,7 @@ public final class SqlEngine implements SessionFactory {
               columns,
               PreparedStatement.Kind.OTHER));
     }
+    boolean declaresCursor = source.getStatement() instanceof Statement.DeclareCursor;
     Schema schema =
         stagedSchema != null ? stagedSchema : requireNonNull(schemas.findLatestSchema());
     return Promise.start(() -> Promise.of(source.getPlan(() -> schema)))
@@ -180,8 +182,8 @@ public final class SqlEngine implements SessionFactory {
                     sql,
                     source,
                     cached.plan().parameterTypes(),
-                    cached.plan().copyFormat() == null ? cached.columns() : null,
-                    selectKind(cached.plan())));
+                    cached.plan().copyFormat() == null && !declaresCursor ? cached.columns() : null,
+                    declaresCursor ? PreparedStatement.Kind.OTHER : selectKind(cached.plan())));
   }
 
   private static PreparedStatement.Kind selectKind(Plan plan) {

@@ -48,9 +48,13 @@ final class StatementDispatcher {
     interruption.getCancellation().throwIfCancelled();
     Promise<StatementResult> result =
         switch (statement) {
-          case SessionStatement command ->
-              commands.execute(command, interruption.getCancellation());
-          case DdlStatement ddl -> executeDdl(ddl, interruption);
+          case SessionStatement command -> commands.execute(command, interruption);
+          case DdlStatement ddl ->
+              state.getCursors().holdAll(interruption).then(_ -> executeDdl(ddl, interruption));
+          case Statement.DeclareCursor cursor ->
+              state
+                  .getCursors()
+                  .declareCursor(cursor, engine.getServices(), state, resolver, interruption);
           default -> {
             Promise<StatementResult> earlierResult = insertGroup.pollResult();
             yield earlierResult != null
@@ -96,6 +100,6 @@ final class StatementDispatcher {
       return Promise.done();
     }
     objects.closePortals();
-    return block.commit(() -> state.createStatementSettings(interruption.getCancellation()));
+    return commands.commitTransaction(interruption);
   }
 }

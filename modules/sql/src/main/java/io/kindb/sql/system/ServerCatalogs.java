@@ -11,6 +11,7 @@ import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
 
 import io.kindb.runtime.Promise;
+import io.kindb.sql.ast.Statement;
 import io.kindb.sql.expression.EvaluationContext;
 import java.util.List;
 import java.util.function.Function;
@@ -34,7 +35,8 @@ final class ServerCatalogs {
         defineCollations(),
         defineTablespaces(),
         defineDatabases(),
-        defineSettings());
+        defineSettings(),
+        defineCursors());
   }
 
   private static RelationDefinition<?> defineNamespaces() {
@@ -80,6 +82,15 @@ final class ServerCatalogs {
         .addConstants(TEXT, "C", "datcollate", "datctype")
         .addConstants(TEXT, null, "daticulocale", "daticurules")
         .addConstants(TEXT_ARRAY, null, "datacl");
+  }
+
+  private static RelationDefinition<?> defineCursors() {
+    return RelationDefinition.defineLocal(
+            Namespace.PG_CATALOG, "pg_cursors", context -> context.listCursors().stream())
+        .addColumn("name", TEXT, Statement.DeclareCursor::name)
+        .addColumn("statement", TEXT, Statement.DeclareCursor::sql)
+        .addColumn("is_holdable", BOOLEAN, Statement.DeclareCursor::holdable)
+        .addConstants(BOOLEAN, false, "is_binary", "is_scrollable");
   }
 
   private static RelationDefinition<?> defineSettings() {

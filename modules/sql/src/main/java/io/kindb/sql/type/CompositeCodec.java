@@ -1,6 +1,7 @@
 package io.kindb.sql.type;
 
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import java.time.ZoneId;
@@ -9,6 +10,7 @@ import java.util.StringJoiner;
 
 /** The output formats of a row value. A row type has no name, and so no input. */
 record CompositeCodec(List<SqlType> fieldTypes) implements TypeCodec {
+  private static final int MAX_TEXT_LENGTH = 32 << 20;
   private static final String SPECIAL_CHARACTERS = "(),\"\\" + ArrayTextParser.WHITESPACE;
 
   @Override
@@ -30,6 +32,11 @@ record CompositeCodec(List<SqlType> fieldTypes) implements TypeCodec {
           field == null
               ? ""
               : quoteIfNeeded(TypeCodec.of(fieldTypes.get(index)).formatText(field, zone)));
+      if (output.length() > MAX_TEXT_LENGTH) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the text of a row exceeds " + MAX_TEXT_LENGTH + " characters");
+      }
     }
     return output.toString();
   }

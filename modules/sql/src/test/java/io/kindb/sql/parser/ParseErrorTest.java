@@ -16,7 +16,6 @@ class ParseErrorTest {
       quoteCharacter = '`',
       textBlock =
           """
-      WITH RECURSIVE w AS (SELECT 1) SELECT 1 => WITH RECURSIVE
       WITH w AS (DELETE FROM t) SELECT 1 => a data-modifying statement in WITH
       SELECT a INTO u FROM t => INTO
       SELECT * FROM a NATURAL JOIN b => NATURAL JOIN

@@ -1,0 +1,40 @@
+package io.kindb.sql.copy;
+
+import io.kindb.catalog.Column;
+import io.kindb.catalog.SqlException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes COPY FROM data into rows. Its errors name the line, as PostgreSQL's do. */
+public interface RowDecoder {
+  /** The position of a row in the input. */
+  record Line(long number, int start, int end) {}
+
+  static RowDecoder create(CopyFormat format, String tableName, List<Column> columns) {
+    return format.binary()
+        ? new BinaryCopyDecoder(tableName, columns)
+        : new CopyDecoder(format, tableName, columns.stream().map(Column::name).toList());
+  }
+
+  /** Appends {@code chunk} to the input. An empty chunk ends the input. */
+  void append(byte[] chunk);
+
+  /** Advances to the next row, or returns false if the input so far holds no complete row. */
+  boolean readRow();
+
+  boolean isInputEnded();
+
+  /**
+   * Returns a field of the current row: its text, its value in the binary format, or null for SQL
+   * NULL.
+   */
+  @Nullable Object getField(int columnIndex);
+
+  /** Returns the position of the current row. It is valid until the next {@link #append}. */
+  Line getLine();
+
+  /** Adds the current line and one of its fields to {@code exception}. */
+  SqlException addColumnContext(SqlException exception, int columnIndex);
+
+  SqlException addLineContext(SqlException exception, Line line);
+}
