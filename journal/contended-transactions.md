@@ -61,3 +61,20 @@ The remaining cost is the visit to each of the 256 partitions, twice for each cl
 A new comment there is a block of two statements, which now take locks. Three alternating runs on a quiet 32-vCPU machine, saturated
 (`scripts/compare-with-postgres --layout tenant --rows 500000 --rates 150000 --blocks 1 --duration 11`, servers on 12 CPUs), gave 80,424, 62,729 and 78,073 requests a
 second for release 0.1.0, and 84,753, 84,691 and 83,390 for this one. The comparison includes every other change since that release.
+
+## Under moves and schema changes
+
+The builds before and after these changes ran `scripts/measure-operations contention --duration 8` at the same time, once, at a load average of about 50. Requests a second, old and new:
+
+| Workload | 1 row | 20 rows | 1,000 rows |
+|---|--:|--:|--:|
+| Task counter | 258, 326 | 1,566, 1,856 | 1,908, 2,377 |
+| Delete if empty | 644, 672 | 1,942, 2,260 | 2,627, 2,820 |
+| Job queue | 42, 43 | 354, 354 | 282, 402 |
+
+The queue's gain nearly disappears here. I did not find out whether the starved machine, the moves or the schema changes cause that; a merged scan falls back to single
+reads whenever one partition has a new leader or another catalog version.
+
+Both builds also failed, 10 and 5 transactions. An open transaction gets 40001 if a column that it wrote is dropped, because the migration may have copied that column without
+the buffered value. An inserted default counts as written. Ignoring defaults would be wrong after `UPDATE t SET b = a; ALTER TABLE t DROP a`. The catalog has to record
+whether the dropping transaction read the table, which is not built.

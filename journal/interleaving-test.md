@@ -77,3 +77,54 @@ None of the ten got a rule:
 | 514612 | After a wait, `FOR KEY SHARE` reaches a row that no longer matches. KinDB skips it, and PostgreSQL returns its old version | Documented |
 | 500567 | Only in the second run. A `DELETE` waits for two holders. One commits a version that fails its condition, and it keeps waiting for the other, which has moved a child away | Documented. It deletes no row either way |
 | 513847 | Only in the second run. A REPEATABLE READ waiter whose row has changed gets 40001 while PostgreSQL still waits for another holder | Depends on a race: a rule explained each of three repetitions |
+
+## Removing the last differences
+
+Documenting those cases had been the wrong answer: most had a cause in the product.
+
+| Seed | Root cause | Fix |
+|---|---|---|
+| 502806 | A write's lock also delays inserts of its key, even if the statement then writes nothing | Such a lock becomes a read lock when the statement ends. Locking weakly first would cost every hot update a round trip |
+| 500567 | A delete waited for ancestor locks before it evaluated its condition again. PostgreSQL meets that holder only in the cascade | It first waits as `FOR UPDATE` |
+| 514612 | PostgreSQL returns the newest version under `FOR KEY SHARE` only if the writer's lock excluded key sharing | The leader remembers such writes for 5 s. A rule at the gateway ("only after a wait") would return a stale row when the writer commits during another row's wait |
+| 513847 | The rule's experiment replayed the trace once, and lost a race in it | It repeats the replay. KinDB still gives the 40001 earlier than PostgreSQL |
+| 307701 | PostgreSQL's order of two waiters depends on an unrelated key-share lock | KinDB keeps the order of arrival; rule `OVERTAKING_WAITER` |
+| 502660 | The fix for 513267 compared a parent's original key with its key before the statement, so a second primary-key update gave 23503 | Both sides use the original key |
+
+`CHECK_OF_NEWEST_ROWS` no longer excuses a new reference if any concurrent transaction removed a parent's key. That exposed three cases in the next run which it had been hiding.
+The three `REFUSED_*` rules of the statement test now ask PostgreSQL for the cause. The run that tested them also found a false 23503 in `SET CONSTRAINTS`, after a
+key under RESTRICT was deleted and inserted again.
+
+| Seed | Root cause | Fix |
+|---|---|---|
+| 902456, 915758 | Under REPEATABLE READ, a parent whose key was changed and restored passed as unchanged | The remembered exclusive writes give 40001 |
+| 917373 | A child with a new primary key was assumed to keep its reference | The reference is compared with the stored row's |
+| 913493 | A REPEATABLE READ statement whose awaited row was deleted went on to wait for its next row | Each result is checked as it arrives |
+| 1003792 | An upsert kept waiting for a row that had lost the conflicting key | The same check restarts it |
+| 912173 | An upsert locked its keys in the order of the indexes | The arbiters are locked and checked first |
+| 1106608, 1115950 | As 307701, but PostgreSQL's overtaking waiter keeps the lock, so the other one waits | `OVERTAKING_WAITER` also replays the trace without the key-share locks |
+| 910866 | PostgreSQL sends a shared lock through the row's queue after a finished exclusive locker, so `NOWAIT` fails without a conflict | Rule `QUEUED_SHARED_LOCK`, with an experiment |
+
+Each run has 20,000 interleavings, and followed the fixes for the one before it. Only the first had been seen.
+
+| First seed | 500001 | 900001 | 1000001 | 1100001 | 1200001 |
+|---|--:|--:|--:|--:|--:|
+| **Unexplained** | 0 | 6 | 1 | 2 | 0 |
+| `WAKEUP_RACE` | 140 | 139 | 207 | 140 | 133 |
+| `WAKEUP_ORDER` | 33 | 37 | 39 | 34 | 24 |
+| `EARLY_DEADLOCK` | 1 | 1 | 0 | 4 | 0 |
+| `QUEUE_DEADLOCK` | 1 | 0 | 0 | 0 | 1 |
+| `QUEUED_SHARED_LOCK` | | | 1 | 2 | 3 |
+| `OVERTAKING_WAITER` | 0 | 0 | 0 | 0 | 10 |
+| `IGNORED_WAIT_POLICY` | 0 | 0 | 0 | 0 | 0 |
+| `AUTOCOMMIT_RESTART` | 42 | 49 | 38 | 36 | 33 |
+| `ROW_IDENTITY` | 38 | 35 | 33 | 36 | 40 |
+| `AUTOCOMMIT_WITHOUT_EFFECT` | 165 | 184 | 175 | 170 | 182 |
+| `ORDER_OF_CHECKS` | 129 | 114 | 111 | 105 | 112 |
+| `CHECK_OF_NEWEST_ROWS` | 9 | 14 | 5 | 4 | 5 |
+| Explained in all | 558 | 573 | 609 | 531 | 543 |
+
+The four unseen runs left 9 of 80,000 unexplained, so another run may well show one.
+
+`AUTOCOMMIT_WITHOUT_EFFECT` stays by design: waiting would add a lock request to every autocommit upsert that finds a conflict. One form of `ORDER_OF_CHECKS`, a deadlock or 40001 where
+PostgreSQL reports a violation, still has no experiment.
