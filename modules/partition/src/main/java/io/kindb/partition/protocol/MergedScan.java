@@ -99,6 +99,12 @@ public record MergedScan(
         }
         items.add(new Item(key, page.values().get(index)));
       }
+      // Once the limit is exceeded, its last key excludes most of the later pages unsorted.
+      if (items.size() > 2 * limit) {
+        items.sort(Comparator.comparing(Item::key, order));
+        items.subList(limit, items.size()).clear();
+        lastKey = items.getLast().key;
+      }
     }
     items.sort(Comparator.comparing(Item::key, order));
     var keys = new ArrayList<byte[]>();

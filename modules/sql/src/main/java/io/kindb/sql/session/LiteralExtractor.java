@@ -4,12 +4,17 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The single pass over a statement's text that builds its {@link StatementTemplate}. */
+/** A pass over a statement's text that builds its {@link StatementTemplate}. */
 final class LiteralExtractor {
   private static final int MAX_DIGIT_COUNT = 18;
-  private static final String CHARACTERS_BEFORE_VALUE = "=<>,(+-";
+  private static final String CHARACTERS_BEFORE_VALUE = "=<>,([+-";
+  private static final int OUTSIDE_WHERE = Integer.MAX_VALUE;
 
   private final String sql;
+
+  /** True in the second pass over a statement that has GROUP BY or DISTINCT. */
+  private final boolean replacesOnlyInWhere;
+
   private final StringBuilder template;
   private final StringBuilder typeCodes = new StringBuilder();
   private final List<Object> literals = new ArrayList<>();
@@ -17,10 +22,21 @@ final class LiteralExtractor {
   private int copiedLength;
   private int tokenCount;
   private boolean valueExpected;
+  private boolean selectPrecedes;
   private boolean orderBySeen;
+  private boolean groupingSeen;
+  private int parenthesisDepth;
+
+  /** The {@code parenthesisDepth} of the WHERE clause that contains the position. */
+  private int whereDepth = OUTSIDE_WHERE;
 
   LiteralExtractor(String sql) {
+    this(sql, false);
+  }
+
+  private LiteralExtractor(String sql, boolean replacesOnlyInWhere) {
     this.sql = sql;
+    this.replacesOnlyInWhere = replacesOnlyInWhere;
     template = new StringBuilder(sql.length());
   }
 
@@ -28,11 +44,18 @@ final class LiteralExtractor {
     while (position < sql.length()) {
       if (peek(0) <= ' ') {
         position++;
+      } else if (sql.startsWith("--", position) || sql.startsWith("/*", position)) {
+        if (!skipComment()) {
+          return null;
+        }
       } else if (readToken()) {
         tokenCount++;
       } else {
         return null;
       }
+    }
+    if (groupingSeen && !replacesOnlyInWhere) {
+      return new LiteralExtractor(sql, true).extractTemplate();
     }
     if (literals.isEmpty()) {
       return null;
@@ -41,11 +64,37 @@ final class LiteralExtractor {
     return new StatementTemplate(template.toString(), typeCodes.toString(), literals);
   }
 
+  /**
+   * Leaves only the comment's delimiters in the template, since its text may be a trace id. Returns
+   * false if it is nested or does not end.
+   */
+  private boolean skipComment() {
+    int start = position + 2;
+    int end = start;
+    if (peek(0) == '-') {
+      while (end < sql.length() && sql.charAt(end) != '\n' && sql.charAt(end) != '\r') {
+        end++;
+      }
+      position = end;
+    } else {
+      end = sql.indexOf("*/", start);
+      if (end < 0 || sql.indexOf("/*", start, end + 1) >= 0) {
+        return false;
+      }
+      position = end + 2;
+    }
+    template.append(sql, copiedLength, start);
+    copiedLength = end;
+    return true;
+  }
+
   /** Consumes a token. Returns false if it rules out a template. */
   private boolean readToken() {
     char first = peek(0);
+    boolean followsSelect = selectPrecedes;
+    selectPrecedes = false;
     if (isDigit(first) || (first == '-' && valueExpected && isDigit(peek(1)))) {
-      readNumber();
+      readNumber(valueExpected || followsSelect);
       return tokenCount > 0;
     }
     if (isWordCharacter(first)) {
@@ -60,16 +109,34 @@ final class LiteralExtractor {
     while (isWordCharacter(peek(0))) {
       position++;
     }
+    boolean isSelect = isWord(start, "select");
+    selectPrecedes = isSelect && !replacesOnlyInWhere && !orderBySeen;
     if (tokenCount == 0) {
-      return isWord(start, "select")
+      return isSelect
           || isWord(start, "insert")
           || isWord(start, "update")
           || isWord(start, "delete");
     }
-    valueExpected = isWord(start, "limit") || isWord(start, "offset");
+    boolean isGrouping = isWord(start, "group") || isWord(start, "distinct");
+    groupingSeen |= isGrouping;
     orderBySeen |= isWord(start, "order");
+    if (isGrouping || isSelect || isWord(start, "where")) {
+      whereDepth = isGrouping || isSelect ? OUTSIDE_WHERE : parenthesisDepth;
+    }
+    valueExpected =
+        isWord(start, "limit")
+            || isWord(start, "offset")
+            || (allowsValue() && (isWord(start, "between") || isWord(start, "and")));
     boolean prefixesString = peek(0) == '\'' || peek(0) == '&';
-    return !prefixesString && !isWord(start, "group") && !isWord(start, "distinct");
+    return !prefixesString;
+  }
+
+  /**
+   * After ORDER BY a number may be a column position. With GROUP BY or DISTINCT it may also be part
+   * of an expression that another must match.
+   */
+  private boolean allowsValue() {
+    return !orderBySeen && (!replacesOnlyInWhere || whereDepth != OUTSIDE_WHERE);
   }
 
   private boolean isWord(int start, String word) {
@@ -77,15 +144,20 @@ final class LiteralExtractor {
         && sql.regionMatches(true, start, word, 0, word.length());
   }
 
-  private void readNumber() {
+  private void readNumber(boolean isReplaceable) {
     int start = position++;
-    boolean integer = true;
+    int pointCount = 0;
+    boolean hasLetter = false;
     for (; isWordCharacter(peek(0)) || peek(0) == '.'; position++) {
-      integer &= isDigit(peek(0));
+      pointCount += peek(0) == '.' ? 1 : 0;
+      hasLetter |= peek(0) != '.' && !isDigit(peek(0));
     }
     // A cast binds tighter than the sign.
     boolean signedCast = sql.charAt(start) == '-' && sql.indexOf("::", position) >= 0;
-    if (integer && !signedCast && valueExpected && position - start <= MAX_DIGIT_COUNT) {
+    boolean isValue = isReplaceable && !hasLetter && !signedCast;
+    if (isValue && pointCount == 1) {
+      replaceLiteral(start, StatementTemplate.NUMERIC, sql.substring(start, position));
+    } else if (isValue && pointCount == 0 && position - start <= MAX_DIGIT_COUNT) {
       long value = Long.parseLong(sql, start, position, 10);
       // The type of 2147483648 depends on whether a minus sign is folded into it.
       if (-value != Integer.MIN_VALUE) {
@@ -117,13 +189,14 @@ final class LiteralExtractor {
   private boolean readSymbol(char symbol) {
     position++;
     boolean binary = !valueExpected;
-    // After ORDER BY a number may be a column position, so only row counts are replaced.
+    parenthesisDepth += symbol == '(' ? 1 : symbol == ')' ? -1 : 0;
+    if (parenthesisDepth < whereDepth) {
+      whereDepth = OUTSIDE_WHERE;
+    }
     valueExpected =
-        !orderBySeen && CHARACTERS_BEFORE_VALUE.indexOf(symbol) >= 0 && (symbol != '-' || binary);
+        allowsValue() && CHARACTERS_BEFORE_VALUE.indexOf(symbol) >= 0 && (symbol != '-' || binary);
     return switch (symbol) {
       case '$' -> false;
-      case '-' -> peek(0) != '-';
-      case '/' -> peek(0) != '*';
       case ';' -> sql.substring(position).isBlank();
       default -> true;
     };
