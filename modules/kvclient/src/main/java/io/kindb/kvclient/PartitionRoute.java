@@ -170,6 +170,9 @@ final class PartitionRoute {
    * partitions, since it may only be holding long polls.
    */
   private boolean checkSilence(long nowMillis) {
+    if (leaderActivity.lastResponseMillis > nowMillis - SILENCE_MILLIS / 2) {
+      return leaderActivity.silent;
+    }
     Delivery foreground = findOldestForegroundDelivery();
     long silenceMillis =
         Math.max(SILENCE_MILLIS, foreground == null ? 2 * pingLimiter.getSlowIntervalMillis() : 0);

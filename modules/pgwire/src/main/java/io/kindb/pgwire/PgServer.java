@@ -1,5 +1,6 @@
 package io.kindb.pgwire;
 
+import io.kindb.runtime.netty.LoopBufferAllocator;
 import io.kindb.runtime.EventLoop;
 import io.kindb.sql.session.SessionFactory;
 import io.netty.bootstrap.ServerBootstrap;
@@ -71,6 +72,7 @@ public final class PgServer implements AutoCloseable {
             .channel(channelClass)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.ALLOCATOR, LoopBufferAllocator.INSTANCE)
             .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
             .childHandler(initializer);
   }

@@ -139,6 +139,7 @@ final class TcpTransport implements Transport {
       protected void initChannel(Channel channel) {
         int limitBytes = options.sendBufferLimitBytes();
         channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limitBytes, limitBytes));
+        channel.config().setAllocator(LoopBufferAllocator.INSTANCE);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (channel instanceof EpollSocketChannel) {
