@@ -1,7 +1,7 @@
 package io.kindb.pgwire;
 
-import io.kindb.runtime.netty.LoopBufferAllocator;
 import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.netty.LoopBufferAllocator;
 import io.kindb.sql.session.SessionFactory;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;

@@ -11,7 +11,8 @@ import io.netty.util.concurrent.FastThreadLocal;
  * Nearly every read and write releases its buffer before the next begins, so the pool's bookkeeping
  * is saved, and the memory stays in the cache.
  *
- * <p>The loop holds one reference to each buffer, which is therefore free at a reference count of 1.
+ * <p>The loop holds one reference to each buffer, which is therefore free at a reference count of
+ * 1.
  */
 public final class LoopBufferAllocator extends AbstractByteBufAllocator {
   public static final ByteBufAllocator INSTANCE = new LoopBufferAllocator();

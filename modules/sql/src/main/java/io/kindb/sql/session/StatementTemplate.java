@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  * A simple-protocol statement whose literals are replaced by parameters, so that statements that
  * differ only in their literals share a plan.
  *
- * <p>The replacement is lexical and conservative. It leaves out every literal that
- * may mean something other than its value (a GROUP BY match, a position in ORDER BY), and every
- * quoting form but the plain one. A template that does not plan, such as one with a replaced type
- * modifier, is not used.
+ * <p>The replacement is lexical and conservative. It leaves out every literal that may mean
+ * something other than its value (a GROUP BY match, a position in ORDER BY), and every quoting form
+ * but the plain one. A template that does not plan, such as one with a replaced type modifier, is
+ * not used.
  *
- * @param typeCodes one character for each literal: {@link #INTEGER}, {@link #BIGINT}, {@link #NUMERIC} or {@link
- *     #STRING}
+ * @param typeCodes one character for each literal: {@link #INTEGER}, {@link #BIGINT}, {@link
+ *     #NUMERIC} or {@link #STRING}
  * @param literals a {@link Long} for each integer, and the text of each other literal
  */
 record StatementTemplate(String sql, String typeCodes, List<Object> literals) {
