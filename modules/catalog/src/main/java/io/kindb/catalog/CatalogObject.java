@@ -1,7 +1,7 @@
 package io.kindb.catalog;
 
 /** An element without stored keys. It needs no states, so one version adds, changes or drops it. */
-public sealed interface CatalogObject permits Role, EnumType {
+public sealed interface CatalogObject permits Role, EnumType, DatabaseEntry, NamespaceEntry {
   int id();
 
   String name();

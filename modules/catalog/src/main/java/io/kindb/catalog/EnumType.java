@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * An enum type. Rows and keys store the position of a label, which never changes, so adding or
+ * An enum type of the schema {@code public}. Rows and keys store the position of a label, which never changes, so adding or
  * renaming a label rewrites nothing.
  *
  * @param id the type's OID. The next id is that of its array type.
@@ -14,7 +14,7 @@ import java.util.TreeMap;
  */
 @Tag(2)
 @Since(3)
-public record EnumType(int id, String name, List<Label> labels) implements CatalogObject {
+public record EnumType(int id, int databaseId, String name, List<Label> labels) implements CatalogObject {
   /**
    * One value of the type.
    *
@@ -35,6 +35,6 @@ public record EnumType(int id, String name, List<Label> labels) implements Catal
             labelsByPosition.put(
                 label.position, new Label(label.id, label.text, label.position, true)));
     labels.forEach(label -> labelsByPosition.put(label.position, label));
-    return new EnumType(id, name, List.copyOf(labelsByPosition.values()));
+    return new EnumType(id, databaseId, name, List.copyOf(labelsByPosition.values()));
   }
 }

@@ -14,11 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Catalog} compiled for lookups by id and name. Immutable and shared between threads. */
 public final class Schema {
+private record TableName(NamespaceKey namespace, String name) {}
+
+
   private final Catalog catalog;
   private final int partitionCount;
   private final IndexExpressions.Compiler compiler;
   private final Map<Integer, TableSchema> tablesById = new LinkedHashMap<>();
-  private final Map<String, TableSchema> publicTablesByName = new HashMap<>();
+  private final Map<TableName, TableSchema> publicTablesByName = new HashMap<>();
+private final Map<Integer, Catalog> catalogsByDatabaseId = new HashMap<>();
   private final Map<Integer, Edge> edgesById = new HashMap<>();
 
   /** Creates a schema that cannot compute the entries of partial and expression indexes. */
@@ -36,13 +40,13 @@ public final class Schema {
       Set<Integer> netEffectTableIds) {
     this.compiler = compiler;
     this.catalog = catalog;
-    this.partitionCount = partitionCount;
+    this.partitionCount = partitionCount; catalog.streamDatabases().forEach(database -> catalogsByDatabaseId.put(database.id(), catalog.selectDatabase(database.id())));
     for (Table table : catalog.tables()) {
       var tableSchema = new TableSchema(table, partitionCount, compiler);
       tableSchema.checksNetEffect = netEffectTableIds.contains(table.id());
       tablesById.put(table.id(), tableSchema);
       if (table.isVisible()) {
-        publicTablesByName.put(table.name(), tableSchema);
+        publicTablesByName.put(new TableName(table.namespace(), table.name()), tableSchema);
       }
     }
     for (ForeignKey key : catalog.foreignKeys()) {
@@ -67,7 +71,10 @@ public final class Schema {
     return catalog;
   }
 
-  public long getVersion() {
+  /** Returns the result of {@link Catalog#selectDatabase}. */
+ public Catalog getCatalog(int databaseId) { Catalog selected = catalogsByDatabaseId.get(databaseId); return selected != null ? selected : catalog.selectDatabase(databaseId); }
+
+ public long getVersion() {
     return catalog.version();
   }
 
@@ -89,10 +96,13 @@ public final class Schema {
     return tablesById.get(tableId);
   }
 
-  /** Returns the public table named {@code name}. */
-  public @Nullable TableSchema findTable(String name) {
-    return publicTablesByName.get(name);
-  }
+  /** Returns the visible table named {@code name} in the default namespace. */
+ public @Nullable TableSchema findTable(String name) { return findTable(NamespaceKey.DEFAULT, name); }
+
+ public @Nullable TableSchema findTable(NamespaceKey namespace, String name) { return publicTablesByName.get(new TableName(namespace, name)); }
+
+ /** Returns the visible table that has the name of {@code table}. */
+ public @Nullable TableSchema findByNameOf(Table table) { return findTable(table.namespace(), table.name()); }
 
   public Edge getEdge(int foreignKeyId) {
     return requireNonNull(findEdge(foreignKeyId), "unknown foreignKeyId");

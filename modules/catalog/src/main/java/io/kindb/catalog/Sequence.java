@@ -1,5 +1,7 @@
 package io.kindb.catalog;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.kindb.runtime.Since;
 
 /**
@@ -7,6 +9,7 @@ import io.kindb.runtime.Since;
  *
  * @param cacheSize how many values a node takes at a time; data of format version 1 has none
  * @param originalId the id before the first restart, which gives a sequence a new id
+ * @param customNamespace null for the default namespace
  */
 public record Sequence(
     int id,
@@ -17,9 +20,11 @@ public record Sequence(
     long minimum,
     long maximum,
     @Since(2) long cacheSize,
-    @Since(2) int originalId) {
-  public Sequence {
+    @Since(2) int originalId, @Since(3) @Nullable NamespaceKey customNamespace) {
+  public Sequence { customNamespace = NamespaceKey.DEFAULT.equals(customNamespace) ? null : customNamespace;
     cacheSize = Math.max(cacheSize, 1);
     originalId = originalId == 0 ? id : originalId;
   }
+
+public NamespaceKey namespace() { return Objects.requireNonNullElse(customNamespace, NamespaceKey.DEFAULT); }
 }

@@ -1,5 +1,7 @@
 package io.kindb.catalog;
 
+import io.kindb.runtime.Since;
+import java.util.Objects;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns all columns ever added, dropped ones included, indexed by column id
  * @param state {@link ElementState#PUBLIC} if statements can name the table
+ * @param customNamespace null for the default namespace
  */
 public record Table(
     int id,
@@ -17,7 +20,15 @@ public record Table(
     List<Integer> primaryKeyColumnIds,
     List<Index> indexes,
     List<CheckConstraint> checks,
-    ElementState state) {
+    ElementState state, @Since(3) @Nullable NamespaceKey customNamespace) {
+ public Table { customNamespace = NamespaceKey.DEFAULT.equals(customNamespace) ? null : customNamespace; }
+
+ /** Creates a table of the default namespace. */
+ public Table(int id, String name, List<Column> columns, String primaryKeyName, List<Integer> primaryKeyColumnIds, List<Index> indexes, List<CheckConstraint> checks, ElementState state) {
+   this(id, name, columns, primaryKeyName, primaryKeyColumnIds, indexes, checks, state, NamespaceKey.DEFAULT); }
+
+ public boolean hasSameName(Table other) { return name.equals(other.name) && namespace().equals(other.namespace()); }
+
 
   /** Returns whether statements can name the table, although they may have to wait for it. */
   public boolean isVisible() {
@@ -59,4 +70,6 @@ public record Table(
                             && other.state() == ElementState.PUBLIC
                             && other.name().equals(earlier.name())));
   }
+
+public NamespaceKey namespace() { return Objects.requireNonNullElse(customNamespace, NamespaceKey.DEFAULT); }
 }

@@ -1,5 +1,6 @@
 package io.kindb.cli;
 
+import io.kindb.catalog.DatabaseEntry;
 import io.kindb.cli.client.CommandException;
 import io.kindb.cli.client.SqlConnections;
 import io.kindb.server.process.Secret;
@@ -35,11 +36,14 @@ abstract class SqlClientCommand extends HostCommand {
           "PEM certificate of the node or of its authority. Default: the variable PGSSLROOTCERT.")
   @Nullable Path rootCertificateFile;
 
+@Option(names = "--database", paramLabel = "NAME", description = "The database. Default: ${DEFAULT-VALUE}.")
+String databaseName = DatabaseEntry.DEFAULT.name();
+
   final Connection openConnection() throws SQLException {
     Secret password = credentialOptions.readCredentials().password();
     try {
       return SqlConnections.connect(
-          host, password.getValue(), selectSslMode(), rootCertificateFile);
+          host, databaseName, password.getValue(), selectSslMode(), rootCertificateFile);
     } catch (SQLException exception) {
       // pgjdbc gives the same SQLSTATE if TLS is required and the node has no certificate.
       if (!password.isSet()

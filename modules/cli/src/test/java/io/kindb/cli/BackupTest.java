@@ -37,6 +37,12 @@ class BackupTest {
       CREATE TABLE moods (mood "Mood" PRIMARY KEY DEFAULT 'first', history "Mood"[], tags varchar(4)[], note json);
       INSERT INTO moods SELECT m, ARRAY[m, NULL], '{"a b",""}', '{ "a" :1}' FROM unnest(enum_range(NULL::"Mood")) m;
       CREATE UNIQUE INDEX recent_moods ON moods ((note ->> 'a'), mood) WHERE mood <> 'first';
+      CREATE SCHEMA "Old data";
+      CREATE TABLE "Old data".moods (id serial PRIMARY KEY, mood "Mood" REFERENCES moods,
+        number integer GENERATED ALWAYS AS IDENTITY, parent integer REFERENCES "Old data".moods);
+      CREATE SEQUENCE "Old data".tickets;
+      CREATE INDEX recent_moods ON "Old data".moods (mood);
+      INSERT INTO "Old data".moods (mood, parent) VALUES ('first', NULL), ('first', 1);
       CREATE TABLE notes (a integer, b integer, ticket integer DEFAULT nextval('tickets'));
       CREATE UNIQUE INDEX pairs ON notes (a, b);
       CREATE TABLE replies (a integer, b integer,
@@ -57,7 +63,8 @@ class BackupTest {
       """
       SET TimeZone = 'UTC';
       SELECT * FROM "Odd; ""name" ORDER BY 1; SELECT * FROM notes ORDER BY 1; SELECT * FROM replies ORDER BY 1;
-      SELECT * FROM moods ORDER BY 1;
+      SELECT * FROM moods ORDER BY 1; SELECT * FROM "Old data".moods ORDER BY 1;
+      SELECT nextval('"Old data".moods_id_seq'), nextval('"Old data".tickets');
       SELECT conname, convalidated, confdelsetcols FROM pg_constraint
         WHERE connamespace = 'public'::regnamespace ORDER BY 1;
       SELECT nextval('tickets');
@@ -113,6 +120,7 @@ class BackupTest {
       runSql(
           address,
           """
+          DROP SCHEMA IF EXISTS "Old data" CASCADE;
           DROP TABLE IF EXISTS replies, notes, "Odd; ""name", watchers, leaves, links, numbers,
             events, columnless, limits, altered, moods;
           DROP TYPE IF EXISTS "Mood";
@@ -136,7 +144,7 @@ class BackupTest {
 
     runSql(
         kindb,
-        "DROP TABLE replies, notes, \"Odd; \"\"name\"; DROP SEQUENCE tickets; DROP TABLE moods; DROP TYPE \"Mood\"");
+        "DROP TABLE replies, notes, \"Odd; \"\"name\"; DROP SCHEMA \"Old data\" CASCADE; DROP SEQUENCE tickets; DROP TABLE moods; DROP TYPE \"Mood\"");
     runBackupCommand("restore");
     runBackupCommand("dump");
     assertThat(Files.readString(dumpFile).lines())

@@ -90,7 +90,7 @@ final class SqlLayer {
                 FUNCTIONS,
                 sequence -> SequenceGenerator.readCounter(gateway, sequence)),
             this::getSessionDefaults,
-            monitor,
+            monitor, collector::listSessions,
             runtime.getMemoryBudget().getShareBytes(MemoryClass.SORTS) / loopCount);
     return new LoopEngine(engine, database, monitor, collector);
   }

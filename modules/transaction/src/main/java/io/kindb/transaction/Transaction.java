@@ -28,7 +28,7 @@ public interface Transaction {
    * immediate are checked at once.
    */
   Promise<Unit> setConstraints(
-      StatementSettings settings, List<String> constraintNames, boolean deferred);
+      StatementSettings settings, int databaseId, List<String> constraintNames, boolean deferred);
 
   SchemaStaging getSchemaStaging();
 

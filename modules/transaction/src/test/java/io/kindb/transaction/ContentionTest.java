@@ -5,6 +5,7 @@ import static io.kindb.transaction.Statements.updateColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.DataType;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -69,7 +70,7 @@ class ContentionTest extends IntegrityTestBase {
   @Test
   void nodesDrawDistinctSequenceValuesUpToMaximum() {
     startTracker();
-    var sequence = new Sequence(99, "numbers", DataType.BIGINT, 10, 2, 10, 1_000, 1, 0);
+    var sequence = new Sequence(99, "numbers", DataType.BIGINT, 10, 2, 10, 1_000, 1, 0, NamespaceKey.DEFAULT);
     assertThat(
             IntStream.range(0, 4).mapToObj(_ -> await(client.database.getNextValue(sequence, 1))))
         .containsExactly(10L, 12L, 14L, 16L);

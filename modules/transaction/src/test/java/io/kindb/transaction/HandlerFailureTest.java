@@ -1,5 +1,6 @@
 package io.kindb.transaction;
 
+import io.kindb.catalog.NamespaceKey;
 import static io.kindb.transaction.Statements.insertRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -157,7 +158,7 @@ class HandlerFailureTest extends IntegrityTestBase {
   /** An increment of 0 causes a division by zero, after the leader has activated the sequence. */
   private PartitionRequest createDefectiveWrite() {
     return new PartitionRequest.AllocateSequenceValues(
-        new Sequence(9_999, "defective", DataType.BIGINT, 1, 0, 1, 100, 1, 0),
+        new Sequence(9_999, "defective", DataType.BIGINT, 1, 0, 1, 100, 1, 0, NamespaceKey.DEFAULT),
         client.gateway.getLatestSchema().getVersion(),
         1);
   }

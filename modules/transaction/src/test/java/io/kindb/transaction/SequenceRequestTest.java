@@ -3,6 +3,7 @@ package io.kindb.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.DataType;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Sequence;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.SequenceCounter;
@@ -12,7 +13,7 @@ class SequenceRequestTest extends IntegrityTestBase {
   @Test
   void repeatedSetvalRequestDoesNotRepeatValues() {
     startTracker();
-    var sequence = new Sequence(99, "numbers", DataType.BIGINT, 1, 1, 1, 1_000, 1, 0);
+    var sequence = new Sequence(99, "numbers", DataType.BIGINT, 1, 1, 1, 1_000, 1, 0, NamespaceKey.DEFAULT);
     int partitionId = 1 + sequence.id() % TestCluster.PARTITION_COUNT;
     var request =
         new PartitionRequest.SetSequenceValue(sequence, 1, new SequenceCounter(500, true, 1));

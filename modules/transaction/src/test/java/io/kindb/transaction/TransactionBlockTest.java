@@ -236,7 +236,7 @@ class TransactionBlockTest extends IntegrityTestBase {
     client.execute(insertRow("children", 6, 2));
     client.awaitError(
         FOREIGN_KEY_VIOLATION,
-        client.transaction.setConstraints(client.getSettings(), List.of(), false));
+        client.transaction.setConstraints(client.getSettings(), 0, List.of(), false));
   }
 
   @Test

@@ -17,8 +17,13 @@ import java.util.stream.Stream;
 final class SchemaReader {
   private static final String TABLES_QUERY =
       """
-      SELECT oid, 'public.' || quote_ident(relname) AS name FROM pg_catalog.pg_class
-      WHERE relkind = 'r' AND relnamespace = 'public'::regnamespace ORDER BY relname""";
+      SELECT oid, oid::regclass::text AS name FROM pg_catalog.pg_class WHERE relkind = 'r' ORDER BY 2""";
+
+  /** Each database starts with the schema {@code public}. */
+  private static final String SCHEMAS_QUERY =
+      """
+      SELECT 'CREATE SCHEMA ' || quote_ident(nspname) FROM pg_catalog.pg_namespace
+      WHERE nspname NOT IN ('public', 'pg_catalog', 'information_schema', 'kindb') ORDER BY 1""";
 
   private static final String SEQUENCE_OPTIONS =
       """
@@ -33,7 +38,7 @@ final class SchemaReader {
         CASE WHEN a.attnotnull THEN ' NOT NULL' ELSE '' END || CASE
           WHEN a.attidentity <> '' THEN ' GENERATED '
             || CASE a.attidentity WHEN 'a' THEN 'ALWAYS' ELSE 'BY DEFAULT' END
-            || ' AS IDENTITY (SEQUENCE NAME public.' || quote_ident(q.relname) || %s || ')'
+            || ' AS IDENTITY (SEQUENCE NAME ' || q.oid::regclass::text || %s || ')'
           WHEN strpos(d.adbin, 'nextval(') = 0 THEN ' DEFAULT ' || d.adbin
           ELSE '' END AS clauses
       FROM pg_catalog.pg_attribute a
@@ -53,7 +58,7 @@ final class SchemaReader {
 
   private static final String SEQUENCES_QUERY =
       """
-      SELECT 'CREATE SEQUENCE public.' || quote_ident(q.relname)
+      SELECT 'CREATE SEQUENCE ' || q.oid::regclass::text
         || ' AS ' || format_type(s.seqtypid, NULL) || %s
       FROM pg_catalog.pg_sequence s JOIN pg_catalog.pg_class q ON q.oid = s.seqrelid
       WHERE q.oid NOT IN (SELECT objid FROM pg_catalog.pg_depend WHERE deptype = 'i')
@@ -62,8 +67,8 @@ final class SchemaReader {
 
   private static final String SEQUENCE_OWNERS_QUERY =
       """
-      SELECT 'ALTER SEQUENCE public.' || quote_ident(q.relname)
-        || ' OWNED BY public.' || quote_ident(t.relname) || '.' || quote_ident(a.attname)
+      SELECT 'ALTER SEQUENCE ' || q.oid::regclass::text
+        || ' OWNED BY ' || t.oid::regclass::text || '.' || quote_ident(a.attname)
       FROM pg_catalog.pg_depend o
       JOIN pg_catalog.pg_class q ON q.oid = o.objid
       JOIN pg_catalog.pg_class t ON t.oid = o.refobjid
@@ -72,7 +77,7 @@ final class SchemaReader {
 
   private static final String SEQUENCE_DEFAULTS_QUERY =
       """
-      SELECT 'ALTER TABLE public.' || quote_ident(t.relname)
+      SELECT 'ALTER TABLE ' || t.oid::regclass::text
         || ' ALTER COLUMN ' || quote_ident(a.attname) || ' SET DEFAULT ' || d.adbin
       FROM pg_catalog.pg_attrdef d
       JOIN pg_catalog.pg_class t ON t.oid = d.adrelid
@@ -131,7 +136,7 @@ final class SchemaReader {
 
   /** Includes the primary keys, because they decide where KinDB stores a row. */
   List<String> listStatementsBeforeRows() throws SQLException {
-    var statements = new ArrayList<>(snapshot.queryStrings(ENUMS_QUERY));
+    var statements = new ArrayList<>(snapshot.queryStrings(SCHEMAS_QUERY)); statements.addAll(snapshot.queryStrings(ENUMS_QUERY));
     statements.addAll(snapshot.queryStrings(SEQUENCES_QUERY));
     List<TableConstraint> constraints =
         listConstraints("contype = 'p' OR (contype = 'c' AND convalidated)");

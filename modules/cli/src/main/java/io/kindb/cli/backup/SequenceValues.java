@@ -16,11 +16,12 @@ final class SequenceValues {
   /** A narrower type may have left a value beyond its bounds. That sequence is exhausted. */
   private static final String VALUES_QUERY =
       """
-      SELECT q.oid, 'SELECT pg_catalog.setval(' || quote_literal('public.' || quote_ident(q.relname))
+      SELECT q.oid, 'SELECT pg_catalog.setval(' || quote_literal(q.oid::regclass::text)
         || ', ' || least(greatest(v.last_value, s.seqmin), s.seqmax)
         || ', ' || (v.is_called OR v.last_value NOT BETWEEN s.seqmin AND s.seqmax)::text || ')'
       FROM kindb.sequences v
       JOIN pg_catalog.pg_class q ON q.relname = v.sequence_name AND q.relkind = 'S'
+      JOIN pg_catalog.pg_namespace n ON n.oid = q.relnamespace AND n.nspname = v.schema_name
       JOIN pg_catalog.pg_sequence s ON s.seqrelid = q.oid ORDER BY 2""";
 
   private SequenceValues() {}

@@ -36,7 +36,9 @@ final class SnapshotReader {
     try (Statement statement = connection.createStatement()) {
       statement.execute("ROLLBACK");
       statement.execute("SET TimeZone = 'UTC'");
-      statement.execute("SET retain_catalog = on");
+      // Every regclass is then printed with its schema.
+statement.execute("SET search_path = ''");
+statement.execute("SET retain_catalog = on");
       statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     }
     streamLines(STREAMED_QUERY, _ -> {});

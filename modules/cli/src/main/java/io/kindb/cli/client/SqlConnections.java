@@ -1,5 +1,8 @@
 package io.kindb.cli.client;
 
+import io.kindb.catalog.DatabaseEntry;
+import java.nio.charset.StandardCharsets;
+import java.net.URLEncoder;
 import io.kindb.runtime.NodeAddress;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -15,12 +18,12 @@ public final class SqlConnections {
 
   /** Uses TLS if the node offers it, and does not verify the certificate. */
   public static Connection connect(NodeAddress address, String password) throws SQLException {
-    return connect(address, password, SslMode.PREFER, null);
+    return connect(address, DatabaseEntry.DEFAULT.name(), password, SslMode.PREFER, null);
   }
 
   /** Without {@code rootCertificateFile}, a verifying mode reads {@code ~/.postgresql/root.crt}. */
   public static Connection connect(
-      NodeAddress address, String password, SslMode sslMode, @Nullable Path rootCertificateFile)
+      NodeAddress address, String databaseName, String password, SslMode sslMode, @Nullable Path rootCertificateFile)
       throws SQLException {
     var properties = new Properties();
     properties.setProperty("sslmode", sslMode.value);
@@ -32,6 +35,6 @@ public final class SqlConnections {
     properties.setProperty("loginTimeout", "10");
     String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
     return DriverManager.getConnection(
-        "jdbc:postgresql://%s:%d/kindb".formatted(host, address.port()), properties);
+        "jdbc:postgresql://%s:%d/%s".formatted(host, address.port(), URLEncoder.encode(databaseName, StandardCharsets.UTF_8)), properties);
   }
 }

@@ -62,11 +62,11 @@ public final class CommitStage {
 
   /** Returns whether a table of the base is dropped or truncated, or loses its name to another. */
   public boolean discardsTable(int tableId) {
-    String name = requireNonNull(baseTables.get(tableId)).name();
+    Table table = requireNonNull(baseTables.get(tableId));
     int viewedId = staged.resolveTableId(tableId);
     return !viewTables.containsKey(viewedId)
         || viewTables.values().stream()
-            .anyMatch(other -> other.id() != viewedId && other.name().equals(name));
+            .anyMatch(other -> other.id() != viewedId && other.hasSameName(table));
   }
 
   /**

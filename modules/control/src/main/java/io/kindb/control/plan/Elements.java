@@ -44,9 +44,7 @@ final class Elements {
         columns,
         table.primaryKeyName(),
         table.primaryKeyColumnIds(),
-        indexes,
-        checks,
-        table.state());
+        indexes, checks, table.state(), table.namespace());
   }
 
   static Table withColumns(Table table, List<Column> columns) {
@@ -65,8 +63,7 @@ final class Elements {
         table.primaryKeyName(),
         table.primaryKeyColumnIds(),
         table.indexes(),
-        table.checks(),
-        state);
+        table.checks(), state, table.namespace());
   }
 
   static Table withState(Table table, ElementState state) {

@@ -25,7 +25,7 @@ final class DocumentWorkload implements Workload {
   private static final String LAST_LABEL = "l999";
 
   /** Each statement is idempotent. */
-  private static final List<String> INDEX_CHANGES =
+  private static final List<String> SCHEMA_CHANGES =
       List.of(
           "CREATE INDEX IF NOT EXISTS documents_state ON documents (state)",
           "DROP INDEX IF EXISTS documents_state",
@@ -36,7 +36,13 @@ final class DocumentWorkload implements Workload {
           "CREATE INDEX IF NOT EXISTS documents_unassigned ON documents (slug) WHERE author_id IS NULL",
           "DROP INDEX IF EXISTS documents_unassigned",
           "CREATE UNIQUE INDEX IF NOT EXISTS documents_assigned ON documents (author_id, upper(slug)) WHERE author_id IS NOT NULL AND NOT archived",
-          "DROP INDEX IF EXISTS documents_assigned");
+          "DROP INDEX IF EXISTS documents_assigned",
+ """
+          CREATE SCHEMA IF NOT EXISTS archive;
+          CREATE TABLE IF NOT EXISTS archive.documents (id serial PRIMARY KEY, state document_state,
+            author_id int REFERENCES authors ON DELETE CASCADE);
+          INSERT INTO archive.documents (state) VALUES ('l000')""",
+ "DROP SCHEMA IF EXISTS archive CASCADE");
 
   private static final Set<SqlState> WRITE_ERRORS =
       Set.of(SqlState.FOREIGN_KEY_VIOLATION, SqlState.UNIQUE_VIOLATION);
@@ -192,7 +198,7 @@ final class DocumentWorkload implements Workload {
   private Promise<Unit> changeSchema(Client client) {
     String label = "l%03d".formatted(choices.drawIndex(999));
     if (choices.drawChance(50) || acknowledgedLabels.contains(label)) {
-      return runChange(client, choices.drawElement(INDEX_CHANGES));
+      return runChange(client, choices.drawElement(SCHEMA_CHANGES));
     }
     newestLabel = label;
     String sql =

@@ -31,7 +31,7 @@ class SessionDirectoryTest {
   private final RecordingClient operator = new RecordingClient(simulation, otherNode);
 
   @ParameterizedTest
-  @ValueSource(strings = {"tracker_test", "postgres", "KinDB"})
+  @ValueSource(strings = {"tracker_test", "template1", "KinDB"})
   void refusesUnknownDatabase(String name) {
     assertFails(
         SqlState.INVALID_CATALOG_NAME,

@@ -1,5 +1,6 @@
 package io.kindb.sql.activity;
 
+import io.kindb.catalog.DatabaseEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +15,7 @@ public record SessionStatus(
     int processId,
     int nodeId,
     int roleId,
-    String userName,
-    String applicationName,
+    String userName, DatabaseEntry database, String applicationName,
     @Nullable String clientHost,
     long sessionStartMicros,
     @Nullable Long transactionStartMicros,
@@ -30,9 +30,7 @@ public record SessionStatus(
         processId,
         nodeId,
         roleId,
-        userName,
-        applicationName,
-        null,
+        userName, database, applicationName, null,
         sessionStartMicros,
         transactionStartMicros,
         queryStartMicros,

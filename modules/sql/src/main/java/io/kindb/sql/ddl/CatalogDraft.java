@@ -1,5 +1,8 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.NameScope;
+import io.kindb.catalog.NamespaceKey;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -29,10 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog that a statement is building from {@code base}, and the statement's notices. */
 final class CatalogDraft {
-  private static final Set<String> SYSTEM_SCHEMAS =
+  static final Set<String> SYSTEM_SCHEMAS =
       Set.of("pg_catalog", "information_schema", "kindb");
 
   private final Catalog base;
+private final NameScope scope;
   private final Consumer<SqlException> noticeConsumer;
   private final SortedMap<Integer, Table> tables = new TreeMap<>();
   private final SortedMap<Integer, ForeignKey> foreignKeys = new TreeMap<>();
@@ -43,7 +47,7 @@ final class CatalogDraft {
   private final SortedMap<Integer, RowConversion> conversionsByTableId = new TreeMap<>();
   private int nextId;
 
-  CatalogDraft(Catalog base, Consumer<SqlException> noticeConsumer) {
+  CatalogDraft(Catalog base, NameScope scope, Consumer<SqlException> noticeConsumer) { this.scope = scope;
     this.base = base;
     this.noticeConsumer = noticeConsumer;
     nextId = base.nextId();
@@ -57,8 +61,12 @@ final class CatalogDraft {
     return base;
   }
 
-  /** Returns a snapshot, which later edits do not affect. */
-  Catalog getCatalog() {
+  NameScope getScope() { return scope; }
+
+/** Returns a snapshot of the session's database, which later edits do not affect. */
+Catalog getCatalog() { return getClusterCatalog().selectDatabase(scope.databaseId()); }
+
+Catalog getClusterCatalog() {
     return new Catalog(
         base.version(),
         nextId,
@@ -69,8 +77,7 @@ final class CatalogDraft {
   }
 
   SchemaChange buildChange() {
-    return new SchemaChange(
-        getCatalog(),
+    return new SchemaChange(getClusterCatalog(),
         List.copyOf(truncatedTableIds),
         new TreeMap<>(conversionsByTableId),
         List.copyOf(lockedTableIds));
@@ -154,27 +161,21 @@ final class CatalogDraft {
   }
 
   @Nullable EnumType findEnumType(QualifiedName name) {
-    return findSchemaError(name) == null
-        ? getCatalog().findObject(EnumType.class, name.name()).orElse(null)
+    return name.schema() == null || name.schema().equals(NamespaceKey.PUBLIC_NAME) ? getCatalog().findObject(EnumType.class, name.name()).orElse(null)
         : null;
   }
 
   /**
    * Throws 42710 if a type has {@code name}. As in PostgreSQL, each table has a type of its name.
    */
-  void claimTypeName(QualifiedName name) {
-    SqlException schemaError = findSchemaError(name);
-    if (schemaError != null) {
-      throw schemaError;
-    }
-    if (findEnumType(name) != null || findRelation(name) instanceof CatalogRelation.OfTable) {
+  void claimTypeName(QualifiedName name) { if (findEnumType(name) != null || findRelation(name) instanceof CatalogRelation.OfTable) {
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, "type \"%s\" already exists".formatted(name.name()));
     }
   }
 
   @Nullable CatalogRelation findRelation(QualifiedName name) {
-    return CatalogRelation.findRelation(getCatalog(), name);
+    return CatalogRelation.findRelation(getClusterCatalog(), scope, name);
   }
 
   /** Returns the relation. If it is absent, throws 42P01 or, under IF EXISTS, returns null. */
@@ -198,13 +199,27 @@ final class CatalogDraft {
     throw createWrongKindError(relation, RelationKind.SEQUENCE);
   }
 
-  /** Returns whether a relation can be created as {@code name}, or throws unless IF NOT EXISTS. */
-  boolean claimRelationName(QualifiedName name, boolean ifNotExists) {
-    SqlException schemaError = findSchemaError(name);
-    if (schemaError != null) {
-      throw schemaError;
-    }
-    boolean available = findRelation(name) == null;
+  /** Returns the schema in which an object that a statement names {@code name} is created. */
+NamespaceKey resolveNewNamespace(QualifiedName name) {
+  checkDatabaseWritable();
+  SqlException schemaError = findSchemaError(name);
+  if (schemaError != null) { throw schemaError; }
+  return scope.getNamespace(name.schema() != null ? name.schema() : scope.listExistingSchemas(getClusterCatalog()).stream().findFirst().orElseThrow(() -> new SqlException(SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in")));
+}
+
+void checkDatabaseWritable() {
+  if (scope.databaseId() == DatabaseEntry.MAINTENANCE.id()) {
+    throw SqlException.createUnsupported("an object in the database " + DatabaseEntry.MAINTENANCE.name()).withField(SqlException.Field.HINT, "Connect to the database " + DatabaseEntry.DEFAULT.name() + ", or create another.");
+  }
+  if (base.streamDatabases().noneMatch(database -> database.id() == scope.databaseId())) {
+    throw new SqlException(SqlState.INVALID_CATALOG_NAME, "the session's database has been dropped");
+  }
+}
+
+/** Returns whether a relation can be created as {@code relationName}, or throws unless IF NOT EXISTS. */
+boolean claimRelationName(NamespaceKey namespace, String relationName, boolean ifNotExists) {
+ QualifiedName name = CatalogRelation.qualifyName(namespace, relationName);
+ boolean available = findRelation(name) == null;
     if (!available) {
       skipOrThrow(
           ifNotExists,
@@ -256,9 +271,9 @@ final class CatalogDraft {
             .formatted(relation.getName(), article, expectedKind.name().toLowerCase(Locale.ROOT)));
   }
 
-  private static @Nullable SqlException findSchemaError(QualifiedName name) {
+  private @Nullable SqlException findSchemaError(QualifiedName name) {
     String schema = name.schema();
-    if (schema == null || schema.equals(CatalogRelation.SCHEMA_NAME)) {
+    if (schema == null || getClusterCatalog().hasNamespace(scope.getNamespace(schema))) {
       return null;
     }
     return SYSTEM_SCHEMAS.contains(schema)

@@ -1,5 +1,8 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.NameScope;
+import io.kindb.catalog.NamespaceKey;
+import io.kindb.sql.parser.Identifiers;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
@@ -14,14 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A table, index or sequence that statements can name. The three share one namespace. */
 public sealed interface CatalogRelation {
-  /** The only schema that holds user objects. */
-  String SCHEMA_NAME = "public";
+  
 
   String getName();
 
   RelationKind getKind();
 
-  /** A table. */
+default NamespaceKey getNamespace() { return switch (this) { case OfTable(Table table) -> table.namespace(); case OfIndex index -> index.table().namespace(); case OfSequence(Sequence sequence) -> sequence.namespace(); }; }
+
+/** A table. */
   record OfTable(Table table) implements CatalogRelation {
     @Override
     public String getName() {
@@ -93,15 +97,13 @@ public sealed interface CatalogRelation {
         ElementState.PUBLIC);
   }
 
-  static @Nullable CatalogRelation findRelation(Catalog catalog, QualifiedName name) {
-    if (name.schema() != null && !name.schema().equals(SCHEMA_NAME)) {
-      return null;
-    }
-    return streamRelations(catalog)
-        .filter(relation -> relation.getName().equals(name.name()))
-        .findFirst()
-        .orElse(null);
-  }
+  static @Nullable CatalogRelation findRelation(Catalog catalog, NameScope scope, QualifiedName name) {
+ return scope.findObject(name.schema(), namespace -> streamRelations(catalog).filter(relation -> relation.getName().equals(name.name()) && relation.getNamespace().equals(namespace)).findFirst().orElse(null)); }
+
+static QualifiedName qualifyName(NamespaceKey namespace, String name) { return new QualifiedName(namespace.schemaName(), name); }
+
+/** Returns the name as SQL text, with its schema unless that is {@code public}. */
+static String formatName(NamespaceKey namespace, String name) { return (namespace.isPublic() ? "" : Identifiers.quoteIdentifier(namespace.schemaName()) + ".") + Identifiers.quoteIdentifier(name); }
 
   static SqlException createUndefinedError(QualifiedName name) {
     return new SqlException(

@@ -49,7 +49,7 @@ final class ConstraintCommands {
   /** Throws unless the table can have a constraint, and if {@code key} an index, of that name. */
   static void claimName(CatalogDraft draft, int tableId, String name, boolean key) {
     if (key) {
-      draft.claimRelationName(QualifiedName.of(name), false);
+      draft.claimRelationName(draft.getTable(tableId).namespace(), name, false);
     }
     if (CatalogConstraint.findConstraint(draft.getCatalog(), tableId, name) != null) {
       throw new SqlException(

@@ -62,7 +62,7 @@ final class ConversionBuilder {
 
   /** Evaluates the default of the new {@code column} for each row. */
   void assignDefault(Column column) {
-    assignColumn(column, SqlParser.parseExpression(requireNonNull(column.defaultExpression())));
+    assignColumn(column, SequenceReferences.parseDefault(requireNonNull(column.defaultExpression())));
   }
 
   /**

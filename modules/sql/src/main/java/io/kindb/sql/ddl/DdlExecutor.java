@@ -119,7 +119,7 @@ public final class DdlExecutor {
         base -> {
           // The statement is bound again if another one is ordered before it.
           notices.clear();
-          return bindCommand(statement.command(), new CatalogDraft(base, notices::add), context);
+          return bindCommand(statement.command(), new CatalogDraft(base, context.getNameScope(), notices::add), context);
         };
     return new SequenceBoundsCheck(counterReader)
         .changeSchema(changer, binder)
@@ -134,7 +134,7 @@ public final class DdlExecutor {
       case CreateIndex _ -> "CREATE INDEX";
       case CreateSequence _ -> "CREATE SEQUENCE";
       case SetSequenceOwner _, SetSequenceCache _, DdlCommand.SetSequenceType _ -> "ALTER SEQUENCE";
-      case CreateSchema _ -> "CREATE SCHEMA";
+      case CreateSchema _ -> "CREATE SCHEMA"; case DdlCommand.DropSchemas _ -> "DROP SCHEMA"; case DdlCommand.DatabaseCommand.Create _ -> "CREATE DATABASE"; case DdlCommand.DatabaseCommand.Remove _ -> "DROP DATABASE";
       case Rename rename -> "ALTER " + rename.kind();
       case SetOwner setOwner -> "ALTER " + setOwner.kind();
       case SetSchemaOwner _ -> "ALTER SCHEMA";
@@ -153,7 +153,7 @@ public final class DdlExecutor {
   private SchemaChange bindCommand(
       DdlCommand command, CatalogDraft draft, EvaluationContext context) {
     var expressions = new StoredExpressions(draft, functions, context);
-    var roles = new RoleCommands(draft, context);
+    var roles = new RoleCommands(draft, context); var namespaces = new NamespaceCommands(draft, expressions, roles);
     if (!(command instanceof RoleCommand)) {
       checkPrivilege(command, new Privileges(draft.getBase(), context.getRoleId()));
     }
@@ -166,10 +166,10 @@ public final class DdlExecutor {
       case SetSequenceCache setCache -> new SequenceCommands(draft).setCacheSize(setCache);
       case DdlCommand.SetSequenceType setType -> new SequenceCommands(draft).setType(setType);
       case SetSequenceOwner setOwner -> new SequenceCommands(draft).setOwningColumn(setOwner);
-      case CreateSchema create -> checkSchemaCreation(create, draft);
+      case CreateSchema create -> namespaces.createSchema(create); case DdlCommand.DropSchemas drop -> namespaces.dropSchemas(drop); case DdlCommand.DatabaseCommand.Create create -> namespaces.createDatabase(create); case DdlCommand.DatabaseCommand.Remove drop -> namespaces.dropDatabase(drop);
       case Rename rename -> new RenameCommands(draft).renameRelation(rename);
       case SetOwner setOwner -> checkOwner(setOwner, draft, roles);
-      case SetSchemaOwner setOwner -> checkSchemaOwner(setOwner, roles);
+      case SetSchemaOwner setOwner -> namespaces.checkSchemaOwner(setOwner);
       case Comment _ ->
           draft.addNotice(
               new SqlException(
@@ -182,7 +182,7 @@ public final class DdlExecutor {
       case DdlCommand.LockTable lock ->
           lock.tables().forEach(name -> draft.lockTable(draft.resolveTable(name).id()));
     }
-    SetNullRules.checkChange(draft.getBase(), draft.getCatalog());
+    SetNullRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     return draft.buildChange();
   }
 
@@ -194,15 +194,7 @@ public final class DdlExecutor {
         getCommandTag(command));
   }
 
-  private static void checkSchemaCreation(CreateSchema create, CatalogDraft draft) {
-    if (!create.name().equals(CatalogRelation.SCHEMA_NAME)) {
-      throw SqlException.createUnsupported("a schema other than " + CatalogRelation.SCHEMA_NAME);
-    }
-    draft.skipOrThrow(
-        create.ifNotExists(),
-        new SqlException(
-            SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(create.name())));
-  }
+  
 
   private static void checkFunctionDrop(QualifiedName name, boolean ifExists, CatalogDraft draft) {
     if (PostgresList.FUNCTIONS.containsName(name.name())
@@ -222,10 +214,5 @@ public final class DdlExecutor {
     }
   }
 
-  private static void checkSchemaOwner(SetSchemaOwner command, RoleCommands roles) {
-    if (!command.name().equals(CatalogRelation.SCHEMA_NAME)) {
-      throw SqlException.createUnsupported("a schema other than " + CatalogRelation.SCHEMA_NAME);
-    }
-    roles.checkNewOwner(command.owner());
-  }
+  
 }

@@ -173,7 +173,7 @@ final class DropCommands {
   private void dropSequence(Sequence sequence) {
     draft.removeSequence(sequence.id());
     for (TableColumn dependent :
-        SequenceReferences.listDependentColumns(draft.getCatalog(), sequence.name())) {
+        SequenceReferences.listDependentColumns(draft.getCatalog(), sequence)) {
       dependents.add(
           new Dependent(
               "default value for " + describeColumn(dependent), describeSequence(sequence)));

@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.NamespaceKey;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -64,8 +65,8 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
       case TypeCommand.RenameLabel rename -> renameLabel(rename);
       case TypeCommand.RenameType(QualifiedName name, String newName) -> {
         EnumType type = resolveType(name);
-        claimName(QualifiedName.of(newName));
-        replaceType(type, new EnumType(type.id(), newName, type.labels()));
+        claimName(newName);
+        replaceType(type, new EnumType(type.id(), type.databaseId(),  newName, type.labels()));
       }
       case TypeCommand.SetTypeOwner setOwner -> {
         resolveType(setOwner.name());
@@ -76,7 +77,8 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
   }
 
   private void createType(TypeCommand.Create command) {
-    claimName(command.name());
+    if (!draft.resolveNewNamespace(command.name()).isPublic()) { throw SqlException.createUnsupported("an enum in a schema other than public"); }
+claimName(command.name().name());
     checkLabelCount(command.labels().size());
     if (Set.copyOf(command.labels()).size() < command.labels().size()) {
       throw new SqlException(
@@ -86,7 +88,7 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
     draft.allocateId(); // That of the array type.
     var labels = new ArrayList<EnumType.Label>();
     command.labels().forEach(text -> labels.add(createLabel(text, labels.size() * POSITION_STEP)));
-    draft.putObject(new EnumType(typeId, command.name().name(), List.copyOf(labels)));
+    draft.putObject(new EnumType(typeId, draft.getScope().databaseId(), command.name().name(), List.copyOf(labels)));
   }
 
   private void addLabel(TypeCommand.AddLabel command) {
@@ -102,7 +104,7 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
             ? labels.size()
             : resolveLabelIndex(type, command.neighbor()) + (command.before() ? 0 : 1);
     labels.add(index, createLabel(command.label(), choosePosition(labels, index)));
-    replaceType(type, new EnumType(type.id(), type.name(), List.copyOf(labels)));
+    replaceType(type, new EnumType(type.id(), type.databaseId(),  type.name(), List.copyOf(labels)));
   }
 
   private static long choosePosition(List<EnumType.Label> labels, int index) {
@@ -130,7 +132,7 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
     var labels = new ArrayList<>(type.labels());
     EnumType.Label label = labels.get(index);
     labels.set(index, new EnumType.Label(label.id(), command.newLabel(), label.position(), false));
-    replaceType(type, new EnumType(type.id(), type.name(), List.copyOf(labels)));
+    replaceType(type, new EnumType(type.id(), type.databaseId(),  type.name(), List.copyOf(labels)));
   }
 
   private void replaceType(EnumType oldType, EnumType newType) {
@@ -164,7 +166,7 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
         new TableCommands(draft, expressions)
             .alterTable(
                 new DdlCommand.AlterTable(
-                    QualifiedName.of(dependent.table().name()),
+                    CatalogRelation.qualifyName(dependent.table().namespace(), dependent.table().name()),
                     false,
                     List.of(new AlterAction.DropColumn(dependent.column().name(), false, true))));
       }
@@ -178,13 +180,8 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
         .toList();
   }
 
-  private void claimName(QualifiedName name) {
-    draft.claimTypeName(name);
-    if (ModifiedType.isTypeName(name.name())) {
-      throw SqlException.createUnsupported(
-          "an enum that has the name of the built-in type " + name.name());
-    }
-  }
+  private void claimName(String name) { draft.claimTypeName(new QualifiedName(NamespaceKey.PUBLIC_NAME, name));
+if (ModifiedType.isTypeName(name)) { throw SqlException.createUnsupported("an enum that has the name of the built-in type " + name); } }
 
   private EnumType resolveType(QualifiedName name) {
     EnumType type = findType(name);

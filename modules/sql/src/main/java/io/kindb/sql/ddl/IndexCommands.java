@@ -48,7 +48,7 @@ final class IndexCommands {
             ? command.name()
             : ObjectNames.chooseRelationName(
                 draft, table, ObjectNames.deriveKeyNames(command.key().parts()), "idx");
-    if (draft.claimRelationName(QualifiedName.of(name), command.ifNotExists())) {
+    if (draft.claimRelationName(table.namespace(), name, command.ifNotExists())) {
       var index =
           new Index(
               draft.allocateId(),

@@ -19,13 +19,13 @@ public final class ObjectNames {
   /** Returns a name such as {@code tasks_id_seq} that no relation has. */
   static String chooseRelationName(
       CatalogDraft draft, Table table, List<String> columnNames, String label) {
-    return chooseName(table, columnNames, label, name -> isRelationName(draft, name));
+    return chooseName(table, columnNames, label, name -> isRelationName(draft, table, name));
   }
 
   /** Returns a name such as {@code tasks_project_id_fkey} that no constraint of any table has. */
   static String chooseConstraintName(
       CatalogDraft draft, Table table, List<String> columnNames, String label) {
-    return chooseName(table, columnNames, label, name -> isConstraintName(draft, name));
+    return chooseName(table, columnNames, label, name -> isConstraintName(draft, table, name));
   }
 
   /** Returns a name for a PRIMARY KEY or UNIQUE constraint, which also names its index. */
@@ -35,7 +35,7 @@ public final class ObjectNames {
         table,
         columnNames,
         label,
-        name -> isRelationName(draft, name) || isConstraintName(draft, name));
+        name -> isRelationName(draft, table, name) || isConstraintName(draft, table, name));
   }
 
   /** Returns the distinct names of an index's columns: that of a column or function, or "expr". */
@@ -76,12 +76,12 @@ public final class ObjectNames {
     return Utf8.truncateText(tablePart, tableBytes) + middle + "_" + label;
   }
 
-  private static boolean isRelationName(CatalogDraft draft, String name) {
-    return draft.findRelation(QualifiedName.of(name)) != null;
+  private static boolean isRelationName(CatalogDraft draft, Table table, String name) {
+    return draft.findRelation(CatalogRelation.qualifyName(table.namespace(), name)) != null;
   }
 
-  private static boolean isConstraintName(CatalogDraft draft, String name) {
+  private static boolean isConstraintName(CatalogDraft draft, Table table, String name) {
     return CatalogConstraint.streamConstraints(draft.getCatalog())
-        .anyMatch(constraint -> constraint.getName().equals(name));
+        .anyMatch(constraint -> constraint.getName().equals(name) && constraint.table().namespace().equals(table.namespace()));
   }
 }

@@ -37,10 +37,10 @@ final class RenameCommands {
       throw CatalogDraft.createWrongKindError(relation, command.kind());
     }
     String newName = command.newName();
-    draft.claimRelationName(QualifiedName.of(newName), false);
+    draft.claimRelationName(relation.getNamespace(), newName, false);
     switch (relation) {
       case CatalogRelation.OfTable(Table table) -> {
-        draft.claimTypeName(QualifiedName.of(newName));
+        draft.claimTypeName(CatalogRelation.qualifyName(table.namespace(), newName));
         draft.editTable(table.id(), builder -> builder.name = newName);
       }
       case CatalogRelation.OfIndex index -> renameIndex(index, newName);
@@ -104,12 +104,12 @@ final class RenameCommands {
   private void renameSequence(Sequence sequence, String newName) {
     draft.putSequence(SequenceCommands.copySequence(sequence, sequence.id(), newName));
     for (TableColumn dependent :
-        SequenceReferences.listDependentColumns(draft.getCatalog(), sequence.name())) {
+        SequenceReferences.listDependentColumns(draft.getCatalog(), sequence)) {
       String text =
           replaceNode(
               requireNonNull(dependent.column().defaultExpression()),
-              SequenceReferences.createNextValueCall(sequence.name()),
-              SequenceReferences.createNextValueCall(newName));
+              SequenceReferences.createNextValueCall(sequence),
+              SequenceReferences.createNextValueCall(draft.getSequence(sequence.id())));
       draft.editColumn(
           dependent.table().id(),
           dependent.column().id(),

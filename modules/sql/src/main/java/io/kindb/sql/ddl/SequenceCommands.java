@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.Sequence;
@@ -37,14 +38,14 @@ final class SequenceCommands {
         sequence.minimum(),
         sequence.maximum(),
         sequence.cacheSize(),
-        sequence.originalId());
+        sequence.originalId(), sequence.namespace());
   }
 
   void createSequence(CreateSequence command) {
-    if (draft.claimRelationName(command.name(), command.ifNotExists())) {
+    NamespaceKey namespace = draft.resolveNewNamespace(command.name());
+if (draft.claimRelationName(namespace, command.name().name(), command.ifNotExists())) {
       TypeName type = command.options().type();
-      addSequence(
-          command.name().name(),
+      addSequence(namespace, command.name().name(),
           type == null ? DataType.BIGINT : ColumnTypes.resolveType(draft, type).dataType(),
           command.options());
     }
@@ -59,8 +60,9 @@ final class SequenceCommands {
             : QualifiedName.of(
                 ObjectNames.chooseRelationName(
                     draft, draft.getTable(tableId), List.of(column.name()), "seq"));
-    draft.claimRelationName(name, false);
-    Sequence sequence = addSequence(name.name(), column.type().dataType(), options);
+    NamespaceKey namespace = draft.getTable(tableId).namespace();
+checkOwnerNamespace(name.schema() == null ? namespace : draft.resolveNewNamespace(name), draft.getTable(tableId));
+draft.claimRelationName(namespace, name.name(), false); Sequence sequence = addSequence(namespace, name.name(), column.type().dataType(), options);
     draft.editColumn(
         tableId,
         column.id(),
@@ -69,7 +71,7 @@ final class SequenceCommands {
           builder.sequenceId = sequence.id();
           builder.defaultExpression =
               SqlFormatter.formatExpression(
-                  SequenceReferences.createNextValueCall(sequence.name()));
+                  SequenceReferences.createNextValueCall(sequence));
         });
   }
 
@@ -78,7 +80,7 @@ final class SequenceCommands {
     if (sequence == null) {
       return;
     }
-    Table table = draft.resolveTable(command.table());
+    Table table = draft.resolveTable(command.table()); checkOwnerNamespace(sequence.namespace(), table);
     Column column = ColumnCommands.resolveColumn(table, command.columnName());
     if (column.sequenceId() != 0 && column.sequenceId() != sequence.id()) {
       throw SqlException.createUnsupported("a column that owns two sequences");
@@ -106,7 +108,7 @@ final class SequenceCommands {
               sequence.minimum(),
               sequence.maximum(),
               checkCacheSize(command.cacheSize()),
-              sequence.originalId()));
+              sequence.originalId(), sequence.namespace()));
     }
   }
 
@@ -135,10 +137,13 @@ final class SequenceCommands {
             minimum,
             maximum,
             sequence.cacheSize(),
-            sequence.originalId()));
+            sequence.originalId(), sequence.namespace()));
   }
 
-  private Sequence addSequence(String name, DataType type, SequenceOptions options) {
+  private static void checkOwnerNamespace(NamespaceKey sequenceNamespace, Table owner) {
+ if (!sequenceNamespace.equals(owner.namespace())) { throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "sequence must be in same schema as table it is linked to"); } }
+
+private Sequence addSequence(NamespaceKey namespace, String name, DataType type, SequenceOptions options) {
     long increment = Objects.requireNonNullElse(options.increment(), 1L);
     long maxValue = getMaxValue(type);
     long minValue = ~maxValue;
@@ -150,7 +155,7 @@ final class SequenceCommands {
     long cacheSize = checkCacheSize(Objects.requireNonNullElse(options.cacheSize(), 1L));
     var sequence =
         new Sequence(
-            draft.allocateId(), name, type, start, increment, minimum, maximum, cacheSize, 0);
+            draft.allocateId(), name, type, start, increment, minimum, maximum, cacheSize, 0, namespace);
     draft.putSequence(sequence);
     return sequence;
   }

@@ -1,5 +1,8 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.sql.parser.SqlFormatter;
+import io.kindb.catalog.Sequence;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Catalog;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Cast;
@@ -13,15 +16,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds and rewrites the calls {@code nextval('name')} in column defaults. */
-final class SequenceReferences {
+public final class SequenceReferences {
   private static final QualifiedName NEXTVAL = QualifiedName.of("nextval");
   private static final TypeName REGCLASS = TypeName.of("regclass");
 
   private SequenceReferences() {}
 
   /** Returns the call in the form in which defaults store it. */
-  static Expression createNextValueCall(String sequenceName) {
-    var name = new Literal(Literal.Kind.STRING, Identifiers.quoteIdentifier(sequenceName));
+  static Expression createNextValueCall(Sequence sequence) { return createNextValueCall(CatalogRelation.formatName(sequence.namespace(), sequence.name())); }
+
+/** Parses a stored default. Its unqualified sequences are in {@code public}, whatever the search path. */
+public static Expression parseDefault(String text) {
+  Expression expression = SqlParser.parseExpression(text);
+  return text.contains(NEXTVAL.name()) ? SqlParser.parseExpression(SqlFormatter.formatExpression(expression, SequenceReferences::qualifyCall)) : expression;
+}
+
+private static Expression qualifyCall(Expression node) {
+  QualifiedName name = findSequenceName(node);
+  return name == null || name.schema() != null ? node : createNextValueCall(NamespaceKey.PUBLIC_NAME + "." + Identifiers.quoteIdentifier(name.name()));
+}
+
+private static Expression createNextValueCall(String nameText) { var name = new Literal(Literal.Kind.STRING, nameText);
     return FunctionCall.of(NEXTVAL.name(), List.of(new Cast(name, REGCLASS)));
   }
 
@@ -50,14 +65,13 @@ final class SequenceReferences {
   }
 
   /** Returns the stored form of {@code node} if it is a call of nextval, and otherwise the node. */
-  static Expression normalizeCall(Expression node) {
+  static Expression normalizeCall(CatalogDraft draft, Expression node) {
     QualifiedName name = findSequenceName(node);
-    return name == null ? node : createNextValueCall(name.name());
+    return name == null ? node : createNextValueCall(draft.resolveSequence(name));
   }
 
   /** Returns the columns whose defaults take values from the sequence. */
-  static List<TableColumn> listDependentColumns(Catalog catalog, String sequenceName) {
-    Expression call = createNextValueCall(sequenceName);
+  static List<TableColumn> listDependentColumns(Catalog catalog, Sequence sequence) { Expression call = createNextValueCall(sequence);
     return TableColumn.streamColumns(catalog)
         .filter(
             candidate -> {

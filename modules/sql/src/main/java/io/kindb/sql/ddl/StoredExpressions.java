@@ -127,7 +127,7 @@ final class StoredExpressions {
     bindDefault(column, expression, ParameterTypes.createEmpty());
     return formatText(
         StringLiterals.convertToUtc(expression, context.getTimeZone(), createDefaultProbe(column)),
-        SequenceReferences::normalizeCall);
+        node -> SequenceReferences.normalizeCall(draft, node));
   }
 
   /** Throws 0A000 if {@code expression} names an enum type that none of {@code columns} has. */
@@ -195,12 +195,7 @@ final class StoredExpressions {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression");
     }
-    QualifiedName sequenceName = SequenceReferences.findSequenceName(node);
-    if (sequenceName == null) {
-      return SequenceReferences.isNextValueCall(node) ? NEXT_VALUE : null;
-    }
-    draft.resolveSequence(sequenceName);
-    return NEXT_VALUE;
+    return SequenceReferences.isNextValueCall(node) ? NEXT_VALUE : null;
   }
 
   /** Also finds a column that is not public yet, because its CHECK is validated before it is. */

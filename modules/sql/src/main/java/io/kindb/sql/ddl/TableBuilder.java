@@ -62,6 +62,6 @@ final class TableBuilder {
         primaryKeyColumnIds,
         List.copyOf(indexes),
         List.copyOf(checks),
-        original.state());
+        original.state(), original.namespace());
   }
 }

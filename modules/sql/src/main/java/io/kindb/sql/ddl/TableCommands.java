@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.AlterAction;
@@ -53,10 +54,11 @@ final class TableCommands {
   }
 
   void createTable(CreateTable command) {
-    if (!draft.claimRelationName(command.name(), command.ifNotExists())) {
+    NamespaceKey namespace = draft.resolveNewNamespace(command.name());
+if (!draft.claimRelationName(namespace, command.name().name(), command.ifNotExists())) {
       return;
     }
-    draft.claimTypeName(command.name());
+    draft.claimTypeName(CatalogRelation.qualifyName(namespace, command.name().name()));
     StorageParameters.checkTableParameters(command.storageParameters());
     int tableId = draft.allocateId();
     draft.putTable(
@@ -68,7 +70,7 @@ final class TableCommands {
             List.of(),
             List.of(),
             List.of(),
-            ElementState.PUBLIC));
+            ElementState.PUBLIC, namespace));
     var columns = new ColumnCommands(draft, expressions, tableId);
     command.columns().forEach(columns::defineColumn);
     mergeEqualKeys(command.constraints())

@@ -367,6 +367,6 @@ public final class Frame extends SessionEvaluation {
 
   @Override
   public Catalog getCatalog() {
-    return getRowAccess().getSchema().getCatalog();
+    return getRowAccess().getSchema().getCatalog(getNameScope().databaseId());
   }
 }

@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.Statement;
@@ -21,6 +22,8 @@ public interface SessionContext {
   int getRoleId();
 
   String getDatabaseName();
+
+NameScope getNameScope();
 
   /** Returns the number that identifies this session in the cluster. */
   int getProcessId();

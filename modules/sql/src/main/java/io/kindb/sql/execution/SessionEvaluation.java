@@ -1,5 +1,6 @@
 package io.kindb.sql.execution;
 
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Statement;
@@ -102,4 +103,7 @@ public class SessionEvaluation implements EvaluationContext {
   public void changeSetting(String name, String value, boolean isLocal) {
     session.changeSetting(name, value, isLocal);
   }
+
+@Override
+public NameScope getNameScope() { return session.getNameScope(); }
 }

@@ -1,5 +1,6 @@
 package io.kindb.sql.expression;
 
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Statement;
@@ -38,6 +39,8 @@ public interface EvaluationContext {
   int getRoleId();
 
   String getDatabaseName();
+
+default NameScope getNameScope() { return NameScope.DEFAULT; }
 
   /** Returns the value of {@code pg_backend_pid()}. */
   int getProcessId();

@@ -1,5 +1,6 @@
 package io.kindb.sql.expression;
 
+import java.util.stream.Stream;
 import static io.kindb.sql.type.SqlType.ANY;
 import static io.kindb.sql.type.SqlType.BOOLEAN;
 import static io.kindb.sql.type.SqlType.INTEGER;
@@ -16,7 +17,7 @@ import java.util.List;
 
 /** The functions that describe the session and its settings. */
 final class SessionFunctions {
-  private static final String USER_SCHEMA = "public";
+  
 
   private SessionFunctions() {}
 
@@ -34,11 +35,11 @@ final class SessionFunctions {
         arguments -> (long) arguments.getContext().getProcessId());
     // Every node accepts writes.
     registry.addStable(Signature.of("pg_is_in_recovery", BOOLEAN), _ -> false);
-    registry.addStable(Signature.of("current_schema", NAME), _ -> USER_SCHEMA);
+    registry.addStable(Signature.of("current_schema", NAME), arguments -> listSchemas(arguments).stream().findFirst().orElse(null));
     registry.addStable(
         Signature.of("current_schemas", NAME_ARRAY, BOOLEAN),
         arguments ->
-            arguments.getBoolean(0) ? List.of("pg_catalog", USER_SCHEMA) : List.of(USER_SCHEMA));
+            Stream.concat(arguments.getBoolean(0) ? Stream.of("pg_catalog") : Stream.empty(), listSchemas(arguments).stream()).toList());
     registry.addStable(
         Signature.of("version", TEXT),
         arguments -> "PostgreSQL " + getSetting(arguments, "server_version"));
@@ -68,7 +69,9 @@ final class SessionFunctions {
         arguments -> Identifiers.quoteIdentifier(arguments.getText(0)));
   }
 
-  private static String getSetting(Arguments arguments, String name) {
+  private static List<String> listSchemas(Arguments arguments) { return arguments.getContext().getNameScope().listExistingSchemas(arguments.getContext().getCatalog()); }
+
+private static String getSetting(Arguments arguments, String name) {
     String value = arguments.getContext().findSetting(name);
     if (value == null) {
       throw new SqlException(

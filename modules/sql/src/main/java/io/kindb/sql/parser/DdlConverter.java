@@ -90,7 +90,7 @@ final class DdlConverter {
       case RULE_create_index_statement -> node.readNextRule(DdlConverter::convertCreateIndex);
       case RULE_create_sequence_statement ->
           node.readNextRule(SequenceConverter::convertCreateSequence);
-      case RULE_create_schema_statement -> node.readNextRule(DdlConverter::convertCreateSchema);
+      
       case RULE_create_type_statement -> node.readNextRule(EnumConverter::convertCreate);
       case RULE_create_table_as_statement -> throw node.createUnsupportedError("CREATE TABLE AS");
       default -> throw node.createUnsupportedError();
@@ -279,9 +279,5 @@ final class DdlConverter {
         });
   }
 
-  private static DdlCommand convertCreateSchema(SyntaxNode node) {
-    node.requireTokens(SCHEMA);
-    boolean ifNotExists = node.acceptRule(RULE_if_not_exists);
-    return new CreateSchema(node.readRule(RULE_identifier, SyntaxNode::readText), ifNotExists);
-  }
+  
 }

@@ -27,7 +27,7 @@ final class NameConverter {
 
   private NameConverter() {}
 
-  static boolean hasUnknownSchema(QualifiedName name) {
+  private static boolean hasUnknownSchema(QualifiedName name) {
     return name.schema() != null && !SCHEMA_NAMES.contains(name.schema());
   }
 

@@ -108,10 +108,7 @@ final class PrimaryConverter {
       }
       var table =
           new QualifiedName(column.table() == null ? null : column.table().name(), column.name());
-      if (NameConverter.hasUnknownSchema(table)) {
-        throw new SqlException(
-            SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + table + "\"");
-      }
+      
       if (node.acceptTokens(DOT, MULTIPLY)) {
         return new Star(table);
       }

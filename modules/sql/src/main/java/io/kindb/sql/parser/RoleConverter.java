@@ -13,23 +13,19 @@ import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 
-/**
- * Converts the statements on roles. The grammar has accepted them, but has no rules for most of
- * their parts, so this class reads their tokens.
- */
-final class RoleConverter {
+/** Converts the statements on roles. */
+final class RoleConverter extends TokenReader {
   /** Every role has these attributes. */
   private static final Set<String> FIXED_ATTRIBUTES =
       Set.of("inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls");
 
-  private final List<SqlToken> tokens;
-  private int tokenIndex;
+  
   private @Nullable Boolean canLogin;
   private @Nullable Boolean superuser;
   private @Nullable String password;
 
   private RoleConverter(List<SqlToken> tokens) {
-    this.tokens = tokens.stream().filter(token -> token.getType() != Token.EOF).toList();
+    super(tokens, "roles");
   }
 
   /** Returns null if {@code tokens} are those of another kind of statement. */
@@ -130,44 +126,5 @@ final class RoleConverter {
     return value;
   }
 
-  private List<String> readNames() {
-    var names = new ArrayList<String>();
-    do {
-      names.add(readName());
-    } while (acceptWord(","));
-    return List.copyOf(names);
-  }
-
-  private String readName() {
-    if (!hasNext() || isWord("current_user", "current_role", "session_user", "all")) {
-      throw createUnsupportedError();
-    }
-    return tokens.get(tokenIndex++).getText();
-  }
-
-  private boolean acceptWord(String... words) {
-    boolean present = isWord(words);
-    tokenIndex += present ? 1 : 0;
-    return present;
-  }
-
-  private boolean isWord(String... words) {
-    if (!hasNext()) {
-      return false;
-    }
-    SqlToken token = tokens.get(tokenIndex);
-    return token.getType() != SQLParser.QuotedIdentifier
-        && token.getType() != SQLParser.StringConstant
-        && List.of(words).contains(token.getText());
-  }
-
-  private boolean hasNext() {
-    return tokenIndex < tokens.size() && tokens.get(tokenIndex).getType() != SQLParser.SEMI_COLON;
-  }
-
-  private SqlException createUnsupportedError() {
-    SqlToken token = tokens.get(Math.min(tokenIndex, tokens.size() - 1));
-    String word = LiteralMasker.maskLiterals(token.getSourceText(token)).toUpperCase(Locale.ROOT);
-    return token.addPosition(SqlException.createUnsupported(word + " in a statement on roles"));
-  }
+  
 }

@@ -42,11 +42,9 @@ public final class SqlParser {
       List<SqlToken> tokens = scanner.scanStatement();
       TokenRewriter.rewriteStatement(tokens);
       ParserRuleContext tree = GrammarParser.parseStatement(tokens);
-      Statement roleStatement = RoleConverter.convertStatement(tokens);
-      statements.add(
-          roleStatement != null
-              ? roleStatement
-              : SyntaxNode.readTree(tree, StatementConverter::readStatement));
+      Statement statement = RoleConverter.convertStatement(tokens);
+if (statement == null) { statement = NamespaceConverter.convertStatement(tokens); }
+statements.add(statement != null ? statement : SyntaxNode.readTree(tree, StatementConverter::readStatement));
     }
     return statements;
   }

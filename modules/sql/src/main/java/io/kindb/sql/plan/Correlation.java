@@ -1,5 +1,6 @@
 package io.kindb.sql.plan;
 
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.expression.BoundExpression;
@@ -44,7 +45,7 @@ final class Correlation {
     return column == null ? null : importColumn(column);
   }
 
-  @Nullable OutputColumn findRow(String relationName) {
+  @Nullable OutputColumn findRow(QualifiedName relationName) {
     OutputColumn row = outerScope.findRow(relationName);
     return row == null ? null : importColumn(row);
   }

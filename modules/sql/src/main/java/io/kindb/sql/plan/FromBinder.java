@@ -1,5 +1,6 @@
 package io.kindb.sql.plan;
 
+import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -77,9 +78,7 @@ final class FromBinder {
             tree,
             Scope.createForRelation(
                 environment,
-                new Scope.Relation(
-                    name,
-                    OutputColumn.listColumns(table.getTable(), 0),
+                new Scope.Relation(table.getTable().namespace().schemaName(), name, OutputColumn.listColumns(table.getTable(), 0),
                     TableColumn.SYSTEM_COLUMN_NAMES))),
         items);
   }
@@ -149,11 +148,9 @@ final class FromBinder {
           alias,
           PostgresList.RELATIONS.getValues(virtualTable.getName().toString()));
     }
-    if (relation.name().schema() != null
-        || context.getSchema().findTable(relation.name().name()) == null) {
+    if (context.findTable(relation.name()) == null) {
       SystemRelations.refuseUnsupportedRelation(relation.name());
-      if (context.getSchema().getCatalog().sequences().stream()
-          .anyMatch(sequence -> sequence.name().equals(relation.name().name()))) {
+      if (CatalogRelation.findRelation(context.getCatalog(), context.getNameScope(), relation.name()) instanceof CatalogRelation.OfSequence) {
         throw SqlException.createUnsupported("a sequence in FROM")
             .withField(SqlException.Field.HINT, "Read kindb.sequences.");
       }
@@ -164,10 +161,7 @@ final class FromBinder {
       lockedTables.put(alias.name(), tree);
     }
     Table table = source.table().getTable();
-    return createItems(
-        tree,
-        alias,
-        OutputColumn.listColumns(table, tree.range().start()),
+    return createItems(tree, table.namespace().schemaName(), alias, OutputColumn.listColumns(table, tree.range().start()),
         TableColumn.SYSTEM_COLUMN_NAMES,
         OutputColumn.bindColumn(
             table.columns().get(table.primaryKeyColumnIds().getFirst()), tree.range().start()));
@@ -236,8 +230,7 @@ final class FromBinder {
     ColumnRange range = allocateRange(values.size());
     return createItems(
         new JoinTree.Derived(
-            nullable ? new Project(plan.operator(), values) : plan.operator(), arguments, range),
-        alias,
+            nullable ? new Project(plan.operator(), values) : plan.operator(), arguments, range), null, alias,
         IntStream.range(0, columns.size())
             .mapToObj(index -> columns.get(index).moveTo(range.start() + index))
             .toList(),
@@ -246,17 +239,14 @@ final class FromBinder {
   }
 
   private Items createItems(
-      JoinTree tree,
-      FromItem.Alias alias,
-      List<OutputColumn> columns,
+      JoinTree tree, @Nullable String schemaName, FromItem.Alias alias, List<OutputColumn> columns,
       List<String> unsupportedNames,
       BoundExpression presence) {
     return new Items(
         tree,
         Scope.createForRelation(
             environment,
-            new Scope.Relation(
-                alias.name(),
+            new Scope.Relation(schemaName, alias.name(),
                 Scope.renameColumns(alias.name(), columns, alias.columnNames()),
                 unsupportedNames,
                 false,

@@ -39,7 +39,7 @@ final class InsertPlanner {
     scope =
         Scope.createForRelation(
             environment,
-            new Scope.Relation(
+            new Scope.Relation(table.namespace().schemaName(), 
                 Objects.requireNonNullElse(insert.alias(), table.name()),
                 OutputColumn.listColumns(table, 0),
                 TableColumn.SYSTEM_COLUMN_NAMES));

@@ -1,5 +1,7 @@
 package io.kindb.sql.plan;
 
+import io.kindb.catalog.NameScope;
+import io.kindb.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.EnumType;
@@ -53,7 +55,8 @@ final class PlanContext {
   private final FunctionRegistry functions;
   private final SystemRelations systemRelations;
   private final ParameterTypes parameterTypes;
-  private final Supplier<Schema> schemaSupplier;
+  private final NameScope nameScope;
+private final Supplier<Schema> schemaSupplier;
   private final ExpressionBinder binder;
   private final List<Slot> slots = new ArrayList<>();
   private @Nullable Schema schema;
@@ -73,8 +76,7 @@ final class PlanContext {
   PlanContext(
       FunctionRegistry functions,
       SystemRelations systemRelations,
-      ParameterTypes parameterTypes,
-      Supplier<Schema> schemaSupplier) {
+      ParameterTypes parameterTypes, NameScope nameScope, Supplier<Schema> schemaSupplier) { this.nameScope = nameScope;
     this.functions = functions;
     this.systemRelations = systemRelations;
     this.parameterTypes = parameterTypes;
@@ -87,8 +89,14 @@ final class PlanContext {
   }
 
   List<EnumType> getEnumTypes() {
-    return getSchema().getCatalog().listEnumTypes();
-  }
+    return getCatalog().listEnumTypes(); }
+
+NameScope getNameScope() { return nameScope; }
+
+/** Returns the catalog of the session's database. */
+Catalog getCatalog() { return getSchema().getCatalog(nameScope.databaseId()); }
+
+@Nullable TableSchema findTable(QualifiedName name) { return nameScope.findObject(name.schema(), namespace -> getSchema().findTable(namespace, name.name())); }
 
   TypeCoercer getCoercer() {
     return binder.getCoercer();
@@ -144,11 +152,8 @@ final class PlanContext {
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: \"" + name + "\" is a system relation");
     }
-    TableSchema table =
-        name.schema() == null || name.schema().equals("public")
-            ? getSchema().findTable(name.name())
-            : null;
-    if (table == null && CatalogRelation.findRelation(getSchema().getCatalog(), name) != null) {
+    TableSchema table = findTable(name);
+    if (table == null && CatalogRelation.findRelation(getCatalog(), nameScope, name) != null) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
     }
     if (table == null) {
@@ -197,7 +202,7 @@ final class PlanContext {
 
   /** Returns a context for planning the statement again, with {@code items} inlined. */
   PlanContext createInliningContext(List<WithItem> items) {
-    var context = new PlanContext(functions, systemRelations, parameterTypes, schemaSupplier);
+    var context = new PlanContext(functions, systemRelations, parameterTypes, nameScope, schemaSupplier);
     items.forEach(item -> context.inlinedItems.add(item.getItem()));
     return context;
   }

@@ -1,5 +1,6 @@
 package io.kindb.sql.plan;
 
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -31,8 +32,8 @@ public final class Planner {
    * Plans {@code statement}. The schema is requested only if the statement names something in it.
    */
   public Plan planStatement(
-      Statement statement, ParameterTypes parameterTypes, Supplier<Schema> schemaSupplier) {
-    var context = new PlanContext(functions, systemRelations, parameterTypes, schemaSupplier);
+      Statement statement, ParameterTypes parameterTypes, NameScope scope, Supplier<Schema> schemaSupplier) {
+    var context = new PlanContext(functions, systemRelations, parameterTypes, scope, schemaSupplier);
     Plan plan = new StatementPlanner(context).planStatement(statement);
     return context.getWithItems().isEmpty() ? plan : inlineItems(statement, context, plan);
   }

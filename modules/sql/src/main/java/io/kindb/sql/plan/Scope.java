@@ -24,20 +24,20 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   /**
    * A FROM item under its name or alias.
    *
+   * @param schemaName null if the item is not a stored table
    * @param unsupportedNames columns that it has in PostgreSQL, even if {@code columns} lacks them
    * @param isScalar whether it is a function whose one column is also its whole row
    * @param presence a value that is NULL exactly where an outer join has found no row of the item;
    *     null if no outer join can
    */
-  record Relation(
-      String name,
+  record Relation(@Nullable String schemaName, String name,
       List<OutputColumn> columns,
       List<String> unsupportedNames,
       boolean isScalar,
       @Nullable BoundExpression presence) {
-    Relation(String name, List<OutputColumn> columns, List<String> unsupportedNames) {
-      this(name, columns, unsupportedNames, false, null);
-    }
+    Relation(@Nullable String schemaName, String name, List<OutputColumn> columns, List<String> unsupportedNames) { this(schemaName, name, columns, unsupportedNames, false, null); }
+
+boolean hasName(QualifiedName other) { return name.equals(other.name()) && (schemaName == null || other.schema() == null || schemaName.equals(other.schema())); }
 
     OutputColumn bindRow() {
       if (isScalar) {
@@ -70,7 +70,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   }
 
   static Scope createForRelation(Environment environment, String name, List<OutputColumn> columns) {
-    return createForRelation(environment, new Relation(name, columns, List.of()));
+    return createForRelation(environment, new Relation(null, name, columns, List.of()));
   }
 
   static Scope createForRelation(Environment environment, Relation relation) {
@@ -98,7 +98,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   /** Returns the scope that has the items of this one, followed by those of {@code other}. */
   Scope combine(Scope other) {
     for (Relation relation : other.relations) {
-      if (findRelation(relation.name) != null) {
+      if (findRelation(new QualifiedName(relation.schemaName, relation.name)) != null) {
         throw new SqlException(
             SqlState.DUPLICATE_ALIAS,
             "table name \"" + relation.name + "\" specified more than once");
@@ -120,8 +120,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
     Relation relation = relations.getFirst();
     return createForRelation(
         environment,
-        new Relation(
-            relation.name, relation.columns, relation.unsupportedNames, true, relation.presence));
+        new Relation(null, relation.name, relation.columns, relation.unsupportedNames, true, relation.presence));
   }
 
   OutputColumn resolveColumn(Expression.ColumnReference reference) {
@@ -132,7 +131,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
     if (reference.table() != null) {
       throw createMissingRelationError(reference.table());
     }
-    OutputColumn row = findRow(reference.name());
+    OutputColumn row = findRow(QualifiedName.of(reference.name()));
     if (row != null) {
       return row;
     }
@@ -142,7 +141,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
 
   /** Resolves {@code reference} here or in an enclosing query, or returns null. */
   @Nullable OutputColumn findColumn(Expression.ColumnReference reference) {
-    Relation relation = reference.table() == null ? null : findRelation(reference.table().name());
+    Relation relation = reference.table() == null ? null : findRelation(reference.table());
     if (reference.table() == null) {
       OutputColumn column = findUniqueColumn(columns, reference.name());
       if (column != null) {
@@ -166,7 +165,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
 
   /** Resolves {@code table.*} as one value. */
   OutputColumn resolveRow(QualifiedName table) {
-    OutputColumn row = findRow(table.name());
+    OutputColumn row = findRow(table);
     if (row == null) {
       throw createMissingRelationError(table);
     }
@@ -174,7 +173,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
   }
 
   /** Returns the whole row of the item {@code name}, here or in an enclosing query. */
-  @Nullable OutputColumn findRow(String name) {
+  @Nullable OutputColumn findRow(QualifiedName name) {
     Relation relation = findRelation(name);
     if (relation != null) {
       return relation.bindRow();
@@ -190,7 +189,7 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
       }
       return columns;
     }
-    Relation relation = findRelation(star.table().name());
+    Relation relation = findRelation(star.table());
     if (relation != null) {
       return relation.columns;
     }
@@ -210,9 +209,9 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
     return matches.isEmpty() ? null : matches.getFirst();
   }
 
-  private @Nullable Relation findRelation(String name) {
+  private @Nullable Relation findRelation(QualifiedName name) {
     List<Relation> matches =
-        relations.stream().filter(relation -> relation.name.equals(name)).toList();
+        relations.stream().filter(relation -> relation.hasName(name)).toList();
     if (matches.size() > 1) {
       throw new SqlException(
           SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous");

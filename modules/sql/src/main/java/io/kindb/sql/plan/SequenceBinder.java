@@ -41,12 +41,12 @@ final class SequenceBinder {
               .getCoercer()
               .coerceArgument(bound, PARAMETER_TYPES.get(operands.size()), call.name().name()));
     }
-    Catalog catalog = context.getSchema().getCatalog();
+    Catalog catalog = context.getCatalog();
     Sequence sequence =
         !operands.isEmpty()
                 && operands.getFirst() instanceof BoundConstant constant
                 && constant.value() instanceof String name
-            ? SequenceCall.resolveSequence(catalog, name)
+            ? SequenceCall.resolveSequence(catalog, context.getNameScope(), name)
             : null;
     return context.addSlot(new SequenceCall(kind, sequence, operands), SqlType.BIGINT, -1);
   }

@@ -1,5 +1,6 @@
 package io.kindb.sql.plan;
 
+import io.kindb.sql.ddl.SequenceReferences;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
@@ -85,8 +86,7 @@ final class TargetTable {
         _ -> {
           String text = column.state().isWritable() ? column.defaultExpression() : null;
           Expression expression =
-              text == null ? Expression.Literal.NULL : SqlParser.parseExpression(text);
-          return context
+              text == null ? Expression.Literal.NULL : SequenceReferences.parseDefault(text); return context
               .getCoercer()
               .coerceToColumn(
                   new ClauseBinder(createScope(List.of()), "DEFAULT expressions", List.of(column))

@@ -77,7 +77,7 @@ final class ClientSession implements Session {
                         sql,
                         statements,
                         parameterTypeOids,
-                        settings,
+                        state.getNameScope(), settings,
                         block.findStagedSchema());
                   })
               .map(

@@ -54,7 +54,7 @@ final class InsertGroup {
                         services,
                         state,
                         interruption,
-                        schema -> statement.resolvePlan(schema, parameters)))
+                        (scope, schema) -> statement.resolvePlan(scope, schema, parameters)))
             .toList();
     state.getBlock().beginImplicit();
     return state
@@ -86,9 +86,9 @@ final class InsertGroup {
   }
 
   /** Yields false if the statement does not qualify. */
-  private static Promise<Boolean> runBodies(
+  private Promise<Boolean> runBodies(
       PreparedStatement statement, List<PlanRun> runs, RowAccess rows) {
-    if (!isIndependent(statement.getPlan(rows::getSchema).plan())) {
+    if (!isIndependent(statement.getPlan(state.getNameScope(), rows::getSchema).plan())) {
       return Promise.of(false);
     }
     Iterator<PlanRun> remaining = runs.iterator();

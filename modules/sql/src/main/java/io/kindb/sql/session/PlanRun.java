@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.HeapSizes;
 import io.kindb.catalog.Schema;
 import io.kindb.runtime.MemoryClass;
@@ -34,7 +35,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   /** Supplies the plan for an attempt's catalog version. */
   interface PlanResolver {
-    ResolvedPlan resolvePlan(Supplier<Schema> schemaSupplier);
+    ResolvedPlan resolvePlan(NameScope scope, Supplier<Schema> schemaSupplier);
 
     /** Completes when an attempt may run its plan. */
     default Promise<Unit> awaitExecute(RowAccess rows) {
@@ -96,7 +97,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   }
 
   private Promise<Unit> runPlan(RowAccess rows) {
-    ResolvedPlan resolved = resolver.resolvePlan(rows::getSchema);
+    ResolvedPlan resolved = resolver.resolvePlan(state.getNameScope(), rows::getSchema);
     Plan plan = resolved.cached.plan();
     state.checkReadable();
     if (plan.command().isWrite()) {

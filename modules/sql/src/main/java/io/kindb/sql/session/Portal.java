@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -140,7 +141,7 @@ final class Portal implements PlanRun.PlanResolver {
   }
 
   @Override
-  public PlanRun.ResolvedPlan resolvePlan(Supplier<Schema> schemaSupplier) {
-    return statement.resolvePlan(schemaSupplier, parameters);
+  public PlanRun.ResolvedPlan resolvePlan(NameScope scope, Supplier<Schema> schemaSupplier) {
+    return statement.resolvePlan(scope, schemaSupplier, parameters);
   }
 }

@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -70,14 +71,14 @@ final class PreparedStatement {
   }
 
   @SuppressWarnings("ReferenceEquality") // The same plan needs no second check.
-  CachedPlan getPlan(Supplier<Schema> schemaSupplier) {
-    CachedPlan cached = requireNonNull(source).getPlan(schemaSupplier);
+  CachedPlan getPlan(NameScope scope, Supplier<Schema> schemaSupplier) {
+    CachedPlan cached = requireNonNull(source).getPlan(scope, schemaSupplier);
     if (cached == checkedPlan) {
       return cached;
     }
     if (!cached.plan().parameterTypes().equals(parameterTypes)) {
       source = source.withParameterTypes(parameterTypes);
-      cached = source.getPlan(schemaSupplier);
+      cached = source.getPlan(scope, schemaSupplier);
     }
     if (description.columns() != null && !hasDescribedColumns(cached.columns())) {
       throw createChangedResultError();
@@ -86,8 +87,8 @@ final class PreparedStatement {
     return cached;
   }
 
-  PlanRun.ResolvedPlan resolvePlan(Supplier<Schema> schemaSupplier, @Nullable Object[] parameters) {
-    CachedPlan cached = getPlan(schemaSupplier);
+  PlanRun.ResolvedPlan resolvePlan(NameScope scope, Supplier<Schema> schemaSupplier, @Nullable Object[] parameters) {
+    CachedPlan cached = getPlan(scope, schemaSupplier);
     return new PlanRun.ResolvedPlan(cached, cached.resolveLabels(parameters));
   }
 

@@ -1,5 +1,7 @@
 package io.kindb.sql.session;
 
+import io.kindb.sql.parser.Identifiers;
+import java.util.stream.Collectors;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
@@ -166,8 +168,8 @@ final class SessionCommands {
     if (statement.values().isEmpty()) {
       state.getSettings().changeValue(statement.name(), null, statement.local());
     } else {
-      state.changeSetting(
-          statement.name(), String.join(", ", statement.values()), statement.local());
+      boolean listsNames = Setting.findByName(statement.name()) == Setting.SEARCH_PATH;
+state.changeSetting(statement.name(), statement.values().stream().map(value -> listsNames ? Identifiers.quoteIdentifier(value) : value).collect(Collectors.joining(", ")), statement.local());
     }
   }
 
@@ -204,7 +206,7 @@ final class SessionCommands {
     return block
         .getTransaction()
         .setConstraints(
-            state.createStatementSettings(cancellation), statement.names(), statement.deferred())
+            state.createStatementSettings(cancellation), state.getNameScope().databaseId(), statement.names(), statement.deferred())
         .map(_ -> StatementResult.ofTag("SET CONSTRAINTS"));
   }
 

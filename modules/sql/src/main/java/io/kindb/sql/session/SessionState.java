@@ -1,5 +1,7 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
@@ -25,6 +27,7 @@ final class SessionState implements SessionContext {
   private final SessionClient client;
   private final SchemaRegistry schemas;
   private final String userName;
+private final DatabaseEntry databaseEntry;
   private final SessionRole role;
   private final int processId;
   private final SessionDirectory directory;
@@ -36,7 +39,12 @@ final class SessionState implements SessionContext {
   private final SessionSequences sequenceValues = new SessionSequences();
 
   private final SessionCursors cursors = new SessionCursors();
-  private long transactionStartMicros;
+  private NameScope nameScope = NameScope.DEFAULT;
+
+/** The value of {@code search_path} that {@link #nameScope} was computed from. */
+private @Nullable String parsedSearchPath;
+
+private long transactionStartMicros;
   private long statementStartMicros;
   private long pausedStatementBytes;
   private boolean closed;
@@ -44,9 +52,7 @@ final class SessionState implements SessionContext {
   SessionState(
       SqlEngine engine,
       int processId,
-      int roleId,
-      Map<String, String> startupParameters,
-      SessionClient client) {
+      int roleId, DatabaseEntry databaseEntry, Map<String, String> startupParameters, SessionClient client) { this.databaseEntry = databaseEntry;
     this.processId = processId;
     this.client = client;
     directory = engine.getDirectory();
@@ -134,7 +140,7 @@ final class SessionState implements SessionContext {
         processId,
         nodeId,
         role.getId(),
-        userName,
+        userName, databaseEntry,
         SessionActivity.truncateQuery(settings.getCurrent().getValue(Setting.APPLICATION_NAME)),
         client.findHost(),
         sessionStartMicros,
@@ -254,8 +260,18 @@ final class SessionState implements SessionContext {
 
   @Override
   public String getDatabaseName() {
-    return SqlEngine.DATABASE_NAME;
+    return databaseEntry.name(); }
+
+@Override
+public NameScope getNameScope() {
+  String searchPath = settings.getCurrent().getValue(Setting.SEARCH_PATH);
+  if (!searchPath.equals(parsedSearchPath)) {
+    var scope = new NameScope(databaseEntry.id(), SettingParsers.parseSearchPath(searchPath));
+    nameScope = scope.equals(NameScope.DEFAULT) ? NameScope.DEFAULT : scope;
+    parsedSearchPath = searchPath;
   }
+  return nameScope;
+}
 
   @Override
   public int getProcessId() {

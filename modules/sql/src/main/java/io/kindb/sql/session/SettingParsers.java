@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import java.util.LinkedHashSet;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
@@ -21,7 +22,7 @@ final class SettingParsers {
       Pattern.compile("\\s*(\\d{1,15}(?:\\.\\d+)?)\\s*([a-zA-Z]*)\\s*");
   private static final List<String> MEMORY_UNITS = List.of("B", "kB", "MB", "GB", "TB");
   private static final int MIN_MEMORY_KILOBYTES = 64;
-  private static final List<String> SCHEMA_NAMES = List.of("", "$user", "public", "pg_catalog");
+  private static final Pattern PATH_ENTRY = Pattern.compile("\\G\\s*(?:\"((?:[^\"]|\"\")*+)\"|([^\",\\s]+))\\s*(?:,|$)");
 
   private enum DurationUnit {
     D(86_400_000),
@@ -157,13 +158,19 @@ final class SettingParsers {
     return acceptOnly("read uncommitted", "read committed", "repeatable read").apply(text);
   }
 
-  /** All tables are in the schema {@code public}, where unqualified names are always resolved. */
-  static String normalizeSearchPath(String text) {
-    for (String entry : text.split(",")) {
-      if (!SCHEMA_NAMES.contains(entry.strip().replace("\"", ""))) {
-        throw new UnsupportedOperationException("All tables are in the schema public.");
-      }
-    }
-    return text;
+  static String normalizeSearchPath(String text) { parseSearchPath(text); return text; }
+
+/** Returns the schemas of the path, without {@code $user} and {@code pg_catalog}, which is always searched first. */
+static List<String> parseSearchPath(String text) {
+  var names = new LinkedHashSet<String>();
+  Matcher matcher = PATH_ENTRY.matcher(text);
+  int end = 0;
+  while (matcher.find()) {
+    names.add(matcher.group(1) == null ? matcher.group(2).toLowerCase(Locale.ROOT) : matcher.group(1).replace("\"\"", "\""));
+    end = matcher.end();
   }
+  if (!text.substring(end).isBlank()) { throw new IllegalArgumentException("Give a comma-separated list of schema names."); }
+  names.removeAll(List.of("", "$user", "pg_catalog"));
+  return List.copyOf(names);
+}
 }

@@ -41,7 +41,7 @@ record SimpleQueryRun(
           }
           CachedStatement cached = remaining.next();
           PlanRun.PlanResolver resolver =
-              schema -> new PlanRun.ResolvedPlan(cached.getPlan(schema), NO_PARAMETERS);
+              (scope, schema) -> new PlanRun.ResolvedPlan(cached.getPlan(scope, schema), NO_PARAMETERS);
           return executeSimple(cached.getStatement(), resolver, !remaining.hasNext())
               .then(
                   _ ->

@@ -1,5 +1,9 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.NameScope;
+import io.kindb.sql.activity.SessionStatus;
+import io.kindb.sql.activity.ActivityCollector;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -26,8 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The SQL layer of one event loop: it opens sessions, and holds what they share. */
 public final class SqlEngine implements SessionFactory {
-  /** The only database. No other name is an alias, since its user expects other tables. */
-  static final String DATABASE_NAME = "kindb";
+  
 
   private final ExecutionServices services;
   private final SessionDirectory directory;
@@ -36,6 +39,7 @@ public final class SqlEngine implements SessionFactory {
   private final DdlExecutor ddlExecutor;
   private final Supplier<SessionDefaults> defaults;
   private final ActivityMonitor monitor;
+private final Supplier<Promise<ActivityCollector.SessionList>> sessionLister;
 
   public SqlEngine(
       ExecutionServices services,
@@ -44,8 +48,7 @@ public final class SqlEngine implements SessionFactory {
       Planner planner,
       DdlExecutor ddlExecutor,
       Supplier<SessionDefaults> defaults,
-      ActivityMonitor monitor,
-      long parserMemoryBytes) {
+      ActivityMonitor monitor, Supplier<Promise<ActivityCollector.SessionList>> sessionLister, long parserMemoryBytes) { this.sessionLister = sessionLister;
     this.defaults = defaults;
     this.monitor = monitor;
     this.services = services;
@@ -73,22 +76,18 @@ public final class SqlEngine implements SessionFactory {
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
           "role \"%s\" is not permitted to log in".formatted(role.name()));
     }
-    new Privileges(getCatalog(), roleId)
-        .checkPrivilege(Role.Privilege.READ_DATA, "database " + DATABASE_NAME);
-    String databaseName = startupParameters.get("database");
-    if (!DATABASE_NAME.equals(databaseName)) {
-      throw new SqlException(
-              SqlState.INVALID_CATALOG_NAME, "database \"" + databaseName + "\" does not exist")
-          .withField(
-              SqlException.Field.HINT, "A cluster has one database, \"" + DATABASE_NAME + "\".");
-    }
+    String databaseName = startupParameters.getOrDefault("database", "");
+new Privileges(getCatalog(), roleId).checkPrivilege(Role.Privilege.READ_DATA, "database " + databaseName);
+DatabaseEntry database = getCatalog().findDatabase(databaseName).orElseThrow(() -> new SqlException(SqlState.INVALID_CATALOG_NAME, "database \"" + databaseName + "\" does not exist").withField(SqlException.Field.HINT, "The default database is \"" + DatabaseEntry.DEFAULT.name() + "\"."));
     return directory.addSession(
         processId ->
             new ClientSession(
-                this, new SessionState(this, processId, roleId, startupParameters, client)));
+                this, new SessionState(this, processId, roleId, database, startupParameters, client)));
   }
 
-  private Catalog getCatalog() {
+  Promise<List<SessionStatus>> listSessions() { return sessionLister.get().map(ActivityCollector.SessionList::sessions); }
+
+Catalog getCatalog() {
     Schema schema = schemas.findLatestSchema();
     if (schema == null) {
       throw new SqlException(
@@ -144,7 +143,7 @@ public final class SqlEngine implements SessionFactory {
       String sql,
       List<CachedStatement> statements,
       int[] parameterTypeOids,
-      StatementSettings settings,
+      NameScope scope, StatementSettings settings,
       @Nullable Schema stagedSchema) {
     if (statements.size() > 1) {
       throw new SqlException(
@@ -166,7 +165,7 @@ public final class SqlEngine implements SessionFactory {
     boolean declaresCursor = source.getStatement() instanceof Statement.DeclareCursor;
     Schema schema =
         stagedSchema != null ? stagedSchema : requireNonNull(schemas.findLatestSchema());
-    return Promise.start(() -> Promise.of(source.getPlan(() -> schema)))
+    return Promise.start(() -> Promise.of(source.getPlan(scope, () -> schema)))
         .recover(
             failure ->
                 stagedSchema != null
@@ -174,7 +173,7 @@ public final class SqlEngine implements SessionFactory {
                     : services
                         .database()
                         .executeAutocommit(
-                            settings, rows -> Promise.of(source.getPlan(rows::getSchema))))
+                            settings, rows -> Promise.of(source.getPlan(scope, rows::getSchema))))
         .map(
             cached ->
                 new PreparedStatement(

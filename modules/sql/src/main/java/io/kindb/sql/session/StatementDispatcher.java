@@ -69,7 +69,9 @@ final class StatementDispatcher {
     if (statement.command() instanceof DdlCommand.LockTable && block.isAutocommit()) {
       throw TransactionBlock.createOutsideBlockError("LOCK TABLE");
     }
-    state.checkReadWriteMode("a schema change");
+    if (statement.command() instanceof DdlCommand.DatabaseCommand && !block.isAutocommit()) {
+ throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, DdlExecutor.getCommandTag(statement.command()) + " cannot run inside a transaction block"); }
+state.checkReadWriteMode("a schema change");
     objects.closePortals();
     StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
     DdlExecutor executor = engine.getDdlExecutor();
@@ -77,7 +79,7 @@ final class StatementDispatcher {
     Promise<Unit> cancellation = interruption.createSignal();
     Promise<String> tag =
         block.isAutocommit()
-            ? executor.execute(statement, context, cancellation, settings.noticeListener())
+            ? new DatabaseSessions(engine, state).awaitDisconnection(statement.command(), cancellation).then(_ -> executor.execute(statement, context, cancellation, settings.noticeListener()))
             : executor.stage(
                 statement, context, cancellation, settings, block.getStagedChanges(executor));
     return tag.map(StatementResult::ofTag);

@@ -1,5 +1,6 @@
 package io.kindb.sql.session;
 
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.type.SqlType;
@@ -21,20 +22,20 @@ record TemplateResolver(
     SessionState state)
     implements PlanRun.PlanResolver {
   @Override
-  public PlanRun.ResolvedPlan resolvePlan(Supplier<Schema> schemaSupplier) {
+  public PlanRun.ResolvedPlan resolvePlan(NameScope scope, Supplier<Schema> schemaSupplier) {
     try {
-      CachedPlan cached = statement.getPlan(schemaSupplier);
+      CachedPlan cached = statement.getPlan(scope, schemaSupplier);
       return cached.plan().prefersLiterals()
-          ? resolveOriginal(schemaSupplier)
+          ? resolveOriginal(scope, schemaSupplier)
           : new PlanRun.ResolvedPlan(cached, convertLiterals(cached.plan().parameterTypes()));
     } catch (SqlException _) {
-      return resolveOriginal(schemaSupplier);
+      return resolveOriginal(scope, schemaSupplier);
     }
   }
 
-  private PlanRun.ResolvedPlan resolveOriginal(Supplier<Schema> schemaSupplier) {
+  private PlanRun.ResolvedPlan resolveOriginal(NameScope scope, Supplier<Schema> schemaSupplier) {
     return new PlanRun.ResolvedPlan(
-        cache.getQuery(sql).getFirst().getPlan(schemaSupplier), new Object[0]);
+        cache.getQuery(sql).getFirst().getPlan(scope, schemaSupplier), new Object[0]);
   }
 
   private @Nullable Object[] convertLiterals(List<SqlType> types) {

@@ -37,8 +37,7 @@ final class ActivityViews {
   private static RelationDefinition<?> defineActivity() {
     return new RelationDefinition<>(
             Namespace.PG_CATALOG, "pg_stat_activity", ActivityViews::listSessions)
-        .addConstants(OID, Oids.DATABASE, "datid")
-        .addContextColumn("datname", NAME, EvaluationContext::getDatabaseName)
+        .addColumn("datid", OID, row -> Oids.getDatabaseOid(row.database())).addColumn("datname", NAME, row -> row.database().name())
         .addColumn("pid", INTEGER, SessionStatus::processId)
         .addConstants(INTEGER, null, "leader_pid")
         .addColumn("usesysid", OID, row -> row.roleId() == 0 ? Oids.ROLE : row.roleId())

@@ -166,7 +166,7 @@ public final class CatalogFunctions {
   private static @Nullable String findOwnedSequence(Arguments arguments) {
     Catalog catalog = arguments.getContext().getCatalog();
     QualifiedName tableName = Identifiers.parseQualifiedName(arguments.getText(0));
-    if (!(CatalogRelation.findRelation(catalog, tableName)
+    if (!(CatalogRelation.findRelation(catalog, arguments.getContext().getNameScope(), tableName)
         instanceof CatalogRelation.OfTable(Table table))) {
       throw CatalogRelation.createUndefinedError(tableName);
     }
@@ -175,12 +175,12 @@ public final class CatalogFunctions {
       throw TableColumn.createUndefinedError(table, arguments.getText(1));
     }
     RelationEntry sequence = RelationEntry.findByOid(catalog, column.sequenceId());
-    return sequence == null ? null : CatalogRelation.SCHEMA_NAME + "." + sequence.formatName();
+    return sequence == null ? null : sequence.formatQualifiedName();
   }
 
   private static @Nullable Boolean isRelationVisible(Arguments arguments) {
     RelationEntry relation = findRelation(arguments);
-    return relation == null ? null : relation.namespace().isInSearchPath();
+    return relation == null ? null : relation.isVisible(arguments.getContext());
   }
 
   private static @Nullable SqlType findType(Arguments arguments) {

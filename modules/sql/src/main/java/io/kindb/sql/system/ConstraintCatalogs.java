@@ -86,7 +86,7 @@ final class ConstraintCatalogs {
 
   private static RelationDefinition<?> defineIndexView() {
     return defineCatalog("pg_indexes", ConstraintCatalogs::streamIndexes)
-        .addConstants(NAME, CatalogRelation.SCHEMA_NAME, "schemaname")
+        .addColumn("schemaname", NAME, index -> index.getNamespace().schemaName())
         .addColumn("tablename", NAME, index -> index.table().name())
         .addColumn("indexname", NAME, OfIndex::getName)
         .addConstants(NAME, null, "tablespace")
@@ -97,7 +97,7 @@ final class ConstraintCatalogs {
     return defineCatalog("pg_constraint", CatalogConstraint::streamConstraints)
         .addColumn("oid", OID, Oids::getConstraintOid)
         .addColumn("conname", NAME, CatalogConstraint::getName)
-        .addConstants(OID, Namespace.PUBLIC.getOid(), "connamespace")
+        .addAccessor("connamespace", OID, (constraint, context) -> Namespace.resolveNamespace(context.getCatalog(), constraint.table().namespace()).getOid())
         .addColumn("contype", INTERNAL_CHAR, ConstraintCatalogs::getTypeCode)
         .addColumn(
             "condeferrable",

@@ -1,5 +1,6 @@
 package io.kindb.sql.system;
 
+import io.kindb.catalog.NamespaceKey;
 import static io.kindb.sql.type.SqlType.INTEGER;
 import static io.kindb.sql.type.SqlType.NAME;
 import static io.kindb.sql.type.SqlType.VARCHAR;
@@ -42,7 +43,7 @@ final class InformationSchema {
   }
 
   private static RelationDefinition<?> defineSchemata() {
-    return defineView("schemata", _ -> Stream.of(Namespace.values()))
+    return defineView("schemata", Namespace::streamNamespaces)
         .addContextColumn("catalog_name", NAME, EvaluationContext::getDatabaseName)
         .addColumn("schema_name", NAME, Namespace::getName)
         .addContextColumn("schema_owner", NAME, RoleCatalogs::getOwnerName);
@@ -96,7 +97,7 @@ final class InformationSchema {
 
   private static RelationDefinition<?> defineSequences() {
     return addUserObjectName(
-            defineView("sequences", InformationSchema::streamSequences), "sequence", Sequence::name)
+            defineView("sequences", InformationSchema::streamSequences), "sequence", Sequence::namespace, Sequence::name)
         .addColumn("data_type", VARCHAR, sequence -> sequence.dataType().getSqlName())
         .addColumn("start_value", VARCHAR, sequence -> Long.toString(sequence.start()))
         .addColumn("minimum_value", VARCHAR, sequence -> Long.toString(sequence.minimum()))
@@ -109,9 +110,8 @@ final class InformationSchema {
     var view =
         addUserObjectName(
             defineView("table_constraints", CatalogConstraint::streamConstraints),
-            "constraint",
-            CatalogConstraint::getName);
-    return addUserObjectName(view, "table", constraint -> constraint.table().name())
+            "constraint", constraint -> constraint.table().namespace(), CatalogConstraint::getName);
+    return addUserObjectName(view, "table", constraint -> constraint.table().namespace(), constraint -> constraint.table().name())
         .addColumn("constraint_type", VARCHAR, DefinitionFormatter::getConstraintKeyword)
         .addColumn(
             "is_deferrable",
@@ -132,11 +132,10 @@ final class InformationSchema {
     var view =
         addUserObjectName(
             defineView("referential_constraints", InformationSchema::streamForeignKeys),
-            "constraint",
-            OfForeignKey::getName);
+            "constraint", key -> key.table().namespace(), OfForeignKey::getName);
     return addUserObjectName(
             view,
-            "unique_constraint",
+            "unique_constraint", key -> key.parent().namespace(),
             key ->
                 key.key().referencesPrimaryKey()
                     ? key.parent().primaryKeyName()
@@ -175,9 +174,8 @@ final class InformationSchema {
         addUserObjectName(
             defineView(
                 name, catalog -> CatalogConstraint.streamConstraints(catalog).flatMap(usages)),
-            "constraint",
-            usage -> usage.constraint().getName());
-    return addUserObjectName(view, "table", usage -> usage.table().name())
+            "constraint", usage -> usage.constraint().table().namespace(), usage -> usage.constraint().getName());
+    return addUserObjectName(view, "table", usage -> usage.table().namespace(), usage -> usage.table().name())
         .addColumn(
             "column_name", NAME, usage -> usage.table().columns().get(usage.columnId()).name());
   }
@@ -197,9 +195,9 @@ final class InformationSchema {
 
   /** Adds the columns {@code prefix_catalog}, {@code prefix_schema} and {@code prefix_name}. */
   private static <R> RelationDefinition<R> addUserObjectName(
-      RelationDefinition<R> view, String prefix, Function<R, String> name) {
+      RelationDefinition<R> view, String prefix, Function<R, NamespaceKey> namespace, Function<R, String> name) {
     return view.addContextColumn(prefix + "_catalog", NAME, EvaluationContext::getDatabaseName)
-        .addConstants(NAME, CatalogRelation.SCHEMA_NAME, prefix + "_schema")
+        .addColumn(prefix + "_schema", NAME, row -> namespace.apply(row).schemaName())
         .addColumn(prefix + "_name", NAME, name::apply);
   }
 

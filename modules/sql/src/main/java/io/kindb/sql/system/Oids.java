@@ -1,5 +1,6 @@
 package io.kindb.sql.system;
 
+import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
@@ -13,7 +14,7 @@ import io.kindb.sql.type.TypeCategory;
  * objects that PostgreSQL also has keep PostgreSQL's OIDs where clients rely on them.
  */
 final class Oids {
-  static final long DATABASE = 5;
+  private static final long FIRST_BUILT_IN_DATABASE = 5;
   static final long ROLE = 10;
   static final long HEAP_ACCESS_METHOD = 2;
   static final long BTREE_ACCESS_METHOD = 403;
@@ -27,7 +28,9 @@ final class Oids {
 
   private Oids() {}
 
-  static long getRelationOid(CatalogRelation relation) {
+  static long getDatabaseOid(DatabaseEntry database) { return DatabaseEntry.BUILT_IN.contains(database) ? FIRST_BUILT_IN_DATABASE + database.id() : database.id(); }
+
+static long getRelationOid(CatalogRelation relation) {
     return switch (relation) {
       case CatalogRelation.OfTable(Table table) -> table.id();
       case CatalogRelation.OfIndex(Table table, Index index) -> getIndexOid(table, index.id());

@@ -52,9 +52,8 @@ final class ReferenceFunctions {
         SqlState.UNDEFINED_TABLE,
         (text, context) ->
             describeRelation(
-                RelationEntry.findByName(
-                    context.getCatalog(), Identifiers.parseQualifiedName(text))),
-        (oid, context) -> describeRelation(RelationEntry.findByOid(context.getCatalog(), oid)));
+                RelationEntry.findByName(context, Identifiers.parseQualifiedName(text)), context),
+        (oid, context) -> describeRelation(RelationEntry.findByOid(context.getCatalog(), oid), context));
     addType(
         registry,
         REGTYPE,
@@ -69,9 +68,8 @@ final class ReferenceFunctions {
         REGNAMESPACE,
         "schema",
         SqlState.INVALID_SCHEMA_NAME,
-        _ ->
-            Stream.of(Namespace.values())
-                .map(namespace -> new ObjectReference(namespace.getOid(), namespace.getName())));
+        context -> Namespace.streamNamespaces(context.getCatalog())
+                .map(namespace -> new ObjectReference(namespace.getOid(), Identifiers.quoteIdentifier(namespace.getName()))));
     addListedType(
         registry,
         REGROLE,
@@ -79,7 +77,7 @@ final class ReferenceFunctions {
         SqlState.UNDEFINED_OBJECT,
         context ->
             RoleCatalogs.streamRoles(context)
-                .map(role -> new ObjectReference(role.id(), role.name())));
+                .map(role -> new ObjectReference(role.id(), Identifiers.quoteIdentifier(role.name()))));
     addListedType(
         registry, REGPROC, "function", SqlState.UNDEFINED_FUNCTION, _ -> FUNCTIONS.stream());
   }
@@ -102,7 +100,7 @@ final class ReferenceFunctions {
         (text, context) ->
             objects
                 .apply(context)
-                .filter(object -> object.name().equals(Identifiers.parseQualifiedName(text).name()))
+                .filter(object -> object.name().equals(Identifiers.quoteIdentifier(Identifiers.parseQualifiedName(text).name())))
                 .findFirst()
                 .orElse(null),
         (oid, context) ->
@@ -171,8 +169,8 @@ final class ReferenceFunctions {
     return type != null && name.array() ? type.findArrayType() : type;
   }
 
-  private static @Nullable ObjectReference describeRelation(@Nullable RelationEntry relation) {
-    return relation == null ? null : new ObjectReference(relation.oid(), relation.formatName());
+  private static @Nullable ObjectReference describeRelation(@Nullable RelationEntry relation, EvaluationContext context) {
+    return relation == null ? null : new ObjectReference(relation.oid(), relation.formatName(context));
   }
 
   private static @Nullable ObjectReference describeType(@Nullable SqlType type) {

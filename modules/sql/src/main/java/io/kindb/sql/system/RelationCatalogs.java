@@ -155,7 +155,7 @@ final class RelationCatalogs {
 
   private static RelationDefinition<?> defineTables() {
     return defineCatalog("pg_tables", CatalogRelation::streamTables)
-        .addConstants(NAME, CatalogRelation.SCHEMA_NAME, "schemaname")
+        .addColumn("schemaname", NAME, table -> table.namespace().schemaName())
         .addColumn("tablename", NAME, Table::name)
         .addContextColumn("tableowner", NAME, RoleCatalogs::getOwnerName)
         .addConstants(NAME, null, "tablespace")

@@ -88,7 +88,7 @@ final class RelationDefinition<R> {
             });
   }
 
-  private RelationDefinition<R> addAccessor(
+  RelationDefinition<R> addAccessor(
       String columnName,
       SqlType type,
       BiFunction<R, EvaluationContext, @Nullable Object> accessor) {

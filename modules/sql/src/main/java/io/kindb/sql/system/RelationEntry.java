@@ -1,5 +1,6 @@
 package io.kindb.sql.system;
 
+import io.kindb.sql.expression.EvaluationContext;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -42,7 +43,7 @@ record RelationEntry(
                 relation ->
                     new RelationEntry(
                         Oids.getRelationOid(relation),
-                        Namespace.PUBLIC,
+                        Namespace.resolveNamespace(catalog, relation.getNamespace()),
                         relation.getName(),
                         relation,
                         List.of())));
@@ -52,17 +53,17 @@ record RelationEntry(
     return streamEntries(catalog).filter(entry -> entry.oid == oid).findFirst().orElse(null);
   }
 
-  static @Nullable RelationEntry findByName(Catalog catalog, QualifiedName name) {
-    return streamEntries(catalog)
-        .filter(entry -> entry.name.equals(name.name()))
-        .filter(
-            entry ->
-                name.schema() == null
-                    ? entry.namespace.isInSearchPath()
-                    : entry.namespace.getName().equals(name.schema()))
-        .findFirst()
-        .orElse(null);
-  }
+  static @Nullable RelationEntry findByName(EvaluationContext context, QualifiedName name) {
+ List<RelationEntry> candidates = streamEntries(context.getCatalog()).filter(entry -> entry.name.equals(name.name())).toList();
+ Stream<String> schemaNames = name.schema() != null ? Stream.of(name.schema()) : Stream.concat(Stream.of(Namespace.PG_CATALOG.name()), context.getNameScope().searchPath().stream());
+ return schemaNames.flatMap(schemaName -> candidates.stream().filter(entry -> entry.namespace.name().equals(schemaName))).findFirst().orElse(null); }
+
+/** Returns whether the relation's name finds it without a schema. */
+boolean isVisible(EvaluationContext context) {
+ int pathIndex = context.getNameScope().searchPath().indexOf(namespace.name());
+ if (pathIndex <= 0) { return pathIndex == 0 || namespace.equals(Namespace.PG_CATALOG); }
+ RelationEntry found = findByName(context, QualifiedName.of(name));
+ return found != null && found.oid == oid; }
 
   /** Returns {@code relkind}. */
   String getKindCode() {
@@ -79,10 +80,9 @@ record RelationEntry(
   }
 
   /** Returns the name as SQL text, with its schema only if that is needed. */
-  String formatName() {
-    return (namespace.isInSearchPath() ? "" : namespace.getName() + ".")
-        + Identifiers.quoteIdentifier(name);
-  }
+  String formatName(EvaluationContext context) { return isVisible(context) ? Identifiers.quoteIdentifier(name) : formatQualifiedName(); }
+
+String formatQualifiedName() { return Identifiers.quoteIdentifier(namespace.name()) + "." + Identifiers.quoteIdentifier(name); }
 
   List<AttributeEntry> listAttributes() {
     return switch (userRelation) {
@@ -145,8 +145,7 @@ record RelationEntry(
     QualifiedName name = definition.getName();
     long oid = name.name().equals("pg_class") ? Oids.PG_CLASS : Oids.FIRST_SYSTEM_RELATION + index;
     Namespace namespace =
-        requireNonNull(
-            Namespace.findNamespace(candidate -> candidate.getName().equals(name.schema())));
+        Namespace.BUILT_IN.stream().filter(candidate -> candidate.name().equals(name.schema())).findFirst().orElseThrow();
     return new RelationEntry(oid, namespace, name.name(), null, definition.getColumns());
   }
 }

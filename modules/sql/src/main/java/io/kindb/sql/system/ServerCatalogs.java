@@ -1,5 +1,7 @@
 package io.kindb.sql.system;
 
+import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.Catalog;
 import static io.kindb.sql.system.RelationDefinition.defineCatalog;
 import static io.kindb.sql.system.RelationDefinition.defineLocal;
 import static io.kindb.sql.type.SqlType.BOOLEAN;
@@ -40,7 +42,7 @@ final class ServerCatalogs {
   }
 
   private static RelationDefinition<?> defineNamespaces() {
-    return defineCatalog("pg_namespace", _ -> Stream.of(Namespace.values()))
+    return defineCatalog("pg_namespace", Namespace::streamNamespaces)
         .addColumn("oid", OID, Namespace::getOid)
         .addColumn("nspname", NAME, Namespace::getName)
         .addConstants(OID, Oids.ROLE, "nspowner")
@@ -69,9 +71,7 @@ final class ServerCatalogs {
   }
 
   private static RelationDefinition<?> defineDatabases() {
-    return defineSingleObject("pg_database", EvaluationContext::getDatabaseName)
-        .addConstants(OID, Oids.DATABASE, "oid")
-        .addColumn("datname", NAME, name -> name)
+    return defineCatalog("pg_database", Catalog::streamDatabases).addColumn("oid", OID, Oids::getDatabaseOid).addColumn("datname", NAME, DatabaseEntry::name)
         .addConstants(OID, Oids.ROLE, "datdba")
         .addConstants(INTEGER, UTF8_ENCODING, "encoding")
         .addConstants(INTERNAL_CHAR, "c", "datlocprovider")
@@ -113,9 +113,5 @@ final class ServerCatalogs {
         .addColumn(nameColumn, NAME, NamedObject::name);
   }
 
-  private static RelationDefinition<String> defineSingleObject(
-      String relationName, Function<EvaluationContext, String> objectName) {
-    return defineLocal(
-        Namespace.PG_CATALOG, relationName, context -> Stream.of(objectName.apply(context)));
-  }
+  
 }

@@ -102,7 +102,6 @@ class DdlErrorTest {
       CREATE TABLE t (a interval[]) => a value of type interval[]
       CREATE TABLE t (a char(3) REFERENCES parents (code)) => character to text
       CREATE UNIQUE INDEX ON parents (a) WITH (local) => a local UNIQUE index
-      CREATE SCHEMA other => a schema other than public
       """)
   void namesUnsupportedChange(String sql, String expectedFeature) {
     SqlException error = captureError(sql);

@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.catalog.NameScope;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
@@ -84,7 +85,7 @@ public final class DdlFixture implements SchemaChanger {
 
   Table getTable(String name) {
     return CatalogDraft.requireTable(
-        requireNonNull(CatalogRelation.findRelation(getCatalog(), QualifiedName.of(name))));
+        requireNonNull(CatalogRelation.findRelation(getCatalog(), NameScope.DEFAULT, QualifiedName.of(name))));
   }
 
   Column getColumn(String tableName, String columnName) {

@@ -47,7 +47,6 @@ class ParseErrorTest {
       CREATE INDEX ON t USING gin (a) => index access method "gin"
       CREATE SEQUENCE s CYCLE => CYCLE
       ALTER TABLE t DISABLE TRIGGER ALL => DISABLE TRIGGER ALL
-      DROP SCHEMA s => DROP SCHEMA
       """)
   void namesUnsupportedFeature(String sql, String expectedFeature) {
     SqlException error = captureError(sql);

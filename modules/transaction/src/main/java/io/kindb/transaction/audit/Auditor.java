@@ -83,7 +83,7 @@ public final class Auditor {
             scope, WriteScope.createReadOnly(gateway, schema, null, errors, cancellation));
     Iterator<TableSchema> tables =
         schema.getTables().stream()
-            .filter(table -> schema.findTable(table.getTable().name()) == table)
+            .filter(table -> schema.findByNameOf(table.getTable()) == table)
             .iterator();
     return scope
         .keys()

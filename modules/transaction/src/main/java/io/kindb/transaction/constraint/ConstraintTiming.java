@@ -1,5 +1,6 @@
 package io.kindb.transaction.constraint;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
@@ -26,18 +27,18 @@ public final class ConstraintTiming {
 
   /** Returns the state after SET CONSTRAINTS. An empty {@code constraintNames} means ALL. */
   public ConstraintTiming withDeferred(
-      Schema schema, List<String> constraintNames, boolean deferred) {
+      Catalog catalog, List<String> constraintNames, boolean deferred) {
     if (constraintNames.isEmpty()) {
       return new ConstraintTiming(deferred, Map.of());
     }
     var settings = new HashMap<>(deferredByForeignKeyId);
     for (String name : constraintNames) {
       List<ForeignKey> foreignKeys =
-          schema.getCatalog().foreignKeys().stream()
+          catalog.foreignKeys().stream()
               .filter(key -> key.name().equals(name))
               .toList();
       boolean namesOtherConstraint =
-          schema.getCatalog().tables().stream().anyMatch(table -> hasConstraint(table, name));
+          catalog.tables().stream().anyMatch(table -> hasConstraint(table, name));
       if (foreignKeys.isEmpty() && !namesOtherConstraint) {
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT, "constraint \"%s\" does not exist".formatted(name));

@@ -118,7 +118,7 @@ final class SchemaAdoption {
   }
 
   private static boolean hasLostName(TableSchema table, Schema schema) {
-    TableSchema namesake = schema.findTable(table.getTable().name());
+    TableSchema namesake = schema.findByNameOf(table.getTable());
     return namesake != null && namesake.getId() != table.getId();
   }
 

@@ -53,11 +53,11 @@ final class TransactionBlock implements Transaction {
 
   @Override
   public Promise<Unit> setConstraints(
-      StatementSettings settings, List<String> constraintNames, boolean deferred) {
+      StatementSettings settings, int databaseId, List<String> constraintNames, boolean deferred) {
     StatementBody<Unit> body =
         rows -> {
           state.setTiming(
-              state.getTiming().withDeferred(rows.getSchema(), constraintNames, deferred));
+              state.getTiming().withDeferred(rows.getSchema().getCatalog(databaseId), constraintNames, deferred));
           return Promise.done();
         };
     StatementKind kind = deferred ? StatementKind.IN_BLOCK : StatementKind.RECHECK;

@@ -1,0 +1,26 @@
+package io.kindb.catalog;
+
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Where a session resolves names: its database, and the schemas of its {@code search_path}. */
+public record NameScope(int databaseId, List<String> searchPath) {
+  public static final NameScope DEFAULT = new NameScope(DatabaseEntry.DEFAULT.id(), List.of(NamespaceKey.PUBLIC_NAME));
+
+  public NamespaceKey getNamespace(String schemaName) { return new NamespaceKey(databaseId, schemaName); }
+
+  /** Returns the first result of {@code finder} in {@code schemaName} or, if that is null, on the search path. */
+  public <T> @Nullable T findObject(@Nullable String schemaName, Function<NamespaceKey, @Nullable T> finder) {
+    for (String candidate : schemaName == null ? searchPath : List.of(schemaName)) {
+      T object = finder.apply(getNamespace(candidate));
+      if (object != null) { return object; }
+    }
+    return null;
+  }
+
+  /** Returns the schemas of the search path that exist. New objects are created in the first. */
+  public List<String> listExistingSchemas(Catalog catalog) {
+    return searchPath.stream().filter(name -> catalog.hasNamespace(getNamespace(name))).toList();
+  }
+}
