@@ -1,11 +1,11 @@
 package io.kindb.catalog;
 
-import java.util.stream.Collectors;
 import io.kindb.runtime.Since;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -52,27 +52,51 @@ public record Catalog(
     return new Catalog(version, nextId, tables, foreignKeys, sequences, transitional, newObjects);
   }
 
-  public Stream<DatabaseEntry> streamDatabases() { return Stream.concat(DatabaseEntry.BUILT_IN.stream(), streamObjects(DatabaseEntry.class)); }
+  public Stream<DatabaseEntry> streamDatabases() {
+    return Stream.concat(DatabaseEntry.BUILT_IN.stream(), streamObjects(DatabaseEntry.class));
+  }
 
- public Optional<DatabaseEntry> findDatabase(String name) { return streamDatabases().filter(database -> database.name().equals(name)).findFirst(); }
+  public Optional<DatabaseEntry> findDatabase(String name) {
+    return streamDatabases().filter(database -> database.name().equals(name)).findFirst();
+  }
 
- public Optional<NamespaceEntry> findNamespaceEntry(NamespaceKey key) { return streamObjects(NamespaceEntry.class).filter(entry -> entry.key().equals(key)).findFirst(); }
+  public Optional<NamespaceEntry> findNamespaceEntry(NamespaceKey key) {
+    return streamObjects(NamespaceEntry.class).filter(entry -> entry.key().equals(key)).findFirst();
+  }
 
- public boolean hasNamespace(NamespaceKey key) { return findNamespaceEntry(key).map(entry -> !entry.dropped()).orElse(key.isPublic()); }
+  public boolean hasNamespace(NamespaceKey key) {
+    return findNamespaceEntry(key).map(entry -> !entry.dropped()).orElse(key.isPublic());
+  }
 
- /** Returns what a session of {@code databaseId} sees: that database's elements, and all roles and databases. */
- public Catalog selectDatabase(int databaseId) {
-   List<Table> selected = tables.stream().filter(table -> table.namespace().databaseId() == databaseId).toList();
-   Set<Integer> tableIds = selected.stream().map(Table::id).collect(Collectors.toSet());
-   return new Catalog(version, nextId, selected, foreignKeys.stream().filter(key -> tableIds.contains(key.childTableId())).toList(),
-     sequences.stream().filter(sequence -> sequence.namespace().databaseId() == databaseId).toList(), transitional,
-     objects.stream().filter(object -> switch (object) {
-        case EnumType type -> type.databaseId() == databaseId;
-        case NamespaceEntry entry -> entry.key().databaseId() == databaseId;
-        case Role _, DatabaseEntry _ -> true; }).toList());
- }
+  /**
+   * Returns what a session of {@code databaseId} sees: that database's elements, and all roles and
+   * databases.
+   */
+  public Catalog selectDatabase(int databaseId) {
+    List<Table> selected =
+        tables.stream().filter(table -> table.namespace().databaseId() == databaseId).toList();
+    Set<Integer> tableIds = selected.stream().map(Table::id).collect(Collectors.toSet());
+    return new Catalog(
+        version,
+        nextId,
+        selected,
+        foreignKeys.stream().filter(key -> tableIds.contains(key.childTableId())).toList(),
+        sequences.stream()
+            .filter(sequence -> sequence.namespace().databaseId() == databaseId)
+            .toList(),
+        transitional,
+        objects.stream()
+            .filter(
+                object ->
+                    switch (object) {
+                      case EnumType type -> type.databaseId() == databaseId;
+                      case NamespaceEntry entry -> entry.key().databaseId() == databaseId;
+                      case Role _, DatabaseEntry _ -> true;
+                    })
+            .toList());
+  }
 
- public List<EnumType> listEnumTypes() {
+  public List<EnumType> listEnumTypes() {
     return streamObjects(EnumType.class).toList();
   }
 

@@ -6,15 +6,16 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * An enum type of the schema {@code public}. Rows and keys store the position of a label, which never changes, so adding or
- * renaming a label rewrites nothing.
+ * An enum type of the schema {@code public}. Rows and keys store the position of a label, which
+ * never changes, so adding or renaming a label rewrites nothing.
  *
  * @param id the type's OID. The next id is that of its array type.
  * @param labels ordered by position
  */
 @Tag(2)
 @Since(3)
-public record EnumType(int id, int databaseId, String name, List<Label> labels) implements CatalogObject {
+public record EnumType(int id, int databaseId, String name, List<Label> labels)
+    implements CatalogObject {
   /**
    * One value of the type.
    *

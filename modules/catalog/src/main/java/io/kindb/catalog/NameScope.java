@@ -6,15 +6,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a session resolves names: its database, and the schemas of its {@code search_path}. */
 public record NameScope(int databaseId, List<String> searchPath) {
-  public static final NameScope DEFAULT = new NameScope(DatabaseEntry.DEFAULT.id(), List.of(NamespaceKey.PUBLIC_NAME));
+  public static final NameScope DEFAULT =
+      new NameScope(DatabaseEntry.DEFAULT.id(), List.of(NamespaceKey.PUBLIC_NAME));
 
-  public NamespaceKey getNamespace(String schemaName) { return new NamespaceKey(databaseId, schemaName); }
+  public NamespaceKey getNamespace(String schemaName) {
+    return new NamespaceKey(databaseId, schemaName);
+  }
 
-  /** Returns the first result of {@code finder} in {@code schemaName} or, if that is null, on the search path. */
-  public <T> @Nullable T findObject(@Nullable String schemaName, Function<NamespaceKey, @Nullable T> finder) {
+  /**
+   * Returns the first result of {@code finder} in {@code schemaName} or, if that is null, on the
+   * search path.
+   */
+  public <T> @Nullable T findObject(
+      @Nullable String schemaName, Function<NamespaceKey, @Nullable T> finder) {
     for (String candidate : schemaName == null ? searchPath : List.of(schemaName)) {
       T object = finder.apply(getNamespace(candidate));
-      if (object != null) { return object; }
+      if (object != null) {
+        return object;
+      }
     }
     return null;
   }

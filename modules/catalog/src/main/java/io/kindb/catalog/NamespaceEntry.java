@@ -12,5 +12,7 @@ import io.kindb.runtime.Tag;
 @Since(3)
 public record NamespaceEntry(int id, NamespaceKey key, boolean dropped) implements CatalogObject {
   @Override
-  public String name() { return key.schemaName(); }
+  public String name() {
+    return key.schemaName();
+  }
 }

@@ -14,15 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Catalog} compiled for lookups by id and name. Immutable and shared between threads. */
 public final class Schema {
-private record TableName(NamespaceKey namespace, String name) {}
-
+  private record TableName(NamespaceKey namespace, String name) {}
 
   private final Catalog catalog;
   private final int partitionCount;
   private final IndexExpressions.Compiler compiler;
   private final Map<Integer, TableSchema> tablesById = new LinkedHashMap<>();
   private final Map<TableName, TableSchema> publicTablesByName = new HashMap<>();
-private final Map<Integer, Catalog> catalogsByDatabaseId = new HashMap<>();
+  private final Map<Integer, Catalog> catalogsByDatabaseId = new HashMap<>();
   private final Map<Integer, Edge> edgesById = new HashMap<>();
 
   /** Creates a schema that cannot compute the entries of partial and expression indexes. */
@@ -40,7 +39,12 @@ private final Map<Integer, Catalog> catalogsByDatabaseId = new HashMap<>();
       Set<Integer> netEffectTableIds) {
     this.compiler = compiler;
     this.catalog = catalog;
-    this.partitionCount = partitionCount; catalog.streamDatabases().forEach(database -> catalogsByDatabaseId.put(database.id(), catalog.selectDatabase(database.id())));
+    this.partitionCount = partitionCount;
+    catalog
+        .streamDatabases()
+        .forEach(
+            database ->
+                catalogsByDatabaseId.put(database.id(), catalog.selectDatabase(database.id())));
     for (Table table : catalog.tables()) {
       var tableSchema = new TableSchema(table, partitionCount, compiler);
       tableSchema.checksNetEffect = netEffectTableIds.contains(table.id());
@@ -72,9 +76,12 @@ private final Map<Integer, Catalog> catalogsByDatabaseId = new HashMap<>();
   }
 
   /** Returns the result of {@link Catalog#selectDatabase}. */
- public Catalog getCatalog(int databaseId) { Catalog selected = catalogsByDatabaseId.get(databaseId); return selected != null ? selected : catalog.selectDatabase(databaseId); }
+  public Catalog getCatalog(int databaseId) {
+    Catalog selected = catalogsByDatabaseId.get(databaseId);
+    return selected != null ? selected : catalog.selectDatabase(databaseId);
+  }
 
- public long getVersion() {
+  public long getVersion() {
     return catalog.version();
   }
 
@@ -97,12 +104,18 @@ private final Map<Integer, Catalog> catalogsByDatabaseId = new HashMap<>();
   }
 
   /** Returns the visible table named {@code name} in the default namespace. */
- public @Nullable TableSchema findTable(String name) { return findTable(NamespaceKey.DEFAULT, name); }
+  public @Nullable TableSchema findTable(String name) {
+    return findTable(NamespaceKey.DEFAULT, name);
+  }
 
- public @Nullable TableSchema findTable(NamespaceKey namespace, String name) { return publicTablesByName.get(new TableName(namespace, name)); }
+  public @Nullable TableSchema findTable(NamespaceKey namespace, String name) {
+    return publicTablesByName.get(new TableName(namespace, name));
+  }
 
- /** Returns the visible table that has the name of {@code table}. */
- public @Nullable TableSchema findByNameOf(Table table) { return findTable(table.namespace(), table.name()); }
+  /** Returns the visible table that has the name of {@code table}. */
+  public @Nullable TableSchema findByNameOf(Table table) {
+    return findTable(table.namespace(), table.name());
+  }
 
   public Edge getEdge(int foreignKeyId) {
     return requireNonNull(findEdge(foreignKeyId), "unknown foreignKeyId");

@@ -1,8 +1,8 @@
 package io.kindb.catalog;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.kindb.runtime.Since;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sequence definition. Its counter is stored in a partition.
@@ -20,11 +20,15 @@ public record Sequence(
     long minimum,
     long maximum,
     @Since(2) long cacheSize,
-    @Since(2) int originalId, @Since(3) @Nullable NamespaceKey customNamespace) {
-  public Sequence { customNamespace = NamespaceKey.DEFAULT.equals(customNamespace) ? null : customNamespace;
+    @Since(2) int originalId,
+    @Since(3) @Nullable NamespaceKey customNamespace) {
+  public Sequence {
+    customNamespace = NamespaceKey.DEFAULT.equals(customNamespace) ? null : customNamespace;
     cacheSize = Math.max(cacheSize, 1);
     originalId = originalId == 0 ? id : originalId;
   }
 
-public NamespaceKey namespace() { return Objects.requireNonNullElse(customNamespace, NamespaceKey.DEFAULT); }
+  public NamespaceKey namespace() {
+    return Objects.requireNonNullElse(customNamespace, NamespaceKey.DEFAULT);
+  }
 }

@@ -1,8 +1,8 @@
 package io.kindb.catalog;
 
 import io.kindb.runtime.Since;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,15 +20,37 @@ public record Table(
     List<Integer> primaryKeyColumnIds,
     List<Index> indexes,
     List<CheckConstraint> checks,
-    ElementState state, @Since(3) @Nullable NamespaceKey customNamespace) {
- public Table { customNamespace = NamespaceKey.DEFAULT.equals(customNamespace) ? null : customNamespace; }
+    ElementState state,
+    @Since(3) @Nullable NamespaceKey customNamespace) {
+  public Table {
+    customNamespace = NamespaceKey.DEFAULT.equals(customNamespace) ? null : customNamespace;
+  }
 
- /** Creates a table of the default namespace. */
- public Table(int id, String name, List<Column> columns, String primaryKeyName, List<Integer> primaryKeyColumnIds, List<Index> indexes, List<CheckConstraint> checks, ElementState state) {
-   this(id, name, columns, primaryKeyName, primaryKeyColumnIds, indexes, checks, state, NamespaceKey.DEFAULT); }
+  /** Creates a table of the default namespace. */
+  public Table(
+      int id,
+      String name,
+      List<Column> columns,
+      String primaryKeyName,
+      List<Integer> primaryKeyColumnIds,
+      List<Index> indexes,
+      List<CheckConstraint> checks,
+      ElementState state) {
+    this(
+        id,
+        name,
+        columns,
+        primaryKeyName,
+        primaryKeyColumnIds,
+        indexes,
+        checks,
+        state,
+        NamespaceKey.DEFAULT);
+  }
 
- public boolean hasSameName(Table other) { return name.equals(other.name) && namespace().equals(other.namespace()); }
-
+  public boolean hasSameName(Table other) {
+    return name.equals(other.name) && namespace().equals(other.namespace());
+  }
 
   /** Returns whether statements can name the table, although they may have to wait for it. */
   public boolean isVisible() {
@@ -71,5 +93,7 @@ public record Table(
                             && other.name().equals(earlier.name())));
   }
 
-public NamespaceKey namespace() { return Objects.requireNonNullElse(customNamespace, NamespaceKey.DEFAULT); }
+  public NamespaceKey namespace() {
+    return Objects.requireNonNullElse(customNamespace, NamespaceKey.DEFAULT);
+  }
 }

@@ -36,8 +36,11 @@ abstract class SqlClientCommand extends HostCommand {
           "PEM certificate of the node or of its authority. Default: the variable PGSSLROOTCERT.")
   @Nullable Path rootCertificateFile;
 
-@Option(names = "--database", paramLabel = "NAME", description = "The database. Default: ${DEFAULT-VALUE}.")
-String databaseName = DatabaseEntry.DEFAULT.name();
+  @Option(
+      names = "--database",
+      paramLabel = "NAME",
+      description = "The database. Default: ${DEFAULT-VALUE}.")
+  String databaseName = DatabaseEntry.DEFAULT.name();
 
   final Connection openConnection() throws SQLException {
     Secret password = credentialOptions.readCredentials().password();

@@ -1,7 +1,5 @@
 package io.kindb.cli;
 
-import io.kindb.cli.client.SqlConnections;
-import org.postgresql.jdbc.SslMode;
 import static io.kindb.cli.HibernateEntities.createProject;
 import static io.kindb.cli.HibernateEntities.createTask;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.zaxxer.hikari.HikariDataSource;
 import io.kindb.cli.HibernateEntities.Project;
 import io.kindb.cli.HibernateEntities.Task;
+import io.kindb.cli.client.SqlConnections;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -42,6 +41,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.jdbc.SslMode;
 
 /**
  * Unmodified PostgreSQL clients on three real nodes. Each client deletes one of two projects with
@@ -264,18 +264,29 @@ class ClientCompatibilityTest {
   @Test
   void isolatesDatabasesAndDropsThemOnceUnused() throws Exception {
     cluster.execute(SCHEMA + ROWS);
-    try (Connection maintenance = connectToDatabase("postgres"); Statement administration = maintenance.createStatement()) {
-      administration.execute("CREATE DATABASE \"test app\" ENCODING = 'unicode' TEMPLATE template0");
+    try (Connection maintenance = connectToDatabase("postgres");
+        Statement administration = maintenance.createStatement()) {
+      administration.execute(
+          "CREATE DATABASE \"test app\" ENCODING = 'unicode' TEMPLATE template0");
       assertSqlState(administration, "CREATE DATABASE \"test app\"", "42P04");
       assertSqlState(administration, "CREATE TABLE t (id int)", "0A000");
       assertSqlState(administration, "DROP DATABASE kindb WITH (FORCE)", "0A000");
       assertSqlState(administration, "SELECT 1; CREATE DATABASE other", "25001");
-      try (Connection connection = connectToDatabase("test app"); Statement statement = connection.createStatement()) {
+      try (Connection connection = connectToDatabase("test app");
+          Statement statement = connection.createStatement()) {
         assertSqlState(statement, "SELECT * FROM tasks", "42P01");
-        statement.execute(SCHEMA + "CREATE TYPE mood AS ENUM ('sad'); INSERT INTO projects (name) VALUES ('other')");
+        statement.execute(
+            SCHEMA
+                + "CREATE TYPE mood AS ENUM ('sad'); INSERT INTO projects (name) VALUES ('other')");
         statement.execute("TRUNCATE tasks; ALTER TABLE projects ADD mood mood");
-        assertThat(readColumn(statement.executeQuery("SELECT id || name AS label FROM projects"), "label")).containsExactly("1other");
-        assertThat(cluster.queryNumbers(0, "SELECT count(*) FROM pg_tables UNION ALL SELECT count(*) FROM pg_enum")).containsExactlyInAnyOrder(2L, 0L);
+        assertThat(
+                readColumn(
+                    statement.executeQuery("SELECT id || name AS label FROM projects"), "label"))
+            .containsExactly("1other");
+        assertThat(
+                cluster.queryNumbers(
+                    0, "SELECT count(*) FROM pg_tables UNION ALL SELECT count(*) FROM pg_enum"))
+            .containsExactlyInAnyOrder(2L, 0L);
         assertSqlState(statement, "DROP DATABASE \"test app\"", "55006");
         assertSqlState(administration, "DROP DATABASE \"test app\"", "55006");
 
@@ -284,7 +295,8 @@ class ClientCompatibilityTest {
         assertThat(connection.isValid(10)).isFalse();
       }
     }
-    assertThatThrownBy(() -> connectToDatabase("test app")).hasFieldOrPropertyWithValue("SQLState", "3D000");
+    assertThatThrownBy(() -> connectToDatabase("test app"))
+        .hasFieldOrPropertyWithValue("SQLState", "3D000");
     cluster.execute(DELETE_PROJECT);
     assertCascadeCompleted();
   }
@@ -465,7 +477,12 @@ class ClientCompatibilityTest {
     }
   }
 
-private static Connection connectToDatabase(String databaseName) throws SQLException { return SqlConnections.connect(cluster.getAddress(0), databaseName, "", SslMode.PREFER, null); }
+  private static Connection connectToDatabase(String databaseName) throws SQLException {
+    return SqlConnections.connect(cluster.getAddress(0), databaseName, "", SslMode.PREFER, null);
+  }
 
-private static void assertSqlState(Statement statement, String sql, String expectedSqlState) { assertThatThrownBy(() -> statement.execute(sql)).hasFieldOrPropertyWithValue("SQLState", expectedSqlState); }
+  private static void assertSqlState(Statement statement, String sql, String expectedSqlState) {
+    assertThatThrownBy(() -> statement.execute(sql))
+        .hasFieldOrPropertyWithValue("SQLState", expectedSqlState);
+  }
 }

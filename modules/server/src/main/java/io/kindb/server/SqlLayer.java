@@ -90,7 +90,8 @@ final class SqlLayer {
                 FUNCTIONS,
                 sequence -> SequenceGenerator.readCounter(gateway, sequence)),
             this::getSessionDefaults,
-            monitor, collector::listSessions,
+            monitor,
+            collector::listSessions,
             runtime.getMemoryBudget().getShareBytes(MemoryClass.SORTS) / loopCount);
     return new LoopEngine(engine, database, monitor, collector);
   }

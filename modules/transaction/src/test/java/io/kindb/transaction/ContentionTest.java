@@ -70,7 +70,8 @@ class ContentionTest extends IntegrityTestBase {
   @Test
   void nodesDrawDistinctSequenceValuesUpToMaximum() {
     startTracker();
-    var sequence = new Sequence(99, "numbers", DataType.BIGINT, 10, 2, 10, 1_000, 1, 0, NamespaceKey.DEFAULT);
+    var sequence =
+        new Sequence(99, "numbers", DataType.BIGINT, 10, 2, 10, 1_000, 1, 0, NamespaceKey.DEFAULT);
     assertThat(
             IntStream.range(0, 4).mapToObj(_ -> await(client.database.getNextValue(sequence, 1))))
         .containsExactly(10L, 12L, 14L, 16L);

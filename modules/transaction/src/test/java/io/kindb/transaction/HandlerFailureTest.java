@@ -1,12 +1,12 @@
 package io.kindb.transaction;
 
-import io.kindb.catalog.NamespaceKey;
 import static io.kindb.transaction.Statements.insertRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kindb.catalog.DataType;
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.RowProjection;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.Sequence;

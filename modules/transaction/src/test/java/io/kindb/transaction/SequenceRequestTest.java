@@ -13,7 +13,8 @@ class SequenceRequestTest extends IntegrityTestBase {
   @Test
   void repeatedSetvalRequestDoesNotRepeatValues() {
     startTracker();
-    var sequence = new Sequence(99, "numbers", DataType.BIGINT, 1, 1, 1, 1_000, 1, 0, NamespaceKey.DEFAULT);
+    var sequence =
+        new Sequence(99, "numbers", DataType.BIGINT, 1, 1, 1, 1_000, 1, 0, NamespaceKey.DEFAULT);
     int partitionId = 1 + sequence.id() % TestCluster.PARTITION_COUNT;
     var request =
         new PartitionRequest.SetSequenceValue(sequence, 1, new SequenceCounter(500, true, 1));

@@ -22,9 +22,10 @@ public final class Dump {
           "SET statement_timeout = 0",
           "SET TimeZone = 'UTC'");
 
-  private static final String OTHER_DATABASES_QUERY = "SELECT datname FROM pg_catalog.pg_database WHERE datname NOT IN (current_database(), 'postgres')";
+  private static final String OTHER_DATABASES_QUERY =
+      "SELECT datname FROM pg_catalog.pg_database WHERE datname NOT IN (current_database(), 'postgres')";
 
-private final SnapshotReader snapshot;
+  private final SnapshotReader snapshot;
   private final Progress progress;
   private final SchemaReader schema;
   private final List<String> sequenceStatements;
@@ -73,8 +74,10 @@ private final SnapshotReader snapshot;
   }
 
   private void writeScript(Writer output) throws SQLException, IOException {
-    for (String name : snapshot.queryStrings(OTHER_DATABASES_QUERY)) { progress.printStep("The database %s is not in this dump: pass --database to dump it.", name); }
-output.write(DumpFormat.HEADER + "\n");
+    for (String name : snapshot.queryStrings(OTHER_DATABASES_QUERY)) {
+      progress.printStep("The database %s is not in this dump: pass --database to dump it.", name);
+    }
+    output.write(DumpFormat.HEADER + "\n");
     writeStatements(output, SESSION_SETTINGS);
     writeStatements(output, schema.listStatementsBeforeRows());
     for (DumpTable table : schema.listTables()) {

@@ -136,7 +136,8 @@ final class SchemaReader {
 
   /** Includes the primary keys, because they decide where KinDB stores a row. */
   List<String> listStatementsBeforeRows() throws SQLException {
-    var statements = new ArrayList<>(snapshot.queryStrings(SCHEMAS_QUERY)); statements.addAll(snapshot.queryStrings(ENUMS_QUERY));
+    var statements = new ArrayList<>(snapshot.queryStrings(SCHEMAS_QUERY));
+    statements.addAll(snapshot.queryStrings(ENUMS_QUERY));
     statements.addAll(snapshot.queryStrings(SEQUENCES_QUERY));
     List<TableConstraint> constraints =
         listConstraints("contype = 'p' OR (contype = 'c' AND convalidated)");

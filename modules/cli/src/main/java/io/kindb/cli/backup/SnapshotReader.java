@@ -37,8 +37,8 @@ final class SnapshotReader {
       statement.execute("ROLLBACK");
       statement.execute("SET TimeZone = 'UTC'");
       // Every regclass is then printed with its schema.
-statement.execute("SET search_path = ''");
-statement.execute("SET retain_catalog = on");
+      statement.execute("SET search_path = ''");
+      statement.execute("SET retain_catalog = on");
       statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     }
     streamLines(STREAMED_QUERY, _ -> {});

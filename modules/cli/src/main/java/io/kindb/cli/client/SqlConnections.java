@@ -1,9 +1,9 @@
 package io.kindb.cli.client;
 
 import io.kindb.catalog.DatabaseEntry;
-import java.nio.charset.StandardCharsets;
-import java.net.URLEncoder;
 import io.kindb.runtime.NodeAddress;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -23,7 +23,11 @@ public final class SqlConnections {
 
   /** Without {@code rootCertificateFile}, a verifying mode reads {@code ~/.postgresql/root.crt}. */
   public static Connection connect(
-      NodeAddress address, String databaseName, String password, SslMode sslMode, @Nullable Path rootCertificateFile)
+      NodeAddress address,
+      String databaseName,
+      String password,
+      SslMode sslMode,
+      @Nullable Path rootCertificateFile)
       throws SQLException {
     var properties = new Properties();
     properties.setProperty("sslmode", sslMode.value);
@@ -35,6 +39,9 @@ public final class SqlConnections {
     properties.setProperty("loginTimeout", "10");
     String host = address.host().contains(":") ? "[" + address.host() + "]" : address.host();
     return DriverManager.getConnection(
-        "jdbc:postgresql://%s:%d/%s".formatted(host, address.port(), URLEncoder.encode(databaseName, StandardCharsets.UTF_8)), properties);
+        "jdbc:postgresql://%s:%d/%s"
+            .formatted(
+                host, address.port(), URLEncoder.encode(databaseName, StandardCharsets.UTF_8)),
+        properties);
   }
 }

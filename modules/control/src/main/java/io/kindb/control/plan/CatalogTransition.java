@@ -178,16 +178,21 @@ final class CatalogTransition {
   private List<Sequence> computeSequences(boolean published) {
     NavigableMap<Integer, Sequence> sequences = Elements.mapById(base.sequences(), Sequence::id);
     if (published) {
-      Set<List<Object>> targetNames = target.sequences().stream().map(CatalogTransition::getFullName).collect(Collectors.toSet());
- sequences.values().removeIf(sequence -> targetNames.contains(getFullName(sequence)));
+      Set<List<Object>> targetNames =
+          target.sequences().stream()
+              .map(CatalogTransition::getFullName)
+              .collect(Collectors.toSet());
+      sequences.values().removeIf(sequence -> targetNames.contains(getFullName(sequence)));
       sequences.putAll(Elements.mapById(target.sequences(), Sequence::id));
     }
     return List.copyOf(sequences.values());
   }
 
-  private static List<Object> getFullName(Sequence sequence) { return List.of(sequence.namespace(), sequence.name()); }
+  private static List<Object> getFullName(Sequence sequence) {
+    return List.of(sequence.namespace(), sequence.name());
+  }
 
-private void addRowValidations(List<Work> works) {
+  private void addRowValidations(List<Work> works) {
     for (TableTransition table : alteredTables.values()) {
       List<ForeignKey> matchFullKeys = listMatchFullKeys(table, false);
       List<Integer> columnIds = table.listColumnIdsToValidate();

@@ -44,7 +44,10 @@ final class Elements {
         columns,
         table.primaryKeyName(),
         table.primaryKeyColumnIds(),
-        indexes, checks, table.state(), table.namespace());
+        indexes,
+        checks,
+        table.state(),
+        table.namespace());
   }
 
   static Table withColumns(Table table, List<Column> columns) {
@@ -63,7 +66,9 @@ final class Elements {
         table.primaryKeyName(),
         table.primaryKeyColumnIds(),
         table.indexes(),
-        table.checks(), state, table.namespace());
+        table.checks(),
+        state,
+        table.namespace());
   }
 
   static Table withState(Table table, ElementState state) {

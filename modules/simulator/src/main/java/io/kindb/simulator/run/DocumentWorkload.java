@@ -37,12 +37,12 @@ final class DocumentWorkload implements Workload {
           "DROP INDEX IF EXISTS documents_unassigned",
           "CREATE UNIQUE INDEX IF NOT EXISTS documents_assigned ON documents (author_id, upper(slug)) WHERE author_id IS NOT NULL AND NOT archived",
           "DROP INDEX IF EXISTS documents_assigned",
- """
+          """
           CREATE SCHEMA IF NOT EXISTS archive;
           CREATE TABLE IF NOT EXISTS archive.documents (id serial PRIMARY KEY, state document_state,
             author_id int REFERENCES authors ON DELETE CASCADE);
           INSERT INTO archive.documents (state) VALUES ('l000')""",
- "DROP SCHEMA IF EXISTS archive CASCADE");
+          "DROP SCHEMA IF EXISTS archive CASCADE");
 
   private static final Set<SqlState> WRITE_ERRORS =
       Set.of(SqlState.FOREIGN_KEY_VIOLATION, SqlState.UNIQUE_VIOLATION);

@@ -47,17 +47,18 @@ public sealed interface DdlCommand {
       implements DdlCommand {}
 
   /** {@code CREATE SCHEMA [IF NOT EXISTS] name [AUTHORIZATION owner]}. */
-record CreateSchema(String name, boolean ifNotExists, @Nullable String owner) implements DdlCommand {}
+  record CreateSchema(String name, boolean ifNotExists, @Nullable String owner)
+      implements DdlCommand {}
 
-record DropSchemas(List<String> names, boolean ifExists, boolean cascade) implements DdlCommand {}
+  record DropSchemas(List<String> names, boolean ifExists, boolean cascade) implements DdlCommand {}
 
-/** CREATE or DROP of a database. */
-sealed interface DatabaseCommand extends DdlCommand {
-  record Create(String name, @Nullable String owner) implements DatabaseCommand {}
+  /** CREATE or DROP of a database. */
+  sealed interface DatabaseCommand extends DdlCommand {
+    record Create(String name, @Nullable String owner) implements DatabaseCommand {}
 
-  /** {@code force} terminates the database's sessions. */
-  record Remove(String name, boolean ifExists, boolean force) implements DatabaseCommand {}
-}
+    /** {@code force} terminates the database's sessions. */
+    record Remove(String name, boolean ifExists, boolean force) implements DatabaseCommand {}
+  }
 
   /** {@code ALTER kind name RENAME TO newName}. */
   record Rename(RelationKind kind, QualifiedName name, boolean ifExists, String newName)

@@ -1,14 +1,14 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.DatabaseEntry;
-import io.kindb.catalog.NameScope;
-import io.kindb.catalog.NamespaceKey;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CatalogObject;
+import io.kindb.catalog.DatabaseEntry;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.NameScope;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.RowConversion;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
@@ -32,11 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog that a statement is building from {@code base}, and the statement's notices. */
 final class CatalogDraft {
-  static final Set<String> SYSTEM_SCHEMAS =
-      Set.of("pg_catalog", "information_schema", "kindb");
+  static final Set<String> SYSTEM_SCHEMAS = Set.of("pg_catalog", "information_schema", "kindb");
 
   private final Catalog base;
-private final NameScope scope;
+  private final NameScope scope;
   private final Consumer<SqlException> noticeConsumer;
   private final SortedMap<Integer, Table> tables = new TreeMap<>();
   private final SortedMap<Integer, ForeignKey> foreignKeys = new TreeMap<>();
@@ -47,7 +46,8 @@ private final NameScope scope;
   private final SortedMap<Integer, RowConversion> conversionsByTableId = new TreeMap<>();
   private int nextId;
 
-  CatalogDraft(Catalog base, NameScope scope, Consumer<SqlException> noticeConsumer) { this.scope = scope;
+  CatalogDraft(Catalog base, NameScope scope, Consumer<SqlException> noticeConsumer) {
+    this.scope = scope;
     this.base = base;
     this.noticeConsumer = noticeConsumer;
     nextId = base.nextId();
@@ -61,12 +61,16 @@ private final NameScope scope;
     return base;
   }
 
-  NameScope getScope() { return scope; }
+  NameScope getScope() {
+    return scope;
+  }
 
-/** Returns a snapshot of the session's database, which later edits do not affect. */
-Catalog getCatalog() { return getClusterCatalog().selectDatabase(scope.databaseId()); }
+  /** Returns a snapshot of the session's database, which later edits do not affect. */
+  Catalog getCatalog() {
+    return getClusterCatalog().selectDatabase(scope.databaseId());
+  }
 
-Catalog getClusterCatalog() {
+  Catalog getClusterCatalog() {
     return new Catalog(
         base.version(),
         nextId,
@@ -77,7 +81,8 @@ Catalog getClusterCatalog() {
   }
 
   SchemaChange buildChange() {
-    return new SchemaChange(getClusterCatalog(),
+    return new SchemaChange(
+        getClusterCatalog(),
         List.copyOf(truncatedTableIds),
         new TreeMap<>(conversionsByTableId),
         List.copyOf(lockedTableIds));
@@ -161,14 +166,16 @@ Catalog getClusterCatalog() {
   }
 
   @Nullable EnumType findEnumType(QualifiedName name) {
-    return name.schema() == null || name.schema().equals(NamespaceKey.PUBLIC_NAME) ? getCatalog().findObject(EnumType.class, name.name()).orElse(null)
+    return name.schema() == null || name.schema().equals(NamespaceKey.PUBLIC_NAME)
+        ? getCatalog().findObject(EnumType.class, name.name()).orElse(null)
         : null;
   }
 
   /**
    * Throws 42710 if a type has {@code name}. As in PostgreSQL, each table has a type of its name.
    */
-  void claimTypeName(QualifiedName name) { if (findEnumType(name) != null || findRelation(name) instanceof CatalogRelation.OfTable) {
+  void claimTypeName(QualifiedName name) {
+    if (findEnumType(name) != null || findRelation(name) instanceof CatalogRelation.OfTable) {
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, "type \"%s\" already exists".formatted(name.name()));
     }
@@ -200,26 +207,45 @@ Catalog getClusterCatalog() {
   }
 
   /** Returns the schema in which an object that a statement names {@code name} is created. */
-NamespaceKey resolveNewNamespace(QualifiedName name) {
-  checkDatabaseWritable();
-  SqlException schemaError = findSchemaError(name);
-  if (schemaError != null) { throw schemaError; }
-  return scope.getNamespace(name.schema() != null ? name.schema() : scope.listExistingSchemas(getClusterCatalog()).stream().findFirst().orElseThrow(() -> new SqlException(SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in")));
-}
-
-void checkDatabaseWritable() {
-  if (scope.databaseId() == DatabaseEntry.MAINTENANCE.id()) {
-    throw SqlException.createUnsupported("an object in the database " + DatabaseEntry.MAINTENANCE.name()).withField(SqlException.Field.HINT, "Connect to the database " + DatabaseEntry.DEFAULT.name() + ", or create another.");
+  NamespaceKey resolveNewNamespace(QualifiedName name) {
+    checkDatabaseWritable();
+    SqlException schemaError = findSchemaError(name);
+    if (schemaError != null) {
+      throw schemaError;
+    }
+    return scope.getNamespace(
+        name.schema() != null
+            ? name.schema()
+            : scope.listExistingSchemas(getClusterCatalog()).stream()
+                .findFirst()
+                .orElseThrow(
+                    () ->
+                        new SqlException(
+                            SqlState.INVALID_SCHEMA_NAME,
+                            "no schema has been selected to create in")));
   }
-  if (base.streamDatabases().noneMatch(database -> database.id() == scope.databaseId())) {
-    throw new SqlException(SqlState.INVALID_CATALOG_NAME, "the session's database has been dropped");
-  }
-}
 
-/** Returns whether a relation can be created as {@code relationName}, or throws unless IF NOT EXISTS. */
-boolean claimRelationName(NamespaceKey namespace, String relationName, boolean ifNotExists) {
- QualifiedName name = CatalogRelation.qualifyName(namespace, relationName);
- boolean available = findRelation(name) == null;
+  void checkDatabaseWritable() {
+    if (scope.databaseId() == DatabaseEntry.MAINTENANCE.id()) {
+      throw SqlException.createUnsupported(
+              "an object in the database " + DatabaseEntry.MAINTENANCE.name())
+          .withField(
+              SqlException.Field.HINT,
+              "Connect to the database " + DatabaseEntry.DEFAULT.name() + ", or create another.");
+    }
+    if (base.streamDatabases().noneMatch(database -> database.id() == scope.databaseId())) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME, "the session's database has been dropped");
+    }
+  }
+
+  /**
+   * Returns whether a relation can be created as {@code relationName}, or throws unless IF NOT
+   * EXISTS.
+   */
+  boolean claimRelationName(NamespaceKey namespace, String relationName, boolean ifNotExists) {
+    QualifiedName name = CatalogRelation.qualifyName(namespace, relationName);
+    boolean available = findRelation(name) == null;
     if (!available) {
       skipOrThrow(
           ifNotExists,

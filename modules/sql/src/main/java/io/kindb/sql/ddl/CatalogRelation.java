@@ -1,31 +1,36 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.NameScope;
-import io.kindb.catalog.NamespaceKey;
-import io.kindb.sql.parser.Identifiers;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.NameScope;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.parser.Identifiers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table, index or sequence that statements can name. The three share one namespace. */
 public sealed interface CatalogRelation {
-  
 
   String getName();
 
   RelationKind getKind();
 
-default NamespaceKey getNamespace() { return switch (this) { case OfTable(Table table) -> table.namespace(); case OfIndex index -> index.table().namespace(); case OfSequence(Sequence sequence) -> sequence.namespace(); }; }
+  default NamespaceKey getNamespace() {
+    return switch (this) {
+      case OfTable(Table table) -> table.namespace();
+      case OfIndex index -> index.table().namespace();
+      case OfSequence(Sequence sequence) -> sequence.namespace();
+    };
+  }
 
-/** A table. */
+  /** A table. */
   record OfTable(Table table) implements CatalogRelation {
     @Override
     public String getName() {
@@ -97,13 +102,29 @@ default NamespaceKey getNamespace() { return switch (this) { case OfTable(Table 
         ElementState.PUBLIC);
   }
 
-  static @Nullable CatalogRelation findRelation(Catalog catalog, NameScope scope, QualifiedName name) {
- return scope.findObject(name.schema(), namespace -> streamRelations(catalog).filter(relation -> relation.getName().equals(name.name()) && relation.getNamespace().equals(namespace)).findFirst().orElse(null)); }
+  static @Nullable CatalogRelation findRelation(
+      Catalog catalog, NameScope scope, QualifiedName name) {
+    return scope.findObject(
+        name.schema(),
+        namespace ->
+            streamRelations(catalog)
+                .filter(
+                    relation ->
+                        relation.getName().equals(name.name())
+                            && relation.getNamespace().equals(namespace))
+                .findFirst()
+                .orElse(null));
+  }
 
-static QualifiedName qualifyName(NamespaceKey namespace, String name) { return new QualifiedName(namespace.schemaName(), name); }
+  static QualifiedName qualifyName(NamespaceKey namespace, String name) {
+    return new QualifiedName(namespace.schemaName(), name);
+  }
 
-/** Returns the name as SQL text, with its schema unless that is {@code public}. */
-static String formatName(NamespaceKey namespace, String name) { return (namespace.isPublic() ? "" : Identifiers.quoteIdentifier(namespace.schemaName()) + ".") + Identifiers.quoteIdentifier(name); }
+  /** Returns the name as SQL text, with its schema unless that is {@code public}. */
+  static String formatName(NamespaceKey namespace, String name) {
+    return (namespace.isPublic() ? "" : Identifiers.quoteIdentifier(namespace.schemaName()) + ".")
+        + Identifiers.quoteIdentifier(name);
+  }
 
   static SqlException createUndefinedError(QualifiedName name) {
     return new SqlException(

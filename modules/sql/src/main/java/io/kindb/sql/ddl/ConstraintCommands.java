@@ -8,7 +8,6 @@ import io.kindb.catalog.Index;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
-import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TableConstraint;
 import io.kindb.sql.ast.TableConstraint.Check;
 import io.kindb.sql.ast.TableConstraint.PrimaryKey;

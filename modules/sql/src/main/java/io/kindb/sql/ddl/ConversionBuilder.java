@@ -62,7 +62,8 @@ final class ConversionBuilder {
 
   /** Evaluates the default of the new {@code column} for each row. */
   void assignDefault(Column column) {
-    assignColumn(column, SequenceReferences.parseDefault(requireNonNull(column.defaultExpression())));
+    assignColumn(
+        column, SequenceReferences.parseDefault(requireNonNull(column.defaultExpression())));
   }
 
   /**

@@ -119,7 +119,10 @@ public final class DdlExecutor {
         base -> {
           // The statement is bound again if another one is ordered before it.
           notices.clear();
-          return bindCommand(statement.command(), new CatalogDraft(base, context.getNameScope(), notices::add), context);
+          return bindCommand(
+              statement.command(),
+              new CatalogDraft(base, context.getNameScope(), notices::add),
+              context);
         };
     return new SequenceBoundsCheck(counterReader)
         .changeSchema(changer, binder)
@@ -134,7 +137,10 @@ public final class DdlExecutor {
       case CreateIndex _ -> "CREATE INDEX";
       case CreateSequence _ -> "CREATE SEQUENCE";
       case SetSequenceOwner _, SetSequenceCache _, DdlCommand.SetSequenceType _ -> "ALTER SEQUENCE";
-      case CreateSchema _ -> "CREATE SCHEMA"; case DdlCommand.DropSchemas _ -> "DROP SCHEMA"; case DdlCommand.DatabaseCommand.Create _ -> "CREATE DATABASE"; case DdlCommand.DatabaseCommand.Remove _ -> "DROP DATABASE";
+      case CreateSchema _ -> "CREATE SCHEMA";
+      case DdlCommand.DropSchemas _ -> "DROP SCHEMA";
+      case DdlCommand.DatabaseCommand.Create _ -> "CREATE DATABASE";
+      case DdlCommand.DatabaseCommand.Remove _ -> "DROP DATABASE";
       case Rename rename -> "ALTER " + rename.kind();
       case SetOwner setOwner -> "ALTER " + setOwner.kind();
       case SetSchemaOwner _ -> "ALTER SCHEMA";
@@ -153,7 +159,8 @@ public final class DdlExecutor {
   private SchemaChange bindCommand(
       DdlCommand command, CatalogDraft draft, EvaluationContext context) {
     var expressions = new StoredExpressions(draft, functions, context);
-    var roles = new RoleCommands(draft, context); var namespaces = new NamespaceCommands(draft, expressions, roles);
+    var roles = new RoleCommands(draft, context);
+    var namespaces = new NamespaceCommands(draft, expressions, roles);
     if (!(command instanceof RoleCommand)) {
       checkPrivilege(command, new Privileges(draft.getBase(), context.getRoleId()));
     }
@@ -166,7 +173,10 @@ public final class DdlExecutor {
       case SetSequenceCache setCache -> new SequenceCommands(draft).setCacheSize(setCache);
       case DdlCommand.SetSequenceType setType -> new SequenceCommands(draft).setType(setType);
       case SetSequenceOwner setOwner -> new SequenceCommands(draft).setOwningColumn(setOwner);
-      case CreateSchema create -> namespaces.createSchema(create); case DdlCommand.DropSchemas drop -> namespaces.dropSchemas(drop); case DdlCommand.DatabaseCommand.Create create -> namespaces.createDatabase(create); case DdlCommand.DatabaseCommand.Remove drop -> namespaces.dropDatabase(drop);
+      case CreateSchema create -> namespaces.createSchema(create);
+      case DdlCommand.DropSchemas drop -> namespaces.dropSchemas(drop);
+      case DdlCommand.DatabaseCommand.Create create -> namespaces.createDatabase(create);
+      case DdlCommand.DatabaseCommand.Remove drop -> namespaces.dropDatabase(drop);
       case Rename rename -> new RenameCommands(draft).renameRelation(rename);
       case SetOwner setOwner -> checkOwner(setOwner, draft, roles);
       case SetSchemaOwner setOwner -> namespaces.checkSchemaOwner(setOwner);
@@ -194,8 +204,6 @@ public final class DdlExecutor {
         getCommandTag(command));
   }
 
-  
-
   private static void checkFunctionDrop(QualifiedName name, boolean ifExists, CatalogDraft draft) {
     if (PostgresList.FUNCTIONS.containsName(name.name())
         && (name.schema() == null || name.schema().equals("pg_catalog"))) {
@@ -213,6 +221,4 @@ public final class DdlExecutor {
       roles.checkNewOwner(command.owner());
     }
   }
-
-  
 }

@@ -1,11 +1,11 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.NamespaceKey;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -66,7 +66,7 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
       case TypeCommand.RenameType(QualifiedName name, String newName) -> {
         EnumType type = resolveType(name);
         claimName(newName);
-        replaceType(type, new EnumType(type.id(), type.databaseId(),  newName, type.labels()));
+        replaceType(type, new EnumType(type.id(), type.databaseId(), newName, type.labels()));
       }
       case TypeCommand.SetTypeOwner setOwner -> {
         resolveType(setOwner.name());
@@ -77,8 +77,10 @@ record EnumCommands(CatalogDraft draft, StoredExpressions expressions) {
   }
 
   private void createType(TypeCommand.Create command) {
-    if (!draft.resolveNewNamespace(command.name()).isPublic()) { throw SqlException.createUnsupported("an enum in a schema other than public"); }
-claimName(command.name().name());
+    if (!draft.resolveNewNamespace(command.name()).isPublic()) {
+      throw SqlException.createUnsupported("an enum in a schema other than public");
+    }
+    claimName(command.name().name());
     checkLabelCount(command.labels().size());
     if (Set.copyOf(command.labels()).size() < command.labels().size()) {
       throw new SqlException(
@@ -88,7 +90,9 @@ claimName(command.name().name());
     draft.allocateId(); // That of the array type.
     var labels = new ArrayList<EnumType.Label>();
     command.labels().forEach(text -> labels.add(createLabel(text, labels.size() * POSITION_STEP)));
-    draft.putObject(new EnumType(typeId, draft.getScope().databaseId(), command.name().name(), List.copyOf(labels)));
+    draft.putObject(
+        new EnumType(
+            typeId, draft.getScope().databaseId(), command.name().name(), List.copyOf(labels)));
   }
 
   private void addLabel(TypeCommand.AddLabel command) {
@@ -104,7 +108,7 @@ claimName(command.name().name());
             ? labels.size()
             : resolveLabelIndex(type, command.neighbor()) + (command.before() ? 0 : 1);
     labels.add(index, createLabel(command.label(), choosePosition(labels, index)));
-    replaceType(type, new EnumType(type.id(), type.databaseId(),  type.name(), List.copyOf(labels)));
+    replaceType(type, new EnumType(type.id(), type.databaseId(), type.name(), List.copyOf(labels)));
   }
 
   private static long choosePosition(List<EnumType.Label> labels, int index) {
@@ -132,7 +136,7 @@ claimName(command.name().name());
     var labels = new ArrayList<>(type.labels());
     EnumType.Label label = labels.get(index);
     labels.set(index, new EnumType.Label(label.id(), command.newLabel(), label.position(), false));
-    replaceType(type, new EnumType(type.id(), type.databaseId(),  type.name(), List.copyOf(labels)));
+    replaceType(type, new EnumType(type.id(), type.databaseId(), type.name(), List.copyOf(labels)));
   }
 
   private void replaceType(EnumType oldType, EnumType newType) {
@@ -166,7 +170,8 @@ claimName(command.name().name());
         new TableCommands(draft, expressions)
             .alterTable(
                 new DdlCommand.AlterTable(
-                    CatalogRelation.qualifyName(dependent.table().namespace(), dependent.table().name()),
+                    CatalogRelation.qualifyName(
+                        dependent.table().namespace(), dependent.table().name()),
                     false,
                     List.of(new AlterAction.DropColumn(dependent.column().name(), false, true))));
       }
@@ -180,8 +185,13 @@ claimName(command.name().name());
         .toList();
   }
 
-  private void claimName(String name) { draft.claimTypeName(new QualifiedName(NamespaceKey.PUBLIC_NAME, name));
-if (ModifiedType.isTypeName(name)) { throw SqlException.createUnsupported("an enum that has the name of the built-in type " + name); } }
+  private void claimName(String name) {
+    draft.claimTypeName(new QualifiedName(NamespaceKey.PUBLIC_NAME, name));
+    if (ModifiedType.isTypeName(name)) {
+      throw SqlException.createUnsupported(
+          "an enum that has the name of the built-in type " + name);
+    }
+  }
 
   private EnumType resolveType(QualifiedName name) {
     EnumType type = findType(name);

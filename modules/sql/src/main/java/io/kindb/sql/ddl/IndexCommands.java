@@ -8,7 +8,6 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.DdlCommand.CreateIndex;
-import io.kindb.sql.ast.QualifiedName;
 import java.util.List;
 
 /** Binds CREATE INDEX. */

@@ -1,17 +1,18 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.NamespaceEntry;
-import io.kindb.catalog.DatabaseEntry;
-import java.util.stream.Stream;
-import io.kindb.catalog.SqlState;
-import io.kindb.catalog.SqlException;
-import java.util.Set;
-import io.kindb.sql.ast.QualifiedName;
-import io.kindb.catalog.NamespaceKey;
-import java.util.List;
-import java.util.LinkedHashSet;
-import io.kindb.sql.ast.DdlCommand;
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.NamespaceEntry;
+import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.sql.ast.DdlCommand;
+import io.kindb.sql.ast.QualifiedName;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /** Creates and drops databases and schemas. */
 record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, RoleCommands roles) {
   private static final int MAX_DATABASE_COUNT = 256;
@@ -19,10 +20,13 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
   void createDatabase(DdlCommand.DatabaseCommand.Create command) {
     roles.checkNewOwner(command.owner());
     if (draft.getBase().findDatabase(command.name()).isPresent()) {
-      throw new SqlException(SqlState.DUPLICATE_DATABASE, "database \"%s\" already exists".formatted(command.name()));
+      throw new SqlException(
+          SqlState.DUPLICATE_DATABASE, "database \"%s\" already exists".formatted(command.name()));
     }
     if (draft.getBase().streamDatabases().count() >= MAX_DATABASE_COUNT) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a cluster can have at most " + MAX_DATABASE_COUNT + " databases");
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a cluster can have at most " + MAX_DATABASE_COUNT + " databases");
     }
     draft.putObject(new DatabaseEntry(draft.allocateId(), command.name()));
   }
@@ -30,7 +34,11 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
   void dropDatabase(DdlCommand.DatabaseCommand.Remove command) {
     DatabaseEntry database = draft.getBase().findDatabase(command.name()).orElse(null);
     if (database == null) {
-      draft.skipOrThrow(command.ifExists(), new SqlException(SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist".formatted(command.name())));
+      draft.skipOrThrow(
+          command.ifExists(),
+          new SqlException(
+              SqlState.INVALID_CATALOG_NAME,
+              "database \"%s\" does not exist".formatted(command.name())));
       return;
     }
     if (DatabaseEntry.BUILT_IN.contains(database)) {
@@ -49,24 +57,32 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
     String name = command.name();
     roles.checkNewOwner(command.owner());
     if (name.startsWith("pg_")) {
-      throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"%s\"".formatted(name));
+      throw new SqlException(
+          SqlState.RESERVED_NAME, "unacceptable schema name \"%s\"".formatted(name));
     }
     if (hasSchema(name)) {
-      draft.skipOrThrow(command.ifNotExists(), new SqlException(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(name)));
+      draft.skipOrThrow(
+          command.ifNotExists(),
+          new SqlException(
+              SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(name)));
     } else {
       setExistence(draft.getScope().getNamespace(name), true);
     }
   }
 
   void checkSchemaOwner(DdlCommand.SetSchemaOwner command) {
-    if (!hasSchema(command.name())) { throw createUndefinedError(command.name()); }
+    if (!hasSchema(command.name())) {
+      throw createUndefinedError(command.name());
+    }
     roles.checkNewOwner(command.owner());
   }
 
   void dropSchemas(DdlCommand.DropSchemas command) {
     for (String name : new LinkedHashSet<>(command.names())) {
       if (CatalogDraft.SYSTEM_SCHEMAS.contains(name)) {
-        throw new SqlException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop schema %s because it is required by the database system".formatted(name));
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop schema %s because it is required by the database system".formatted(name));
       }
       if (hasSchema(name)) {
         dropSchema(draft.getScope().getNamespace(name), command.cascade());
@@ -77,34 +93,55 @@ record NamespaceCommands(CatalogDraft draft, StoredExpressions expressions, Role
   }
 
   private void dropSchema(NamespaceKey namespace, boolean cascade) {
-    List<QualifiedName> typeNames = namespace.isPublic() ? draft.getEnumTypes().stream().map(type -> QualifiedName.of(type.name())).toList() : List.of();
+    List<QualifiedName> typeNames =
+        namespace.isPublic()
+            ? draft.getEnumTypes().stream().map(type -> QualifiedName.of(type.name())).toList()
+            : List.of();
     if (!cascade && (!typeNames.isEmpty() || streamRelations(namespace).findAny().isPresent())) {
-      throw new SqlException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "cannot drop schema %s because other objects depend on it".formatted(namespace.schemaName()))
-          .withField(SqlException.Field.HINT, "Use DROP ... CASCADE to drop the dependent objects too.");
+      throw new SqlException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop schema %s because other objects depend on it"
+                  .formatted(namespace.schemaName()))
+          .withField(
+              SqlException.Field.HINT, "Use DROP ... CASCADE to drop the dependent objects too.");
     }
-    for (DdlCommand.RelationKind kind : List.of(DdlCommand.RelationKind.TABLE, DdlCommand.RelationKind.SEQUENCE)) {
-      List<QualifiedName> names = streamRelations(namespace).filter(relation -> relation.getKind() == kind).map(relation -> CatalogRelation.qualifyName(namespace, relation.getName())).toList();
+    for (DdlCommand.RelationKind kind :
+        List.of(DdlCommand.RelationKind.TABLE, DdlCommand.RelationKind.SEQUENCE)) {
+      List<QualifiedName> names =
+          streamRelations(namespace)
+              .filter(relation -> relation.getKind() == kind)
+              .map(relation -> CatalogRelation.qualifyName(namespace, relation.getName()))
+              .toList();
       new DropCommands(draft, true).dropRelations(new DdlCommand.Drop(kind, names, false, true));
     }
-    new EnumCommands(draft, expressions).applyCommand(new DdlCommand.TypeCommand.DropTypes(typeNames, false, true), roles);
+    new EnumCommands(draft, expressions)
+        .applyCommand(new DdlCommand.TypeCommand.DropTypes(typeNames, false, true), roles);
     setExistence(namespace, false);
   }
 
   /** An entry exists where the schema's existence differs from that in a new database. */
   private void setExistence(NamespaceKey namespace, boolean exists) {
     draft.checkDatabaseWritable();
-    draft.getCatalog().findNamespaceEntry(namespace).ifPresentOrElse(entry -> draft.removeObject(entry.id()), () -> draft.putObject(new NamespaceEntry(draft.allocateId(), namespace, !exists)));
+    draft
+        .getCatalog()
+        .findNamespaceEntry(namespace)
+        .ifPresentOrElse(
+            entry -> draft.removeObject(entry.id()),
+            () -> draft.putObject(new NamespaceEntry(draft.allocateId(), namespace, !exists)));
   }
 
   private Stream<CatalogRelation> streamRelations(NamespaceKey namespace) {
-    return CatalogRelation.streamRelations(draft.getCatalog()).filter(relation -> relation.getNamespace().equals(namespace));
+    return CatalogRelation.streamRelations(draft.getCatalog())
+        .filter(relation -> relation.getNamespace().equals(namespace));
   }
 
   private boolean hasSchema(String name) {
-    return CatalogDraft.SYSTEM_SCHEMAS.contains(name) || draft.getCatalog().hasNamespace(draft.getScope().getNamespace(name));
+    return CatalogDraft.SYSTEM_SCHEMAS.contains(name)
+        || draft.getCatalog().hasNamespace(draft.getScope().getNamespace(name));
   }
 
   private static SqlException createUndefinedError(String name) {
-    return new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(name));
+    return new SqlException(
+        SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(name));
   }
 }

@@ -3,7 +3,6 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.ColumnNames;
 import io.kindb.sql.ast.Expression;
-import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.SelectItem;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.Utf8;
@@ -82,6 +81,9 @@ public final class ObjectNames {
 
   private static boolean isConstraintName(CatalogDraft draft, Table table, String name) {
     return CatalogConstraint.streamConstraints(draft.getCatalog())
-        .anyMatch(constraint -> constraint.getName().equals(name) && constraint.table().namespace().equals(table.namespace()));
+        .anyMatch(
+            constraint ->
+                constraint.getName().equals(name)
+                    && constraint.table().namespace().equals(table.namespace()));
   }
 }

@@ -14,7 +14,6 @@ import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.DdlCommand.Rename;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.ColumnReference;
-import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.DataType;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -38,14 +38,17 @@ final class SequenceCommands {
         sequence.minimum(),
         sequence.maximum(),
         sequence.cacheSize(),
-        sequence.originalId(), sequence.namespace());
+        sequence.originalId(),
+        sequence.namespace());
   }
 
   void createSequence(CreateSequence command) {
     NamespaceKey namespace = draft.resolveNewNamespace(command.name());
-if (draft.claimRelationName(namespace, command.name().name(), command.ifNotExists())) {
+    if (draft.claimRelationName(namespace, command.name().name(), command.ifNotExists())) {
       TypeName type = command.options().type();
-      addSequence(namespace, command.name().name(),
+      addSequence(
+          namespace,
+          command.name().name(),
           type == null ? DataType.BIGINT : ColumnTypes.resolveType(draft, type).dataType(),
           command.options());
     }
@@ -61,8 +64,11 @@ if (draft.claimRelationName(namespace, command.name().name(), command.ifNotExist
                 ObjectNames.chooseRelationName(
                     draft, draft.getTable(tableId), List.of(column.name()), "seq"));
     NamespaceKey namespace = draft.getTable(tableId).namespace();
-checkOwnerNamespace(name.schema() == null ? namespace : draft.resolveNewNamespace(name), draft.getTable(tableId));
-draft.claimRelationName(namespace, name.name(), false); Sequence sequence = addSequence(namespace, name.name(), column.type().dataType(), options);
+    checkOwnerNamespace(
+        name.schema() == null ? namespace : draft.resolveNewNamespace(name),
+        draft.getTable(tableId));
+    draft.claimRelationName(namespace, name.name(), false);
+    Sequence sequence = addSequence(namespace, name.name(), column.type().dataType(), options);
     draft.editColumn(
         tableId,
         column.id(),
@@ -70,8 +76,7 @@ draft.claimRelationName(namespace, name.name(), false); Sequence sequence = addS
           builder.notNull = true;
           builder.sequenceId = sequence.id();
           builder.defaultExpression =
-              SqlFormatter.formatExpression(
-                  SequenceReferences.createNextValueCall(sequence));
+              SqlFormatter.formatExpression(SequenceReferences.createNextValueCall(sequence));
         });
   }
 
@@ -80,7 +85,8 @@ draft.claimRelationName(namespace, name.name(), false); Sequence sequence = addS
     if (sequence == null) {
       return;
     }
-    Table table = draft.resolveTable(command.table()); checkOwnerNamespace(sequence.namespace(), table);
+    Table table = draft.resolveTable(command.table());
+    checkOwnerNamespace(sequence.namespace(), table);
     Column column = ColumnCommands.resolveColumn(table, command.columnName());
     if (column.sequenceId() != 0 && column.sequenceId() != sequence.id()) {
       throw SqlException.createUnsupported("a column that owns two sequences");
@@ -108,7 +114,8 @@ draft.claimRelationName(namespace, name.name(), false); Sequence sequence = addS
               sequence.minimum(),
               sequence.maximum(),
               checkCacheSize(command.cacheSize()),
-              sequence.originalId(), sequence.namespace()));
+              sequence.originalId(),
+              sequence.namespace()));
     }
   }
 
@@ -137,13 +144,20 @@ draft.claimRelationName(namespace, name.name(), false); Sequence sequence = addS
             minimum,
             maximum,
             sequence.cacheSize(),
-            sequence.originalId(), sequence.namespace()));
+            sequence.originalId(),
+            sequence.namespace()));
   }
 
   private static void checkOwnerNamespace(NamespaceKey sequenceNamespace, Table owner) {
- if (!sequenceNamespace.equals(owner.namespace())) { throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "sequence must be in same schema as table it is linked to"); } }
+    if (!sequenceNamespace.equals(owner.namespace())) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "sequence must be in same schema as table it is linked to");
+    }
+  }
 
-private Sequence addSequence(NamespaceKey namespace, String name, DataType type, SequenceOptions options) {
+  private Sequence addSequence(
+      NamespaceKey namespace, String name, DataType type, SequenceOptions options) {
     long increment = Objects.requireNonNullElse(options.increment(), 1L);
     long maxValue = getMaxValue(type);
     long minValue = ~maxValue;
@@ -155,7 +169,16 @@ private Sequence addSequence(NamespaceKey namespace, String name, DataType type,
     long cacheSize = checkCacheSize(Objects.requireNonNullElse(options.cacheSize(), 1L));
     var sequence =
         new Sequence(
-            draft.allocateId(), name, type, start, increment, minimum, maximum, cacheSize, 0, namespace);
+            draft.allocateId(),
+            name,
+            type,
+            start,
+            increment,
+            minimum,
+            maximum,
+            cacheSize,
+            0,
+            namespace);
     draft.putSequence(sequence);
     return sequence;
   }

@@ -1,9 +1,8 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.sql.parser.SqlFormatter;
-import io.kindb.catalog.Sequence;
-import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.NamespaceKey;
+import io.kindb.catalog.Sequence;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.FunctionCall;
@@ -11,6 +10,7 @@ import io.kindb.sql.ast.Expression.Literal;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.TypeName;
 import io.kindb.sql.parser.Identifiers;
+import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,20 +23,32 @@ public final class SequenceReferences {
   private SequenceReferences() {}
 
   /** Returns the call in the form in which defaults store it. */
-  static Expression createNextValueCall(Sequence sequence) { return createNextValueCall(CatalogRelation.formatName(sequence.namespace(), sequence.name())); }
+  static Expression createNextValueCall(Sequence sequence) {
+    return createNextValueCall(CatalogRelation.formatName(sequence.namespace(), sequence.name()));
+  }
 
-/** Parses a stored default. Its unqualified sequences are in {@code public}, whatever the search path. */
-public static Expression parseDefault(String text) {
-  Expression expression = SqlParser.parseExpression(text);
-  return text.contains(NEXTVAL.name()) ? SqlParser.parseExpression(SqlFormatter.formatExpression(expression, SequenceReferences::qualifyCall)) : expression;
-}
+  /**
+   * Parses a stored default. Its unqualified sequences are in {@code public}, whatever the search
+   * path.
+   */
+  public static Expression parseDefault(String text) {
+    Expression expression = SqlParser.parseExpression(text);
+    return text.contains(NEXTVAL.name())
+        ? SqlParser.parseExpression(
+            SqlFormatter.formatExpression(expression, SequenceReferences::qualifyCall))
+        : expression;
+  }
 
-private static Expression qualifyCall(Expression node) {
-  QualifiedName name = findSequenceName(node);
-  return name == null || name.schema() != null ? node : createNextValueCall(NamespaceKey.PUBLIC_NAME + "." + Identifiers.quoteIdentifier(name.name()));
-}
+  private static Expression qualifyCall(Expression node) {
+    QualifiedName name = findSequenceName(node);
+    return name == null || name.schema() != null
+        ? node
+        : createNextValueCall(
+            NamespaceKey.PUBLIC_NAME + "." + Identifiers.quoteIdentifier(name.name()));
+  }
 
-private static Expression createNextValueCall(String nameText) { var name = new Literal(Literal.Kind.STRING, nameText);
+  private static Expression createNextValueCall(String nameText) {
+    var name = new Literal(Literal.Kind.STRING, nameText);
     return FunctionCall.of(NEXTVAL.name(), List.of(new Cast(name, REGCLASS)));
   }
 
@@ -71,7 +83,8 @@ private static Expression createNextValueCall(String nameText) { var name = new 
   }
 
   /** Returns the columns whose defaults take values from the sequence. */
-  static List<TableColumn> listDependentColumns(Catalog catalog, Sequence sequence) { Expression call = createNextValueCall(sequence);
+  static List<TableColumn> listDependentColumns(Catalog catalog, Sequence sequence) {
+    Expression call = createNextValueCall(sequence);
     return TableColumn.streamColumns(catalog)
         .filter(
             candidate -> {

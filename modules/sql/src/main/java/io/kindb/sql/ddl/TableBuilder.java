@@ -62,6 +62,7 @@ final class TableBuilder {
         primaryKeyColumnIds,
         List.copyOf(indexes),
         List.copyOf(checks),
-        original.state(), original.namespace());
+        original.state(),
+        original.namespace());
   }
 }

@@ -1,7 +1,7 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.ElementState;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.AlterAction;
 import io.kindb.sql.ast.AlterAction.AddColumn;
@@ -55,7 +55,7 @@ final class TableCommands {
 
   void createTable(CreateTable command) {
     NamespaceKey namespace = draft.resolveNewNamespace(command.name());
-if (!draft.claimRelationName(namespace, command.name().name(), command.ifNotExists())) {
+    if (!draft.claimRelationName(namespace, command.name().name(), command.ifNotExists())) {
       return;
     }
     draft.claimTypeName(CatalogRelation.qualifyName(namespace, command.name().name()));
@@ -70,7 +70,8 @@ if (!draft.claimRelationName(namespace, command.name().name(), command.ifNotExis
             List.of(),
             List.of(),
             List.of(),
-            ElementState.PUBLIC, namespace));
+            ElementState.PUBLIC,
+            namespace));
     var columns = new ColumnCommands(draft, expressions, tableId);
     command.columns().forEach(columns::defineColumn);
     mergeEqualKeys(command.constraints())

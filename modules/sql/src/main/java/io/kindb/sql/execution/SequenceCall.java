@@ -1,7 +1,7 @@
 package io.kindb.sql.execution;
 
-import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -31,10 +31,25 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
 
   /** Returns the sequence that {@code text} names, with or without its schema and quotes. */
   public static Sequence resolveSequence(Catalog catalog, NameScope scope, String text) {
- QualifiedName name = Identifiers.parseQualifiedName(text);
- Sequence sequence = scope.findObject(name.schema(), namespace -> catalog.sequences().stream().filter(candidate -> candidate.name().equals(name.name()) && candidate.namespace().equals(namespace)).findFirst().orElse(null));
- if (sequence != null) { return sequence; }
- throw catalog.tables().stream().anyMatch(table -> table.name().equals(name.name())) ? new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a sequence") : new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"); }
+    QualifiedName name = Identifiers.parseQualifiedName(text);
+    Sequence sequence =
+        scope.findObject(
+            name.schema(),
+            namespace ->
+                catalog.sequences().stream()
+                    .filter(
+                        candidate ->
+                            candidate.name().equals(name.name())
+                                && candidate.namespace().equals(namespace))
+                    .findFirst()
+                    .orElse(null));
+    if (sequence != null) {
+      return sequence;
+    }
+    throw catalog.tables().stream().anyMatch(table -> table.name().equals(name.name()))
+        ? new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a sequence")
+        : new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+  }
 
   @Override
   public Promise<Optional<Object>> computeValue(Frame frame, @Nullable Object[] operandValues) {

@@ -23,7 +23,7 @@ public interface SessionContext {
 
   String getDatabaseName();
 
-NameScope getNameScope();
+  NameScope getNameScope();
 
   /** Returns the number that identifies this session in the cluster. */
   int getProcessId();

@@ -1,7 +1,7 @@
 package io.kindb.sql.execution;
 
-import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.expression.EvaluationContext;
@@ -104,6 +104,8 @@ public class SessionEvaluation implements EvaluationContext {
     session.changeSetting(name, value, isLocal);
   }
 
-@Override
-public NameScope getNameScope() { return session.getNameScope(); }
+  @Override
+  public NameScope getNameScope() {
+    return session.getNameScope();
+  }
 }

@@ -19,18 +19,21 @@ import io.kindb.sql.type.TypeErrors;
 import io.kindb.sql.type.ValueOrder;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions and operators on arrays, {@code greatest} and {@code least}, and the series. */
 final class ArrayFunctions {
+  /** If either array has at most this many elements, a hash set costs more than it saves. */
+  private static final int MAX_LINEAR_SEARCH_SIZE = 8;
+
   private ArrayFunctions() {}
 
   static void register(FunctionRegistry registry) {
@@ -100,13 +103,13 @@ final class ArrayFunctions {
   private static void registerSearch(FunctionRegistry registry) {
     registry.addImmutable(
         Signature.of("@>", BOOLEAN, ANY_ARRAY, ANY_ARRAY),
-        arguments -> testMembership(arguments, 1, 0).allMatch(isMember -> isMember));
+        arguments -> !hasCandidate(arguments, 1, 0, false));
     registry.addImmutable(
         Signature.of("<@", BOOLEAN, ANY_ARRAY, ANY_ARRAY),
-        arguments -> testMembership(arguments, 0, 1).allMatch(isMember -> isMember));
+        arguments -> !hasCandidate(arguments, 0, 1, false));
     registry.addImmutable(
         Signature.of("&&", BOOLEAN, ANY_ARRAY, ANY_ARRAY),
-        arguments -> testMembership(arguments, 0, 1).anyMatch(isMember -> isMember));
+        arguments -> hasCandidate(arguments, 0, 1, true));
     registry.addImmutableNullAccepting(
         Signature.of("array_position", INTEGER, ANY_ARRAY, ANY_ELEMENT),
         arguments -> {
@@ -208,17 +211,31 @@ final class ArrayFunctions {
     return areAllNullArrays ? null : elements;
   }
 
-  /** Tests each element of one argument for membership in another. Null is a member of nothing. */
-  private static Stream<Boolean> testMembership(
-      Arguments arguments, int candidatesIndex, int containerIndex) {
+  /**
+   * Returns whether an element of one argument has {@code membership} in another. Null is a member
+   * of nothing.
+   */
+  private static boolean hasCandidate(
+      Arguments arguments, int candidatesIndex, int containerIndex, boolean membership) {
     SqlType type = arguments.getType(0).getElementType();
-    Set<Object> keys =
-        arguments.getArray(containerIndex).stream()
-            .filter(Objects::nonNull)
-            .map(element -> ValueOrder.createHashKey(type, element))
-            .collect(Collectors.toSet());
-    return arguments.getArray(candidatesIndex).stream()
-        .map(element -> element != null && keys.contains(ValueOrder.createHashKey(type, element)));
+    List<?> candidates = arguments.getArray(candidatesIndex);
+    List<?> container = arguments.getArray(containerIndex);
+    Collection<Object> keys =
+        Math.min(candidates.size(), container.size()) <= MAX_LINEAR_SEARCH_SIZE
+            ? new ArrayList<>(container.size())
+            : new HashSet<>();
+    for (Object element : container) {
+      if (element != null) {
+        keys.add(ValueOrder.createHashKey(type, element));
+      }
+    }
+    for (Object element : candidates) {
+      if ((element != null && keys.contains(ValueOrder.createHashKey(type, element)))
+          == membership) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean equalsSecondArgument(Arguments arguments, @Nullable Object element) {

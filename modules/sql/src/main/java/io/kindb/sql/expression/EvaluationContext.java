@@ -1,7 +1,7 @@
 package io.kindb.sql.expression;
 
-import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Statement;
 import java.time.ZoneId;
@@ -40,7 +40,9 @@ public interface EvaluationContext {
 
   String getDatabaseName();
 
-default NameScope getNameScope() { return NameScope.DEFAULT; }
+  default NameScope getNameScope() {
+    return NameScope.DEFAULT;
+  }
 
   /** Returns the value of {@code pg_backend_pid()}. */
   int getProcessId();

@@ -1,6 +1,5 @@
 package io.kindb.sql.expression;
 
-import java.util.stream.Stream;
 import static io.kindb.sql.type.SqlType.ANY;
 import static io.kindb.sql.type.SqlType.BOOLEAN;
 import static io.kindb.sql.type.SqlType.INTEGER;
@@ -14,10 +13,10 @@ import io.kindb.catalog.SqlState;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.ObjectReference;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The functions that describe the session and its settings. */
 final class SessionFunctions {
-  
 
   private SessionFunctions() {}
 
@@ -35,11 +34,16 @@ final class SessionFunctions {
         arguments -> (long) arguments.getContext().getProcessId());
     // Every node accepts writes.
     registry.addStable(Signature.of("pg_is_in_recovery", BOOLEAN), _ -> false);
-    registry.addStable(Signature.of("current_schema", NAME), arguments -> listSchemas(arguments).stream().findFirst().orElse(null));
+    registry.addStable(
+        Signature.of("current_schema", NAME),
+        arguments -> listSchemas(arguments).stream().findFirst().orElse(null));
     registry.addStable(
         Signature.of("current_schemas", NAME_ARRAY, BOOLEAN),
         arguments ->
-            Stream.concat(arguments.getBoolean(0) ? Stream.of("pg_catalog") : Stream.empty(), listSchemas(arguments).stream()).toList());
+            Stream.concat(
+                    arguments.getBoolean(0) ? Stream.of("pg_catalog") : Stream.empty(),
+                    listSchemas(arguments).stream())
+                .toList());
     registry.addStable(
         Signature.of("version", TEXT),
         arguments -> "PostgreSQL " + getSetting(arguments, "server_version"));
@@ -69,9 +73,14 @@ final class SessionFunctions {
         arguments -> Identifiers.quoteIdentifier(arguments.getText(0)));
   }
 
-  private static List<String> listSchemas(Arguments arguments) { return arguments.getContext().getNameScope().listExistingSchemas(arguments.getContext().getCatalog()); }
+  private static List<String> listSchemas(Arguments arguments) {
+    return arguments
+        .getContext()
+        .getNameScope()
+        .listExistingSchemas(arguments.getContext().getCatalog());
+  }
 
-private static String getSetting(Arguments arguments, String name) {
+  private static String getSetting(Arguments arguments, String name) {
     String value = arguments.getContext().findSetting(name);
     if (value == null) {
       throw new SqlException(

@@ -17,7 +17,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RESTART
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ROW;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_constraint_common;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_index_statement;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_schema_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_sequence_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_table_as_statement;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_create_table_statement;
@@ -25,7 +24,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_cr
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_define_columns;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_define_table;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_drop_statements;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_identifier;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if_exists;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_if_not_exists;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_index_column;
@@ -44,7 +42,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_st
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_table_column_def;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_vex;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_with_storage_parameter;
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SCHEMA;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEQUENCE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SHARE;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.TABLE;
@@ -59,7 +56,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WITH;
 import io.kindb.sql.ast.ColumnDefinition;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlCommand.CreateIndex;
-import io.kindb.sql.ast.DdlCommand.CreateSchema;
 import io.kindb.sql.ast.DdlCommand.CreateTable;
 import io.kindb.sql.ast.DdlCommand.Drop;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
@@ -90,7 +86,7 @@ final class DdlConverter {
       case RULE_create_index_statement -> node.readNextRule(DdlConverter::convertCreateIndex);
       case RULE_create_sequence_statement ->
           node.readNextRule(SequenceConverter::convertCreateSequence);
-      
+
       case RULE_create_type_statement -> node.readNextRule(EnumConverter::convertCreate);
       case RULE_create_table_as_statement -> throw node.createUnsupportedError("CREATE TABLE AS");
       default -> throw node.createUnsupportedError();
@@ -278,6 +274,4 @@ final class DdlConverter {
               parameters);
         });
   }
-
-  
 }

@@ -1,48 +1,72 @@
 package io.kindb.sql.parser;
 
 import io.kindb.catalog.SqlException;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import io.kindb.sql.ast.DdlStatement;
 import io.kindb.sql.ast.DdlCommand;
+import io.kindb.sql.ast.DdlStatement;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** Converts CREATE and DROP of databases and schemas. */
 final class NamespaceConverter extends TokenReader {
   /** The values of the options of CREATE DATABASE that describe every KinDB database. */
-  private static final Map<String, String> PATTERNS_BY_OPTION = Map.of(
-      "encoding", "(?i)utf-?8|unicode", "template", "template[01]|default", "locale", "C|POSIX|C\\.(?i)utf-?8",
-      "lc_collate", "C|POSIX|C\\.(?i)utf-?8", "lc_ctype", "C|POSIX|C\\.(?i)utf-?8");
+  private static final Map<String, String> PATTERNS_BY_OPTION =
+      Map.of(
+          "encoding",
+          "(?i)utf-?8|unicode",
+          "template",
+          "template[01]|default",
+          "locale",
+          "C|POSIX|C\\.(?i)utf-?8",
+          "lc_collate",
+          "C|POSIX|C\\.(?i)utf-?8",
+          "lc_ctype",
+          "C|POSIX|C\\.(?i)utf-?8");
 
-  private NamespaceConverter(List<SqlToken> tokens) { super(tokens, "databases or schemas"); }
+  private NamespaceConverter(List<SqlToken> tokens) {
+    super(tokens, "databases or schemas");
+  }
 
   /** Returns null if {@code tokens} are those of another kind of statement. */
   static @Nullable DdlStatement convertStatement(List<SqlToken> tokens) {
     var prefix = new NamespaceConverter(tokens.subList(0, Math.min(2, tokens.size())));
-    return prefix.acceptWord("create", "drop") && prefix.acceptWord("database", "schema") ? new NamespaceConverter(tokens).readStatement() : null;
+    return prefix.acceptWord("create", "drop") && prefix.acceptWord("database", "schema")
+        ? new NamespaceConverter(tokens).readStatement()
+        : null;
   }
 
   private DdlStatement readStatement() {
     boolean creates = readName().equals("create");
     boolean concernsDatabase = readName().equals("database");
-    boolean conditional = acceptWord("if") && (!creates || acceptWord("not")) && acceptWord("exists");
+    boolean conditional =
+        acceptWord("if") && (!creates || acceptWord("not")) && acceptWord("exists");
     DdlCommand command;
     if (concernsDatabase) {
       command = creates ? readCreateDatabase() : readDropDatabase(conditional);
     } else if (creates) {
       command = readCreateSchema(conditional);
     } else {
-      command = new DdlCommand.DropSchemas(readNames(), conditional, !acceptWord("restrict") && acceptWord("cascade"));
+      command =
+          new DdlCommand.DropSchemas(
+              readNames(), conditional, !acceptWord("restrict") && acceptWord("cascade"));
     }
-    if (hasNext()) { throw createUnsupportedError(); }
+    if (hasNext()) {
+      throw createUnsupportedError();
+    }
     return new DdlStatement(command, tokens.getFirst().getSourceText(tokens.get(tokenIndex - 1)));
   }
 
   private DdlCommand readCreateSchema(boolean ifNotExists) {
-    if (isWord("authorization")) { throw createUnsupportedError(); }
-    return new DdlCommand.CreateSchema(readName(), ifNotExists, acceptWord("authorization") ? readOwner() : null);
+    if (isWord("authorization")) {
+      throw createUnsupportedError();
+    }
+    return new DdlCommand.CreateSchema(
+        readName(), ifNotExists, acceptWord("authorization") ? readOwner() : null);
   }
 
-  private @Nullable String readOwner() { return acceptWord("current_user", "current_role", "session_user") ? null : readName(); }
+  private @Nullable String readOwner() {
+    return acceptWord("current_user", "current_role", "session_user") ? null : readName();
+  }
 
   private DdlCommand readCreateDatabase() {
     String name = readName();
@@ -53,8 +77,11 @@ final class NamespaceConverter extends TokenReader {
       acceptWord("=");
       String value = readName();
       String pattern = PATTERNS_BY_OPTION.get(option);
-      if (pattern == null) { owner = value; }
-      else if (!value.matches(pattern)) { throw SqlException.createUnsupported("a database with %s \"%s\"".formatted(option, value)); }
+      if (pattern == null) {
+        owner = value;
+      } else if (!value.matches(pattern)) {
+        throw SqlException.createUnsupported("a database with %s \"%s\"".formatted(option, value));
+      }
     }
     return new DdlCommand.DatabaseCommand.Create(name, owner);
   }
@@ -62,6 +89,7 @@ final class NamespaceConverter extends TokenReader {
   private DdlCommand readDropDatabase(boolean ifExists) {
     String name = readName();
     acceptWord("with");
-    return new DdlCommand.DatabaseCommand.Remove(name, ifExists, acceptWord("(") && acceptWord("force") && acceptWord(")"));
+    return new DdlCommand.DatabaseCommand.Remove(
+        name, ifExists, acceptWord("(") && acceptWord("force") && acceptWord(")"));
   }
 }

@@ -28,8 +28,6 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RULE_ve
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.THEN;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.WHEN;
 
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.ArrayConstructor;
 import io.kindb.sql.ast.Expression.ArraySubquery;
@@ -108,7 +106,7 @@ final class PrimaryConverter {
       }
       var table =
           new QualifiedName(column.table() == null ? null : column.table().name(), column.name());
-      
+
       if (node.acceptTokens(DOT, MULTIPLY)) {
         return new Star(table);
       }

@@ -4,12 +4,9 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.DdlCommand.RoleCommand;
 import io.kindb.sql.ast.DdlStatement;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
-import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 
@@ -19,7 +16,6 @@ final class RoleConverter extends TokenReader {
   private static final Set<String> FIXED_ATTRIBUTES =
       Set.of("inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls");
 
-  
   private @Nullable Boolean canLogin;
   private @Nullable Boolean superuser;
   private @Nullable String password;
@@ -125,6 +121,4 @@ final class RoleConverter extends TokenReader {
     }
     return value;
   }
-
-  
 }

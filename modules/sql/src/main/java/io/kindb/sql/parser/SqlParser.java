@@ -43,8 +43,13 @@ public final class SqlParser {
       TokenRewriter.rewriteStatement(tokens);
       ParserRuleContext tree = GrammarParser.parseStatement(tokens);
       Statement statement = RoleConverter.convertStatement(tokens);
-if (statement == null) { statement = NamespaceConverter.convertStatement(tokens); }
-statements.add(statement != null ? statement : SyntaxNode.readTree(tree, StatementConverter::readStatement));
+      if (statement == null) {
+        statement = NamespaceConverter.convertStatement(tokens);
+      }
+      statements.add(
+          statement != null
+              ? statement
+              : SyntaxNode.readTree(tree, StatementConverter::readStatement));
     }
     return statements;
   }

@@ -1,12 +1,16 @@
 package io.kindb.sql.parser;
 
 import io.kindb.catalog.SqlException;
-import java.util.Locale;
-import java.util.List;
 import java.util.ArrayList;
-import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
+import java.util.List;
+import java.util.Locale;
 import org.antlr.v4.runtime.Token;
-/** Reads the tokens of a statement that the grammar has accepted, but for most of whose parts it has no rules. */
+import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
+
+/**
+ * Reads the tokens of a statement that the grammar has accepted, but for most of whose parts it has
+ * no rules.
+ */
 abstract class TokenReader {
   final List<SqlToken> tokens;
   int tokenIndex;
@@ -56,6 +60,7 @@ abstract class TokenReader {
   final SqlException createUnsupportedError() {
     SqlToken token = tokens.get(Math.min(tokenIndex, tokens.size() - 1));
     String word = LiteralMasker.maskLiterals(token.getSourceText(token)).toUpperCase(Locale.ROOT);
-    return token.addPosition(SqlException.createUnsupported(word + " in a statement on " + subject));
+    return token.addPosition(
+        SqlException.createUnsupported(word + " in a statement on " + subject));
   }
 }

@@ -1,7 +1,7 @@
 package io.kindb.sql.plan;
 
-import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ast.Expression;
+import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.execution.Slot;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.expression.BoundSlot;

@@ -1,12 +1,12 @@
 package io.kindb.sql.plan;
 
-import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.Query;
+import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.ColumnRange;
 import io.kindb.sql.execution.Project;
@@ -78,7 +78,10 @@ final class FromBinder {
             tree,
             Scope.createForRelation(
                 environment,
-                new Scope.Relation(table.getTable().namespace().schemaName(), name, OutputColumn.listColumns(table.getTable(), 0),
+                new Scope.Relation(
+                    table.getTable().namespace().schemaName(),
+                    name,
+                    OutputColumn.listColumns(table.getTable(), 0),
                     TableColumn.SYSTEM_COLUMN_NAMES))),
         items);
   }
@@ -150,7 +153,9 @@ final class FromBinder {
     }
     if (context.findTable(relation.name()) == null) {
       SystemRelations.refuseUnsupportedRelation(relation.name());
-      if (CatalogRelation.findRelation(context.getCatalog(), context.getNameScope(), relation.name()) instanceof CatalogRelation.OfSequence) {
+      if (CatalogRelation.findRelation(
+              context.getCatalog(), context.getNameScope(), relation.name())
+          instanceof CatalogRelation.OfSequence) {
         throw SqlException.createUnsupported("a sequence in FROM")
             .withField(SqlException.Field.HINT, "Read kindb.sequences.");
       }
@@ -161,7 +166,11 @@ final class FromBinder {
       lockedTables.put(alias.name(), tree);
     }
     Table table = source.table().getTable();
-    return createItems(tree, table.namespace().schemaName(), alias, OutputColumn.listColumns(table, tree.range().start()),
+    return createItems(
+        tree,
+        table.namespace().schemaName(),
+        alias,
+        OutputColumn.listColumns(table, tree.range().start()),
         TableColumn.SYSTEM_COLUMN_NAMES,
         OutputColumn.bindColumn(
             table.columns().get(table.primaryKeyColumnIds().getFirst()), tree.range().start()));
@@ -230,7 +239,9 @@ final class FromBinder {
     ColumnRange range = allocateRange(values.size());
     return createItems(
         new JoinTree.Derived(
-            nullable ? new Project(plan.operator(), values) : plan.operator(), arguments, range), null, alias,
+            nullable ? new Project(plan.operator(), values) : plan.operator(), arguments, range),
+        null,
+        alias,
         IntStream.range(0, columns.size())
             .mapToObj(index -> columns.get(index).moveTo(range.start() + index))
             .toList(),
@@ -239,14 +250,19 @@ final class FromBinder {
   }
 
   private Items createItems(
-      JoinTree tree, @Nullable String schemaName, FromItem.Alias alias, List<OutputColumn> columns,
+      JoinTree tree,
+      @Nullable String schemaName,
+      FromItem.Alias alias,
+      List<OutputColumn> columns,
       List<String> unsupportedNames,
       BoundExpression presence) {
     return new Items(
         tree,
         Scope.createForRelation(
             environment,
-            new Scope.Relation(schemaName, alias.name(),
+            new Scope.Relation(
+                schemaName,
+                alias.name(),
                 Scope.renameColumns(alias.name(), columns, alias.columnNames()),
                 unsupportedNames,
                 false,

@@ -39,7 +39,8 @@ final class InsertPlanner {
     scope =
         Scope.createForRelation(
             environment,
-            new Scope.Relation(table.namespace().schemaName(), 
+            new Scope.Relation(
+                table.namespace().schemaName(),
                 Objects.requireNonNullElse(insert.alias(), table.name()),
                 OutputColumn.listColumns(table, 0),
                 TableColumn.SYSTEM_COLUMN_NAMES));

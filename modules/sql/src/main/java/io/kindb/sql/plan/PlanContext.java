@@ -1,11 +1,11 @@
 package io.kindb.sql.plan;
 
-import io.kindb.catalog.NameScope;
-import io.kindb.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.catalog.Catalog;
 import io.kindb.catalog.EnumType;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -56,7 +56,7 @@ final class PlanContext {
   private final SystemRelations systemRelations;
   private final ParameterTypes parameterTypes;
   private final NameScope nameScope;
-private final Supplier<Schema> schemaSupplier;
+  private final Supplier<Schema> schemaSupplier;
   private final ExpressionBinder binder;
   private final List<Slot> slots = new ArrayList<>();
   private @Nullable Schema schema;
@@ -76,7 +76,10 @@ private final Supplier<Schema> schemaSupplier;
   PlanContext(
       FunctionRegistry functions,
       SystemRelations systemRelations,
-      ParameterTypes parameterTypes, NameScope nameScope, Supplier<Schema> schemaSupplier) { this.nameScope = nameScope;
+      ParameterTypes parameterTypes,
+      NameScope nameScope,
+      Supplier<Schema> schemaSupplier) {
+    this.nameScope = nameScope;
     this.functions = functions;
     this.systemRelations = systemRelations;
     this.parameterTypes = parameterTypes;
@@ -89,14 +92,22 @@ private final Supplier<Schema> schemaSupplier;
   }
 
   List<EnumType> getEnumTypes() {
-    return getCatalog().listEnumTypes(); }
+    return getCatalog().listEnumTypes();
+  }
 
-NameScope getNameScope() { return nameScope; }
+  NameScope getNameScope() {
+    return nameScope;
+  }
 
-/** Returns the catalog of the session's database. */
-Catalog getCatalog() { return getSchema().getCatalog(nameScope.databaseId()); }
+  /** Returns the catalog of the session's database. */
+  Catalog getCatalog() {
+    return getSchema().getCatalog(nameScope.databaseId());
+  }
 
-@Nullable TableSchema findTable(QualifiedName name) { return nameScope.findObject(name.schema(), namespace -> getSchema().findTable(namespace, name.name())); }
+  @Nullable TableSchema findTable(QualifiedName name) {
+    return nameScope.findObject(
+        name.schema(), namespace -> getSchema().findTable(namespace, name.name()));
+  }
 
   TypeCoercer getCoercer() {
     return binder.getCoercer();
@@ -202,7 +213,8 @@ Catalog getCatalog() { return getSchema().getCatalog(nameScope.databaseId()); }
 
   /** Returns a context for planning the statement again, with {@code items} inlined. */
   PlanContext createInliningContext(List<WithItem> items) {
-    var context = new PlanContext(functions, systemRelations, parameterTypes, nameScope, schemaSupplier);
+    var context =
+        new PlanContext(functions, systemRelations, parameterTypes, nameScope, schemaSupplier);
     items.forEach(item -> context.inlinedItems.add(item.getItem()));
     return context;
   }

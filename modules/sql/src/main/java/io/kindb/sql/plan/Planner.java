@@ -32,8 +32,12 @@ public final class Planner {
    * Plans {@code statement}. The schema is requested only if the statement names something in it.
    */
   public Plan planStatement(
-      Statement statement, ParameterTypes parameterTypes, NameScope scope, Supplier<Schema> schemaSupplier) {
-    var context = new PlanContext(functions, systemRelations, parameterTypes, scope, schemaSupplier);
+      Statement statement,
+      ParameterTypes parameterTypes,
+      NameScope scope,
+      Supplier<Schema> schemaSupplier) {
+    var context =
+        new PlanContext(functions, systemRelations, parameterTypes, scope, schemaSupplier);
     Plan plan = new StatementPlanner(context).planStatement(statement);
     return context.getWithItems().isEmpty() ? plan : inlineItems(statement, context, plan);
   }

@@ -30,14 +30,25 @@ record Scope(Environment environment, List<Relation> relations, List<OutputColum
    * @param presence a value that is NULL exactly where an outer join has found no row of the item;
    *     null if no outer join can
    */
-  record Relation(@Nullable String schemaName, String name,
+  record Relation(
+      @Nullable String schemaName,
+      String name,
       List<OutputColumn> columns,
       List<String> unsupportedNames,
       boolean isScalar,
       @Nullable BoundExpression presence) {
-    Relation(@Nullable String schemaName, String name, List<OutputColumn> columns, List<String> unsupportedNames) { this(schemaName, name, columns, unsupportedNames, false, null); }
+    Relation(
+        @Nullable String schemaName,
+        String name,
+        List<OutputColumn> columns,
+        List<String> unsupportedNames) {
+      this(schemaName, name, columns, unsupportedNames, false, null);
+    }
 
-boolean hasName(QualifiedName other) { return name.equals(other.name()) && (schemaName == null || other.schema() == null || schemaName.equals(other.schema())); }
+    boolean hasName(QualifiedName other) {
+      return name.equals(other.name())
+          && (schemaName == null || other.schema() == null || schemaName.equals(other.schema()));
+    }
 
     OutputColumn bindRow() {
       if (isScalar) {
@@ -120,7 +131,13 @@ boolean hasName(QualifiedName other) { return name.equals(other.name()) && (sche
     Relation relation = relations.getFirst();
     return createForRelation(
         environment,
-        new Relation(null, relation.name, relation.columns, relation.unsupportedNames, true, relation.presence));
+        new Relation(
+            null,
+            relation.name,
+            relation.columns,
+            relation.unsupportedNames,
+            true,
+            relation.presence));
   }
 
   OutputColumn resolveColumn(Expression.ColumnReference reference) {
@@ -210,8 +227,7 @@ boolean hasName(QualifiedName other) { return name.equals(other.name()) && (sche
   }
 
   private @Nullable Relation findRelation(QualifiedName name) {
-    List<Relation> matches =
-        relations.stream().filter(relation -> relation.hasName(name)).toList();
+    List<Relation> matches = relations.stream().filter(relation -> relation.hasName(name)).toList();
     if (matches.size() > 1) {
       throw new SqlException(
           SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous");

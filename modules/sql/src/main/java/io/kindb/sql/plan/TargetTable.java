@@ -1,6 +1,5 @@
 package io.kindb.sql.plan;
 
-import io.kindb.sql.ddl.SequenceReferences;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
@@ -11,6 +10,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.sql.ast.DmlStatement;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
+import io.kindb.sql.ddl.SequenceReferences;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.execution.RowConstraints;
 import io.kindb.sql.expression.BoundAnd;
@@ -86,7 +86,8 @@ final class TargetTable {
         _ -> {
           String text = column.state().isWritable() ? column.defaultExpression() : null;
           Expression expression =
-              text == null ? Expression.Literal.NULL : SequenceReferences.parseDefault(text); return context
+              text == null ? Expression.Literal.NULL : SequenceReferences.parseDefault(text);
+          return context
               .getCoercer()
               .coerceToColumn(
                   new ClauseBinder(createScope(List.of()), "DEFAULT expressions", List.of(column))

@@ -77,7 +77,8 @@ final class ClientSession implements Session {
                         sql,
                         statements,
                         parameterTypeOids,
-                        state.getNameScope(), settings,
+                        state.getNameScope(),
+                        settings,
                         block.findStagedSchema());
                   })
               .map(

@@ -1,22 +1,30 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.DatabaseEntry;
-import io.kindb.runtime.Unit;
-import io.kindb.catalog.SqlState;
-import io.kindb.catalog.SqlException;
-import io.kindb.sql.activity.SessionStatus;
 import io.kindb.catalog.Role;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
-import java.util.List;
+import io.kindb.runtime.Unit;
+import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.ast.DdlCommand;
-/** Keeps DROP DATABASE from removing a database that is in use. A session that connects during the drop finds no tables. */
+import java.util.List;
+
+/**
+ * Keeps DROP DATABASE from removing a database that is in use. A session that connects during the
+ * drop finds no tables.
+ */
 record DatabaseSessions(SqlEngine engine, SessionState state) {
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final int MAX_POLL_COUNT = 50;
 
-  /** Completes when the database that {@code command} drops, if any, has no session on a reachable node. */
+  /**
+   * Completes when the database that {@code command} drops, if any, has no session on a reachable
+   * node.
+   */
   Promise<Unit> awaitDisconnection(DdlCommand command, Promise<Unit> cancellation) {
-    if (!(command instanceof DdlCommand.DatabaseCommand.Remove drop) || engine.getCatalog().findObject(DatabaseEntry.class, drop.name()).isEmpty()) {
+    if (!(command instanceof DdlCommand.DatabaseCommand.Remove drop)
+        || engine.getCatalog().findObject(DatabaseEntry.class, drop.name()).isEmpty()) {
       return Promise.done();
     }
     state.getRole().getPrivileges().checkPrivilege(Role.Privilege.OWN_SCHEMA, "DROP DATABASE");
@@ -26,16 +34,31 @@ record DatabaseSessions(SqlEngine engine, SessionState state) {
     return pollSessions(drop, cancellation, MAX_POLL_COUNT);
   }
 
-  private Promise<Unit> pollSessions(DdlCommand.DatabaseCommand.Remove drop, Promise<Unit> cancellation, int remainingPollCount) {
-    return engine.listSessions().then(sessions -> {
-      List<SessionStatus> connected = sessions.stream().filter(session -> session.database().name().equals(drop.name())).toList();
-      if (connected.isEmpty()) { return Promise.done(); }
-      if (remainingPollCount == 0 || cancellation.isDone()) {
-        throw new SqlException(SqlState.OBJECT_IN_USE, "database \"%s\" is being accessed by other users".formatted(drop.name()));
-      }
-      return Promise.all(connected.stream().filter(_ -> drop.force()).map(session -> state.signalSession(session.processId(), true)).toList())
-          .then(_ -> engine.getServices().loop().sleep(POLL_INTERVAL_MILLIS))
-          .then(_ -> pollSessions(drop, cancellation, remainingPollCount - 1));
-    });
+  private Promise<Unit> pollSessions(
+      DdlCommand.DatabaseCommand.Remove drop, Promise<Unit> cancellation, int remainingPollCount) {
+    return engine
+        .listSessions()
+        .then(
+            sessions -> {
+              List<SessionStatus> connected =
+                  sessions.stream()
+                      .filter(session -> session.database().name().equals(drop.name()))
+                      .toList();
+              if (connected.isEmpty()) {
+                return Promise.done();
+              }
+              if (remainingPollCount == 0 || cancellation.isDone()) {
+                throw new SqlException(
+                    SqlState.OBJECT_IN_USE,
+                    "database \"%s\" is being accessed by other users".formatted(drop.name()));
+              }
+              return Promise.all(
+                      connected.stream()
+                          .filter(_ -> drop.force())
+                          .map(session -> state.signalSession(session.processId(), true))
+                          .toList())
+                  .then(_ -> engine.getServices().loop().sleep(POLL_INTERVAL_MILLIS))
+                  .then(_ -> pollSessions(drop, cancellation, remainingPollCount - 1));
+            });
   }
 }

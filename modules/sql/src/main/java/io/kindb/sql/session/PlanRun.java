@@ -2,8 +2,8 @@ package io.kindb.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.NameScope;
 import io.kindb.catalog.HeapSizes;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Schema;
 import io.kindb.runtime.MemoryClass;
 import io.kindb.runtime.MemoryReservation;

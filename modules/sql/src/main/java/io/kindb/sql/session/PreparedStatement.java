@@ -87,7 +87,8 @@ final class PreparedStatement {
     return cached;
   }
 
-  PlanRun.ResolvedPlan resolvePlan(NameScope scope, Supplier<Schema> schemaSupplier, @Nullable Object[] parameters) {
+  PlanRun.ResolvedPlan resolvePlan(
+      NameScope scope, Supplier<Schema> schemaSupplier, @Nullable Object[] parameters) {
     CachedPlan cached = getPlan(scope, schemaSupplier);
     return new PlanRun.ResolvedPlan(cached, cached.resolveLabels(parameters));
   }

@@ -1,7 +1,5 @@
 package io.kindb.sql.session;
 
-import io.kindb.sql.parser.Identifiers;
-import java.util.stream.Collectors;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
@@ -9,10 +7,12 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.execution.RowSource;
+import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.SqlType;
 import io.kindb.transaction.Cancellation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the statements that concern only the session: transaction control and settings. */
@@ -169,7 +169,12 @@ final class SessionCommands {
       state.getSettings().changeValue(statement.name(), null, statement.local());
     } else {
       boolean listsNames = Setting.findByName(statement.name()) == Setting.SEARCH_PATH;
-state.changeSetting(statement.name(), statement.values().stream().map(value -> listsNames ? Identifiers.quoteIdentifier(value) : value).collect(Collectors.joining(", ")), statement.local());
+      state.changeSetting(
+          statement.name(),
+          statement.values().stream()
+              .map(value -> listsNames ? Identifiers.quoteIdentifier(value) : value)
+              .collect(Collectors.joining(", ")),
+          statement.local());
     }
   }
 
@@ -206,7 +211,10 @@ state.changeSetting(statement.name(), statement.values().stream().map(value -> l
     return block
         .getTransaction()
         .setConstraints(
-            state.createStatementSettings(cancellation), state.getNameScope().databaseId(), statement.names(), statement.deferred())
+            state.createStatementSettings(cancellation),
+            state.getNameScope().databaseId(),
+            statement.names(),
+            statement.deferred())
         .map(_ -> StatementResult.ofTag("SET CONSTRAINTS"));
   }
 

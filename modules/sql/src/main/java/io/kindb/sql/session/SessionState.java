@@ -27,7 +27,7 @@ final class SessionState implements SessionContext {
   private final SessionClient client;
   private final SchemaRegistry schemas;
   private final String userName;
-private final DatabaseEntry databaseEntry;
+  private final DatabaseEntry databaseEntry;
   private final SessionRole role;
   private final int processId;
   private final SessionDirectory directory;
@@ -41,10 +41,10 @@ private final DatabaseEntry databaseEntry;
   private final SessionCursors cursors = new SessionCursors();
   private NameScope nameScope = NameScope.DEFAULT;
 
-/** The value of {@code search_path} that {@link #nameScope} was computed from. */
-private @Nullable String parsedSearchPath;
+  /** The value of {@code search_path} that {@link #nameScope} was computed from. */
+  private @Nullable String parsedSearchPath;
 
-private long transactionStartMicros;
+  private long transactionStartMicros;
   private long statementStartMicros;
   private long pausedStatementBytes;
   private boolean closed;
@@ -52,7 +52,11 @@ private long transactionStartMicros;
   SessionState(
       SqlEngine engine,
       int processId,
-      int roleId, DatabaseEntry databaseEntry, Map<String, String> startupParameters, SessionClient client) { this.databaseEntry = databaseEntry;
+      int roleId,
+      DatabaseEntry databaseEntry,
+      Map<String, String> startupParameters,
+      SessionClient client) {
+    this.databaseEntry = databaseEntry;
     this.processId = processId;
     this.client = client;
     directory = engine.getDirectory();
@@ -140,7 +144,8 @@ private long transactionStartMicros;
         processId,
         nodeId,
         role.getId(),
-        userName, databaseEntry,
+        userName,
+        databaseEntry,
         SessionActivity.truncateQuery(settings.getCurrent().getValue(Setting.APPLICATION_NAME)),
         client.findHost(),
         sessionStartMicros,
@@ -260,18 +265,19 @@ private long transactionStartMicros;
 
   @Override
   public String getDatabaseName() {
-    return databaseEntry.name(); }
-
-@Override
-public NameScope getNameScope() {
-  String searchPath = settings.getCurrent().getValue(Setting.SEARCH_PATH);
-  if (!searchPath.equals(parsedSearchPath)) {
-    var scope = new NameScope(databaseEntry.id(), SettingParsers.parseSearchPath(searchPath));
-    nameScope = scope.equals(NameScope.DEFAULT) ? NameScope.DEFAULT : scope;
-    parsedSearchPath = searchPath;
+    return databaseEntry.name();
   }
-  return nameScope;
-}
+
+  @Override
+  public NameScope getNameScope() {
+    String searchPath = settings.getCurrent().getValue(Setting.SEARCH_PATH);
+    if (!searchPath.equals(parsedSearchPath)) {
+      var scope = new NameScope(databaseEntry.id(), SettingParsers.parseSearchPath(searchPath));
+      nameScope = scope.equals(NameScope.DEFAULT) ? NameScope.DEFAULT : scope;
+      parsedSearchPath = searchPath;
+    }
+    return nameScope;
+  }
 
   @Override
   public int getProcessId() {

@@ -1,10 +1,10 @@
 package io.kindb.sql.session;
 
-import java.util.LinkedHashSet;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneOffset;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -22,7 +22,8 @@ final class SettingParsers {
       Pattern.compile("\\s*(\\d{1,15}(?:\\.\\d+)?)\\s*([a-zA-Z]*)\\s*");
   private static final List<String> MEMORY_UNITS = List.of("B", "kB", "MB", "GB", "TB");
   private static final int MIN_MEMORY_KILOBYTES = 64;
-  private static final Pattern PATH_ENTRY = Pattern.compile("\\G\\s*(?:\"((?:[^\"]|\"\")*+)\"|([^\",\\s]+))\\s*(?:,|$)");
+  private static final Pattern PATH_ENTRY =
+      Pattern.compile("\\G\\s*(?:\"((?:[^\"]|\"\")*+)\"|([^\",\\s]+))\\s*(?:,|$)");
 
   private enum DurationUnit {
     D(86_400_000),
@@ -158,19 +159,30 @@ final class SettingParsers {
     return acceptOnly("read uncommitted", "read committed", "repeatable read").apply(text);
   }
 
-  static String normalizeSearchPath(String text) { parseSearchPath(text); return text; }
-
-/** Returns the schemas of the path, without {@code $user} and {@code pg_catalog}, which is always searched first. */
-static List<String> parseSearchPath(String text) {
-  var names = new LinkedHashSet<String>();
-  Matcher matcher = PATH_ENTRY.matcher(text);
-  int end = 0;
-  while (matcher.find()) {
-    names.add(matcher.group(1) == null ? matcher.group(2).toLowerCase(Locale.ROOT) : matcher.group(1).replace("\"\"", "\""));
-    end = matcher.end();
+  static String normalizeSearchPath(String text) {
+    parseSearchPath(text);
+    return text;
   }
-  if (!text.substring(end).isBlank()) { throw new IllegalArgumentException("Give a comma-separated list of schema names."); }
-  names.removeAll(List.of("", "$user", "pg_catalog"));
-  return List.copyOf(names);
-}
+
+  /**
+   * Returns the schemas of the path, without {@code $user} and {@code pg_catalog}, which is always
+   * searched first.
+   */
+  static List<String> parseSearchPath(String text) {
+    var names = new LinkedHashSet<String>();
+    Matcher matcher = PATH_ENTRY.matcher(text);
+    int end = 0;
+    while (matcher.find()) {
+      names.add(
+          matcher.group(1) == null
+              ? matcher.group(2).toLowerCase(Locale.ROOT)
+              : matcher.group(1).replace("\"\"", "\""));
+      end = matcher.end();
+    }
+    if (!text.substring(end).isBlank()) {
+      throw new IllegalArgumentException("Give a comma-separated list of schema names.");
+    }
+    names.removeAll(List.of("", "$user", "pg_catalog"));
+    return List.copyOf(names);
+  }
 }

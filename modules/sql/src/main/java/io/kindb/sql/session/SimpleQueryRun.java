@@ -41,7 +41,8 @@ record SimpleQueryRun(
           }
           CachedStatement cached = remaining.next();
           PlanRun.PlanResolver resolver =
-              (scope, schema) -> new PlanRun.ResolvedPlan(cached.getPlan(scope, schema), NO_PARAMETERS);
+              (scope, schema) ->
+                  new PlanRun.ResolvedPlan(cached.getPlan(scope, schema), NO_PARAMETERS);
           return executeSimple(cached.getStatement(), resolver, !remaining.hasNext())
               .then(
                   _ ->

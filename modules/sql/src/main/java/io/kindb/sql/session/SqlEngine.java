@@ -1,19 +1,19 @@
 package io.kindb.sql.session;
 
-import io.kindb.catalog.DatabaseEntry;
-import io.kindb.catalog.NameScope;
-import io.kindb.sql.activity.SessionStatus;
-import io.kindb.sql.activity.ActivityCollector;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.DatabaseEntry;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.Role;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.Promise;
+import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.sql.activity.ActivityMonitor;
+import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.ddl.DdlExecutor;
 import io.kindb.sql.execution.ExecutionServices;
@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The SQL layer of one event loop: it opens sessions, and holds what they share. */
 public final class SqlEngine implements SessionFactory {
-  
 
   private final ExecutionServices services;
   private final SessionDirectory directory;
@@ -39,7 +38,7 @@ public final class SqlEngine implements SessionFactory {
   private final DdlExecutor ddlExecutor;
   private final Supplier<SessionDefaults> defaults;
   private final ActivityMonitor monitor;
-private final Supplier<Promise<ActivityCollector.SessionList>> sessionLister;
+  private final Supplier<Promise<ActivityCollector.SessionList>> sessionLister;
 
   public SqlEngine(
       ExecutionServices services,
@@ -48,7 +47,10 @@ private final Supplier<Promise<ActivityCollector.SessionList>> sessionLister;
       Planner planner,
       DdlExecutor ddlExecutor,
       Supplier<SessionDefaults> defaults,
-      ActivityMonitor monitor, Supplier<Promise<ActivityCollector.SessionList>> sessionLister, long parserMemoryBytes) { this.sessionLister = sessionLister;
+      ActivityMonitor monitor,
+      Supplier<Promise<ActivityCollector.SessionList>> sessionLister,
+      long parserMemoryBytes) {
+    this.sessionLister = sessionLister;
     this.defaults = defaults;
     this.monitor = monitor;
     this.services = services;
@@ -77,17 +79,31 @@ private final Supplier<Promise<ActivityCollector.SessionList>> sessionLister;
           "role \"%s\" is not permitted to log in".formatted(role.name()));
     }
     String databaseName = startupParameters.getOrDefault("database", "");
-new Privileges(getCatalog(), roleId).checkPrivilege(Role.Privilege.READ_DATA, "database " + databaseName);
-DatabaseEntry database = getCatalog().findDatabase(databaseName).orElseThrow(() -> new SqlException(SqlState.INVALID_CATALOG_NAME, "database \"" + databaseName + "\" does not exist").withField(SqlException.Field.HINT, "The default database is \"" + DatabaseEntry.DEFAULT.name() + "\"."));
+    new Privileges(getCatalog(), roleId)
+        .checkPrivilege(Role.Privilege.READ_DATA, "database " + databaseName);
+    DatabaseEntry database =
+        getCatalog()
+            .findDatabase(databaseName)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                            SqlState.INVALID_CATALOG_NAME,
+                            "database \"" + databaseName + "\" does not exist")
+                        .withField(
+                            SqlException.Field.HINT,
+                            "The default database is \"" + DatabaseEntry.DEFAULT.name() + "\"."));
     return directory.addSession(
         processId ->
             new ClientSession(
-                this, new SessionState(this, processId, roleId, database, startupParameters, client)));
+                this,
+                new SessionState(this, processId, roleId, database, startupParameters, client)));
   }
 
-  Promise<List<SessionStatus>> listSessions() { return sessionLister.get().map(ActivityCollector.SessionList::sessions); }
+  Promise<List<SessionStatus>> listSessions() {
+    return sessionLister.get().map(ActivityCollector.SessionList::sessions);
+  }
 
-Catalog getCatalog() {
+  Catalog getCatalog() {
     Schema schema = schemas.findLatestSchema();
     if (schema == null) {
       throw new SqlException(
@@ -143,7 +159,8 @@ Catalog getCatalog() {
       String sql,
       List<CachedStatement> statements,
       int[] parameterTypeOids,
-      NameScope scope, StatementSettings settings,
+      NameScope scope,
+      StatementSettings settings,
       @Nullable Schema stagedSchema) {
     if (statements.size() > 1) {
       throw new SqlException(

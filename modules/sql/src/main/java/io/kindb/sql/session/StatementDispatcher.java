@@ -70,8 +70,12 @@ final class StatementDispatcher {
       throw TransactionBlock.createOutsideBlockError("LOCK TABLE");
     }
     if (statement.command() instanceof DdlCommand.DatabaseCommand && !block.isAutocommit()) {
- throw new SqlException(SqlState.ACTIVE_SQL_TRANSACTION, DdlExecutor.getCommandTag(statement.command()) + " cannot run inside a transaction block"); }
-state.checkReadWriteMode("a schema change");
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          DdlExecutor.getCommandTag(statement.command())
+              + " cannot run inside a transaction block");
+    }
+    state.checkReadWriteMode("a schema change");
     objects.closePortals();
     StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
     DdlExecutor executor = engine.getDdlExecutor();
@@ -79,7 +83,12 @@ state.checkReadWriteMode("a schema change");
     Promise<Unit> cancellation = interruption.createSignal();
     Promise<String> tag =
         block.isAutocommit()
-            ? new DatabaseSessions(engine, state).awaitDisconnection(statement.command(), cancellation).then(_ -> executor.execute(statement, context, cancellation, settings.noticeListener()))
+            ? new DatabaseSessions(engine, state)
+                .awaitDisconnection(statement.command(), cancellation)
+                .then(
+                    _ ->
+                        executor.execute(
+                            statement, context, cancellation, settings.noticeListener()))
             : executor.stage(
                 statement, context, cancellation, settings, block.getStagedChanges(executor));
     return tag.map(StatementResult::ofTag);

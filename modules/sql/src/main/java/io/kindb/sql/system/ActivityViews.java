@@ -37,7 +37,8 @@ final class ActivityViews {
   private static RelationDefinition<?> defineActivity() {
     return new RelationDefinition<>(
             Namespace.PG_CATALOG, "pg_stat_activity", ActivityViews::listSessions)
-        .addColumn("datid", OID, row -> Oids.getDatabaseOid(row.database())).addColumn("datname", NAME, row -> row.database().name())
+        .addColumn("datid", OID, row -> Oids.getDatabaseOid(row.database()))
+        .addColumn("datname", NAME, row -> row.database().name())
         .addColumn("pid", INTEGER, SessionStatus::processId)
         .addConstants(INTEGER, null, "leader_pid")
         .addColumn("usesysid", OID, row -> row.roleId() == 0 ? Oids.ROLE : row.roleId())

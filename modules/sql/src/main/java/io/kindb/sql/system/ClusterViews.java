@@ -99,7 +99,8 @@ final class ClusterViews {
             Namespace.KINDB, "sequences", ClusterViews::listSequences)
         .addColumn("sequence_name", TEXT, row -> row.sequence().name())
         .addColumn("last_value", BIGINT, row -> row.counter().value())
-        .addColumn("is_called", BOOLEAN, row -> row.counter().isCalled()).addColumn("schema_name", TEXT, row -> row.sequence().namespace().schemaName());
+        .addColumn("is_called", BOOLEAN, row -> row.counter().isCalled())
+        .addColumn("schema_name", TEXT, row -> row.sequence().namespace().schemaName());
   }
 
   private static Promise<List<SequenceRow>> listSequences(

@@ -97,7 +97,12 @@ final class ConstraintCatalogs {
     return defineCatalog("pg_constraint", CatalogConstraint::streamConstraints)
         .addColumn("oid", OID, Oids::getConstraintOid)
         .addColumn("conname", NAME, CatalogConstraint::getName)
-        .addAccessor("connamespace", OID, (constraint, context) -> Namespace.resolveNamespace(context.getCatalog(), constraint.table().namespace()).getOid())
+        .addAccessor(
+            "connamespace",
+            OID,
+            (constraint, context) ->
+                Namespace.resolveNamespace(context.getCatalog(), constraint.table().namespace())
+                    .getOid())
         .addColumn("contype", INTERNAL_CHAR, ConstraintCatalogs::getTypeCode)
         .addColumn(
             "condeferrable",

@@ -29,7 +29,9 @@ final class DefinitionFormatter {
         .formatted(
             index.kind() == Index.Kind.UNIQUE ? "UNIQUE " : "",
             quoteIdentifier(index.name()),
-            pretty && relation.getNamespace().isPublic() ? "" : quoteIdentifier(relation.getNamespace().schemaName()) + ".",
+            pretty && relation.getNamespace().isPublic()
+                ? ""
+                : quoteIdentifier(relation.getNamespace().schemaName()) + ".",
             quoteIdentifier(relation.table().name()),
             String.join(", ", listKeyParts(relation)),
             index.kind() == Index.Kind.LOCAL ? " WITH (local='true')" : "",
@@ -101,7 +103,8 @@ final class DefinitionFormatter {
     ForeignKey key = constraint.key();
     var text = new StringBuilder(formatColumns(constraint.table(), key.childColumnIds()));
     text.append(" REFERENCES ")
-        .append(CatalogRelation.formatName(constraint.parent().namespace(), constraint.parent().name()))
+        .append(
+            CatalogRelation.formatName(constraint.parent().namespace(), constraint.parent().name()))
         .append(formatColumns(constraint.parent(), key.parentColumnIds()));
     if (key.matchFull()) {
       text.append(" MATCH FULL");

@@ -1,6 +1,5 @@
 package io.kindb.sql.system;
 
-import io.kindb.catalog.NamespaceKey;
 import static io.kindb.sql.type.SqlType.INTEGER;
 import static io.kindb.sql.type.SqlType.NAME;
 import static io.kindb.sql.type.SqlType.VARCHAR;
@@ -8,12 +7,12 @@ import static io.kindb.sql.type.SqlType.VARCHAR;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogConstraint.OfCheck;
 import io.kindb.sql.ddl.CatalogConstraint.OfForeignKey;
-import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.type.SqlType;
@@ -97,7 +96,10 @@ final class InformationSchema {
 
   private static RelationDefinition<?> defineSequences() {
     return addUserObjectName(
-            defineView("sequences", InformationSchema::streamSequences), "sequence", Sequence::namespace, Sequence::name)
+            defineView("sequences", InformationSchema::streamSequences),
+            "sequence",
+            Sequence::namespace,
+            Sequence::name)
         .addColumn("data_type", VARCHAR, sequence -> sequence.dataType().getSqlName())
         .addColumn("start_value", VARCHAR, sequence -> Long.toString(sequence.start()))
         .addColumn("minimum_value", VARCHAR, sequence -> Long.toString(sequence.minimum()))
@@ -110,8 +112,14 @@ final class InformationSchema {
     var view =
         addUserObjectName(
             defineView("table_constraints", CatalogConstraint::streamConstraints),
-            "constraint", constraint -> constraint.table().namespace(), CatalogConstraint::getName);
-    return addUserObjectName(view, "table", constraint -> constraint.table().namespace(), constraint -> constraint.table().name())
+            "constraint",
+            constraint -> constraint.table().namespace(),
+            CatalogConstraint::getName);
+    return addUserObjectName(
+            view,
+            "table",
+            constraint -> constraint.table().namespace(),
+            constraint -> constraint.table().name())
         .addColumn("constraint_type", VARCHAR, DefinitionFormatter::getConstraintKeyword)
         .addColumn(
             "is_deferrable",
@@ -132,10 +140,13 @@ final class InformationSchema {
     var view =
         addUserObjectName(
             defineView("referential_constraints", InformationSchema::streamForeignKeys),
-            "constraint", key -> key.table().namespace(), OfForeignKey::getName);
+            "constraint",
+            key -> key.table().namespace(),
+            OfForeignKey::getName);
     return addUserObjectName(
             view,
-            "unique_constraint", key -> key.parent().namespace(),
+            "unique_constraint",
+            key -> key.parent().namespace(),
             key ->
                 key.key().referencesPrimaryKey()
                     ? key.parent().primaryKeyName()
@@ -174,8 +185,11 @@ final class InformationSchema {
         addUserObjectName(
             defineView(
                 name, catalog -> CatalogConstraint.streamConstraints(catalog).flatMap(usages)),
-            "constraint", usage -> usage.constraint().table().namespace(), usage -> usage.constraint().getName());
-    return addUserObjectName(view, "table", usage -> usage.table().namespace(), usage -> usage.table().name())
+            "constraint",
+            usage -> usage.constraint().table().namespace(),
+            usage -> usage.constraint().getName());
+    return addUserObjectName(
+            view, "table", usage -> usage.table().namespace(), usage -> usage.table().name())
         .addColumn(
             "column_name", NAME, usage -> usage.table().columns().get(usage.columnId()).name());
   }
@@ -195,7 +209,10 @@ final class InformationSchema {
 
   /** Adds the columns {@code prefix_catalog}, {@code prefix_schema} and {@code prefix_name}. */
   private static <R> RelationDefinition<R> addUserObjectName(
-      RelationDefinition<R> view, String prefix, Function<R, NamespaceKey> namespace, Function<R, String> name) {
+      RelationDefinition<R> view,
+      String prefix,
+      Function<R, NamespaceKey> namespace,
+      Function<R, String> name) {
     return view.addContextColumn(prefix + "_catalog", NAME, EvaluationContext::getDatabaseName)
         .addColumn(prefix + "_schema", NAME, row -> namespace.apply(row).schemaName())
         .addColumn(prefix + "_name", NAME, name::apply);

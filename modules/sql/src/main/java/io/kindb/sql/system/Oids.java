@@ -28,9 +28,13 @@ final class Oids {
 
   private Oids() {}
 
-  static long getDatabaseOid(DatabaseEntry database) { return DatabaseEntry.BUILT_IN.contains(database) ? FIRST_BUILT_IN_DATABASE + database.id() : database.id(); }
+  static long getDatabaseOid(DatabaseEntry database) {
+    return DatabaseEntry.BUILT_IN.contains(database)
+        ? FIRST_BUILT_IN_DATABASE + database.id()
+        : database.id();
+  }
 
-static long getRelationOid(CatalogRelation relation) {
+  static long getRelationOid(CatalogRelation relation) {
     return switch (relation) {
       case CatalogRelation.OfTable(Table table) -> table.id();
       case CatalogRelation.OfIndex(Table table, Index index) -> getIndexOid(table, index.id());

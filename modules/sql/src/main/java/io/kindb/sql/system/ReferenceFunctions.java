@@ -53,7 +53,8 @@ final class ReferenceFunctions {
         (text, context) ->
             describeRelation(
                 RelationEntry.findByName(context, Identifiers.parseQualifiedName(text)), context),
-        (oid, context) -> describeRelation(RelationEntry.findByOid(context.getCatalog(), oid), context));
+        (oid, context) ->
+            describeRelation(RelationEntry.findByOid(context.getCatalog(), oid), context));
     addType(
         registry,
         REGTYPE,
@@ -68,8 +69,12 @@ final class ReferenceFunctions {
         REGNAMESPACE,
         "schema",
         SqlState.INVALID_SCHEMA_NAME,
-        context -> Namespace.streamNamespaces(context.getCatalog())
-                .map(namespace -> new ObjectReference(namespace.getOid(), Identifiers.quoteIdentifier(namespace.getName()))));
+        context ->
+            Namespace.streamNamespaces(context.getCatalog())
+                .map(
+                    namespace ->
+                        new ObjectReference(
+                            namespace.getOid(), Identifiers.quoteIdentifier(namespace.getName()))));
     addListedType(
         registry,
         REGROLE,
@@ -77,7 +82,9 @@ final class ReferenceFunctions {
         SqlState.UNDEFINED_OBJECT,
         context ->
             RoleCatalogs.streamRoles(context)
-                .map(role -> new ObjectReference(role.id(), Identifiers.quoteIdentifier(role.name()))));
+                .map(
+                    role ->
+                        new ObjectReference(role.id(), Identifiers.quoteIdentifier(role.name()))));
     addListedType(
         registry, REGPROC, "function", SqlState.UNDEFINED_FUNCTION, _ -> FUNCTIONS.stream());
   }
@@ -100,7 +107,13 @@ final class ReferenceFunctions {
         (text, context) ->
             objects
                 .apply(context)
-                .filter(object -> object.name().equals(Identifiers.quoteIdentifier(Identifiers.parseQualifiedName(text).name())))
+                .filter(
+                    object ->
+                        object
+                            .name()
+                            .equals(
+                                Identifiers.quoteIdentifier(
+                                    Identifiers.parseQualifiedName(text).name())))
                 .findFirst()
                 .orElse(null),
         (oid, context) ->
@@ -169,8 +182,11 @@ final class ReferenceFunctions {
     return type != null && name.array() ? type.findArrayType() : type;
   }
 
-  private static @Nullable ObjectReference describeRelation(@Nullable RelationEntry relation, EvaluationContext context) {
-    return relation == null ? null : new ObjectReference(relation.oid(), relation.formatName(context));
+  private static @Nullable ObjectReference describeRelation(
+      @Nullable RelationEntry relation, EvaluationContext context) {
+    return relation == null
+        ? null
+        : new ObjectReference(relation.oid(), relation.formatName(context));
   }
 
   private static @Nullable ObjectReference describeType(@Nullable SqlType type) {

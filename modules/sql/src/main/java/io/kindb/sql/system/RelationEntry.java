@@ -1,8 +1,5 @@
 package io.kindb.sql.system;
 
-import io.kindb.sql.expression.EvaluationContext;
-import static java.util.Objects.requireNonNull;
-
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Index;
@@ -12,6 +9,7 @@ import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.ObjectNames;
+import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
@@ -54,16 +52,33 @@ record RelationEntry(
   }
 
   static @Nullable RelationEntry findByName(EvaluationContext context, QualifiedName name) {
- List<RelationEntry> candidates = streamEntries(context.getCatalog()).filter(entry -> entry.name.equals(name.name())).toList();
- Stream<String> schemaNames = name.schema() != null ? Stream.of(name.schema()) : Stream.concat(Stream.of(Namespace.PG_CATALOG.name()), context.getNameScope().searchPath().stream());
- return schemaNames.flatMap(schemaName -> candidates.stream().filter(entry -> entry.namespace.name().equals(schemaName))).findFirst().orElse(null); }
+    List<RelationEntry> candidates =
+        streamEntries(context.getCatalog())
+            .filter(entry -> entry.name.equals(name.name()))
+            .toList();
+    Stream<String> schemaNames =
+        name.schema() != null
+            ? Stream.of(name.schema())
+            : Stream.concat(
+                Stream.of(Namespace.PG_CATALOG.name()),
+                context.getNameScope().searchPath().stream());
+    return schemaNames
+        .flatMap(
+            schemaName ->
+                candidates.stream().filter(entry -> entry.namespace.name().equals(schemaName)))
+        .findFirst()
+        .orElse(null);
+  }
 
-/** Returns whether the relation's name finds it without a schema. */
-boolean isVisible(EvaluationContext context) {
- int pathIndex = context.getNameScope().searchPath().indexOf(namespace.name());
- if (pathIndex <= 0) { return pathIndex == 0 || namespace.equals(Namespace.PG_CATALOG); }
- RelationEntry found = findByName(context, QualifiedName.of(name));
- return found != null && found.oid == oid; }
+  /** Returns whether the relation's name finds it without a schema. */
+  boolean isVisible(EvaluationContext context) {
+    int pathIndex = context.getNameScope().searchPath().indexOf(namespace.name());
+    if (pathIndex <= 0) {
+      return pathIndex == 0 || namespace.equals(Namespace.PG_CATALOG);
+    }
+    RelationEntry found = findByName(context, QualifiedName.of(name));
+    return found != null && found.oid == oid;
+  }
 
   /** Returns {@code relkind}. */
   String getKindCode() {
@@ -80,9 +95,13 @@ boolean isVisible(EvaluationContext context) {
   }
 
   /** Returns the name as SQL text, with its schema only if that is needed. */
-  String formatName(EvaluationContext context) { return isVisible(context) ? Identifiers.quoteIdentifier(name) : formatQualifiedName(); }
+  String formatName(EvaluationContext context) {
+    return isVisible(context) ? Identifiers.quoteIdentifier(name) : formatQualifiedName();
+  }
 
-String formatQualifiedName() { return Identifiers.quoteIdentifier(namespace.name()) + "." + Identifiers.quoteIdentifier(name); }
+  String formatQualifiedName() {
+    return Identifiers.quoteIdentifier(namespace.name()) + "." + Identifiers.quoteIdentifier(name);
+  }
 
   List<AttributeEntry> listAttributes() {
     return switch (userRelation) {
@@ -145,7 +164,10 @@ String formatQualifiedName() { return Identifiers.quoteIdentifier(namespace.name
     QualifiedName name = definition.getName();
     long oid = name.name().equals("pg_class") ? Oids.PG_CLASS : Oids.FIRST_SYSTEM_RELATION + index;
     Namespace namespace =
-        Namespace.BUILT_IN.stream().filter(candidate -> candidate.name().equals(name.schema())).findFirst().orElseThrow();
+        Namespace.BUILT_IN.stream()
+            .filter(candidate -> candidate.name().equals(name.schema()))
+            .findFirst()
+            .orElseThrow();
     return new RelationEntry(oid, namespace, name.name(), null, definition.getColumns());
   }
 }

@@ -1,9 +1,6 @@
 package io.kindb.sql.system;
 
-import io.kindb.catalog.DatabaseEntry;
-import io.kindb.catalog.Catalog;
 import static io.kindb.sql.system.RelationDefinition.defineCatalog;
-import static io.kindb.sql.system.RelationDefinition.defineLocal;
 import static io.kindb.sql.type.SqlType.BOOLEAN;
 import static io.kindb.sql.type.SqlType.INTEGER;
 import static io.kindb.sql.type.SqlType.INTERNAL_CHAR;
@@ -12,11 +9,11 @@ import static io.kindb.sql.type.SqlType.OID;
 import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
 
+import io.kindb.catalog.Catalog;
+import io.kindb.catalog.DatabaseEntry;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.Statement;
-import io.kindb.sql.expression.EvaluationContext;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +68,9 @@ final class ServerCatalogs {
   }
 
   private static RelationDefinition<?> defineDatabases() {
-    return defineCatalog("pg_database", Catalog::streamDatabases).addColumn("oid", OID, Oids::getDatabaseOid).addColumn("datname", NAME, DatabaseEntry::name)
+    return defineCatalog("pg_database", Catalog::streamDatabases)
+        .addColumn("oid", OID, Oids::getDatabaseOid)
+        .addColumn("datname", NAME, DatabaseEntry::name)
         .addConstants(OID, Oids.ROLE, "datdba")
         .addConstants(INTEGER, UTF8_ENCODING, "encoding")
         .addConstants(INTERNAL_CHAR, "c", "datlocprovider")
@@ -112,6 +111,4 @@ final class ServerCatalogs {
         .addColumn("oid", OID, NamedObject::oid)
         .addColumn(nameColumn, NAME, NamedObject::name);
   }
-
-  
 }

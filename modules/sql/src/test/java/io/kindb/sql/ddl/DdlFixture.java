@@ -1,10 +1,10 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.catalog.NameScope;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
 import io.kindb.control.ColumnRenamer;
@@ -85,7 +85,8 @@ public final class DdlFixture implements SchemaChanger {
 
   Table getTable(String name) {
     return CatalogDraft.requireTable(
-        requireNonNull(CatalogRelation.findRelation(getCatalog(), NameScope.DEFAULT, QualifiedName.of(name))));
+        requireNonNull(
+            CatalogRelation.findRelation(getCatalog(), NameScope.DEFAULT, QualifiedName.of(name))));
   }
 
   Column getColumn(String tableName, String columnName) {

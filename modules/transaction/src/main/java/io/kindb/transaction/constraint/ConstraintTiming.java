@@ -2,7 +2,6 @@ package io.kindb.transaction.constraint;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ForeignKey;
-import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
@@ -34,9 +33,7 @@ public final class ConstraintTiming {
     var settings = new HashMap<>(deferredByForeignKeyId);
     for (String name : constraintNames) {
       List<ForeignKey> foreignKeys =
-          catalog.foreignKeys().stream()
-              .filter(key -> key.name().equals(name))
-              .toList();
+          catalog.foreignKeys().stream().filter(key -> key.name().equals(name)).toList();
       boolean namesOtherConstraint =
           catalog.tables().stream().anyMatch(table -> hasConstraint(table, name));
       if (foreignKeys.isEmpty() && !namesOtherConstraint) {

@@ -18,9 +18,16 @@ public final class PendingConstraints {
   public static boolean isViolation(Schema schema, SqlException error) {
     String tableName = error.getFields().get(SqlException.Field.TABLE);
     // The error names no namespace. A match in another one only delays its report.
- return tableName != null && schema.getTables().stream().anyMatch(table -> table.getTable().isVisible() && table.getTable().name().equals(tableName) && isViolation(table, error)); }
+    return tableName != null
+        && schema.getTables().stream()
+            .anyMatch(
+                table ->
+                    table.getTable().isVisible()
+                        && table.getTable().name().equals(tableName)
+                        && isViolation(table, error));
+  }
 
- private static boolean isViolation(TableSchema table, SqlException error) {
+  private static boolean isViolation(TableSchema table, SqlException error) {
     String columnName = error.getFields().get(SqlException.Field.COLUMN);
     String name = error.getFields().get(SqlException.Field.CONSTRAINT);
     return switch (error.getSqlState()) {

@@ -57,7 +57,10 @@ final class TransactionBlock implements Transaction {
     StatementBody<Unit> body =
         rows -> {
           state.setTiming(
-              state.getTiming().withDeferred(rows.getSchema().getCatalog(databaseId), constraintNames, deferred));
+              state
+                  .getTiming()
+                  .withDeferred(
+                      rows.getSchema().getCatalog(databaseId), constraintNames, deferred));
           return Promise.done();
         };
     StatementKind kind = deferred ? StatementKind.IN_BLOCK : StatementKind.RECHECK;
