@@ -63,6 +63,9 @@ The price is memory outside the windows: up to one tombstone for each row that h
 A new leader also repeats the steps of every batch of entries that had an overlap.
 A root does not wait for its own cascade before the acknowledgement, since the client waits for all roots, so a diamond adds no round trip.
 
+Own overlaps made the wait for a multi-partition delete common: it follows every delete of a project's tasks that have subtasks. Each event loop with such a tombstone
+then asked every partition. Tombstones now name the transaction's primary, which asks its participants once for all loops.
+
 A re-keyed row now has its whole statement expanded, if it has a CASCADE parent and can have grandchildren. That makes such a delete subject to the size limit of a transaction.
 A tombstone for it would be cheaper, but every check of a block's history assumes that a tombstone stands for a row with its stored keys.
 

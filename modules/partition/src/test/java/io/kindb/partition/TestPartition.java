@@ -1,5 +1,6 @@
 package io.kindb.partition;
 
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
@@ -228,6 +229,11 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   public Promise<Unit> deliverOutcome(
       TransactionId id, long commitTimestamp, int[] participantIds) {
     return delivery;
+  }
+
+  @Override
+  public Promise<List<CascadeAddress>> awaitRoots(TransactionId cascadeId, int[] partitionIds) {
+    throw new AssertionError("cascadeId=%s has roots in other partitions".formatted(cascadeId));
   }
 
   @Override

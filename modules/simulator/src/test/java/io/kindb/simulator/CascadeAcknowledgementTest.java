@@ -1,5 +1,7 @@
 package io.kindb.simulator;
 
+import io.kindb.partition.protocol.PartitionRequest;
+import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.control.AdminRequest;
@@ -132,6 +134,23 @@ class CascadeAcknowledgementTest extends TwoClientTestBase {
     assertThat(countRows("tasks")).isPositive();
 
     awaitWholeCascade(client.execute("DELETE FROM budgets WHERE id = 1"));
+  }
+
+  @Test
+  void overlapOfSeveralRootsIsAwaitedOnlyInTheirPartitions() {
+    var askedPartitionIds = new TreeSet<Integer>();
+    simulation.addCallObserver(
+        (_, _, request, _) -> {
+          if (request instanceof PartitionRequest.Envelope envelope
+              && envelope.request() instanceof PartitionRequest.AwaitSteps) {
+            askedPartitionIds.add(envelope.partitionId());
+          }
+        });
+
+    awaitWholeCascade(client.execute("DELETE FROM tasks WHERE id IN (1, 2)"));
+
+    client.query("INSERT INTO tasks VALUES (1)");
+    assertThat(askedPartitionIds).hasSize(2);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.kindb.transaction;
 
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.kvclient.ClusterView;
@@ -208,6 +210,11 @@ final class TestCluster {
       @Override
       public void driveTombstone(TombstoneHandle handle) {
         driver.driveTombstone(handleDecorator.apply(handle));
+      }
+
+      @Override
+      public Promise<List<CascadeAddress>> awaitRoots(TransactionId cascadeId, int[] partitionIds) {
+        return driver.awaitRoots(cascadeId, partitionIds);
       }
 
       @Override

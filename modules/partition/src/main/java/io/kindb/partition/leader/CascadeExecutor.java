@@ -1,5 +1,7 @@
 package io.kindb.partition.leader;
 
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;
@@ -8,6 +10,13 @@ import java.util.List;
 public interface CascadeExecutor {
   /** Starts the work of a tombstone, after the call has returned. Called once per leader. */
   void driveTombstone(TombstoneHandle handle);
+
+  /**
+   * Yields the overlaps of the roots of {@code cascadeId} when their steps are done. Never fails.
+   *
+   * @param partitionIds those that may hold a root; if empty, all
+   */
+  Promise<List<CascadeAddress>> awaitRoots(TransactionId cascadeId, int[] partitionIds);
 
   /** Removes stale entries of one partition. Completes when that is durable, and may fail. */
   Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys);

@@ -264,11 +264,7 @@ final class PrepareEvaluator {
       Schema schema,
       RowDeleter.RangeAccess rangeAccess,
       CascadeWrites writes) {
-    int rootPartitionId =
-        request.participantIds().length == 1
-            ? leadership.getPartitionId()
-            : CascadeAddress.ANY_PARTITION;
-    var cascade = new CascadeAddress(request.id(), rootPartitionId);
+    var cascade = CascadeAddress.forCommit(request.id(), request.participantIds());
     var deleter = new RowDeleter(leadership, schema.getVersion(), cascade, rangeAccess, writes);
     for (byte[] key : deletedKeys) {
       TableSchema table = schema.getTable(Keys.getRelationId(key));

@@ -1,5 +1,6 @@
 package io.kindb.partition.leader;
 
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.lock.LockOwner;
 import io.kindb.partition.protocol.LockMode;
@@ -109,10 +110,17 @@ final class TombstoneTracker {
   }
 
   Promise<PartitionResponse> awaitSteps(PartitionRequest.AwaitSteps request) {
-    if (leadership.state.isPrepared(request.cascadeId())) {
+    TransactionId id = request.cascadeId();
+    if (request.atAllParticipants()) {
+      Promise<List<CascadeAddress>> overlaps =
+          leadership.context.cascadeExecutor().awaitRoots(id, leadership.state.getParticipantIds(id));
+      return limitWait(
+          overlaps.map(PartitionResponse.Overlaps::new), request.timeoutMillis(), TIMED_OUT);
+    }
+    if (leadership.state.isPrepared(id)) {
       return Promise.of(TIMED_OUT);
     }
-    List<ActiveTombstone> roots = listRoots(request.cascadeId());
+    List<ActiveTombstone> roots = listRoots(id);
     Promise<PartitionResponse> overlaps =
         Promise.all(roots.stream().map(root -> root.stepsDone).toList())
             .map(

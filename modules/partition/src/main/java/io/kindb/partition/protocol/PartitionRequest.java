@@ -331,9 +331,11 @@ public sealed interface PartitionRequest {
   /**
    * Waits until the roots of {@code cascadeId} in this partition have finished their steps. Yields
    * {@code Overlaps} or {@code TimedOut}.
+   *
+   * @param atAllParticipants whether this partition is the primary, and also asks the others
    */
   @Tag(51)
-  record AwaitSteps(TransactionId cascadeId, long timeoutMillis) implements PartitionRequest {}
+  record AwaitSteps(TransactionId cascadeId, boolean atAllParticipants, long timeoutMillis) implements PartitionRequest {}
 
   /** Removes entries that their rows are known not to hold any more. Yields {@code Done}. */
   @Tag(13)

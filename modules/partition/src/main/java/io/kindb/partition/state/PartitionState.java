@@ -122,6 +122,16 @@ public final class PartitionState {
     return preparedById.containsKey(id);
   }
 
+  /** Returns the list that came with the prepare of {@code id}, or none if it is forgotten. */
+  public int[] getParticipantIds(TransactionId id) {
+    Effect.Prepare prepare = preparedById.get(id);
+    if (prepare != null) {
+      return prepare.participantIds();
+    }
+    int index = outcomes.findIndex(id);
+    return index < 0 ? OutcomeTable.NO_PARTICIPANTS : outcomes.getParticipantIds(index);
+  }
+
   public void apply(Effect effect) {
     switch (effect) {
       case Effect.Commit commit -> {

@@ -1,5 +1,7 @@
 package io.kindb.transaction.cascade;
 
+import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.TombstoneHandle;
@@ -35,6 +37,11 @@ public final class CascadeDriver implements CascadeExecutor {
             WorkClass.CLEANUP,
             entryKeys.size())
         .map(_ -> Unit.VALUE);
+  }
+
+  @Override
+  public Promise<List<CascadeAddress>> awaitRoots(TransactionId cascadeId, int[] partitionIds) {
+    return overlaps.awaitRoots(cascadeId, partitionIds);
   }
 
   @Override

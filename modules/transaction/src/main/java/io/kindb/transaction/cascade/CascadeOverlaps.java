@@ -1,5 +1,10 @@
 package io.kindb.transaction.cascade;
 
+import io.kindb.partition.protocol.TransactionId;
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.function.Supplier;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.CascadeAddress;
@@ -33,6 +38,10 @@ final class CascadeOverlaps {
   /** The tombstones of a cascade mostly have the same overlaps, so they share one wait. */
   private final Map<List<CascadeAddress>, Promise<Unit>> waitsByOverlaps = new HashMap<>();
 
+  /** The loop of a transaction's primary asks its participants once, for all other loops. */
+  private final Map<TransactionId, Promise<List<CascadeAddress>>> waitsByCascadeId =
+      new HashMap<>();
+
   CascadeOverlaps(Gateway gateway) {
     this.gateway = gateway;
   }
@@ -42,14 +51,23 @@ final class CascadeOverlaps {
    * Never fails.
    */
   Promise<Unit> awaitOverlaps(List<CascadeAddress> overlaps) {
-    if (overlaps.isEmpty()) {
-      return Promise.done();
-    }
-    Promise<Unit> wait = waitsByOverlaps.get(overlaps);
+    return overlaps.isEmpty()
+        ? Promise.done()
+        : shareWait(waitsByOverlaps, overlaps, () -> awaitTransitively(overlaps));
+  }
+
+  /** See {@link CascadeDriver#awaitRoots}. */
+  Promise<List<CascadeAddress>> awaitRoots(TransactionId cascadeId, int[] partitionIds) {
+    return shareWait(waitsByCascadeId, cascadeId, () -> pollPartitions(cascadeId, partitionIds));
+  }
+
+  private static <K, T> Promise<T> shareWait(
+      Map<K, Promise<T>> waitsByKey, K key, Supplier<Promise<T>> waitFactory) {
+    Promise<T> wait = waitsByKey.get(key);
     if (wait == null) {
-      wait = awaitTransitively(overlaps);
-      waitsByOverlaps.put(overlaps, wait);
-      wait.onValue(_ -> waitsByOverlaps.remove(overlaps));
+      wait = waitFactory.get();
+      waitsByKey.put(key, wait);
+      wait.onValue(_ -> waitsByKey.remove(key));
     }
     return wait;
   }
@@ -57,41 +75,60 @@ final class CascadeOverlaps {
   private Promise<Unit> awaitTransitively(List<CascadeAddress> overlaps) {
     var seen = new HashSet<>(overlaps);
     var unawaited = new ArrayDeque<>(overlaps);
-    Consumer<CascadeAddress> overlapConsumer =
-        overlap -> {
-          if (seen.add(overlap)) {
-            unawaited.add(overlap);
-          }
-        };
-    int partitionCount = gateway.getLatestSchema().getPartitionCount();
     return Promise.repeatWhile(
-        () -> {
-          CascadeAddress cascade = unawaited.remove();
-          return Parallel.forEach(
-                  cascade.listRootPartitionIds(partitionCount),
-                  partitionId ->
-                      Promise.repeatWhile(() -> pollRoots(cascade, partitionId, overlapConsumer)))
-              .map(_ -> !unawaited.isEmpty());
-        });
+        () ->
+            awaitCascade(unawaited.remove())
+                .map(
+                    furtherOverlaps -> {
+                      furtherOverlaps.stream().filter(seen::add).forEach(unawaited::add);
+                      return !unawaited.isEmpty();
+                    }));
   }
 
-  /** Yields whether to ask again. Otherwise the roots' overlaps go to {@code overlapConsumer}. */
-  private Promise<Boolean> pollRoots(
-      CascadeAddress cascade, int partitionId, Consumer<CascadeAddress> overlapConsumer) {
-    var request = new PartitionRequest.AwaitSteps(cascade.id(), POLL_MILLIS);
-    Promise<PartitionResponse> result =
-        cascade.rootPartitionId() == CascadeAddress.ANY_PARTITION
-            ? gateway.router().sendInBackground(partitionId, request, WorkClass.CLEANUP, 0)
-            : gateway.router().send(partitionId, request);
-    return result.handle(
-        response -> {
-          if (!(response instanceof PartitionResponse.Overlaps(List<CascadeAddress> overlaps))) {
-            return delayRetry();
-          }
-          overlaps.forEach(overlapConsumer);
-          return Promise.of(false);
-        },
-        _ -> delayRetry());
+  private Promise<List<CascadeAddress>> awaitCascade(CascadeAddress cascade) {
+    if (cascade.rootPartitionId() == CascadeAddress.ANY_PARTITION) {
+      return awaitRoots(cascade.id(), new int[0]);
+    }
+    PartitionRequest request = cascade.createRequest(POLL_MILLIS);
+    return pollOverlaps(() -> gateway.router().send(cascade.getAskedPartitionId(), request));
+  }
+
+  private Promise<List<CascadeAddress>> pollPartitions(
+      TransactionId cascadeId, int[] partitionIds) {
+    var request =
+        new PartitionRequest.AwaitSteps(cascadeId, /* atAllParticipants= */ false, POLL_MILLIS);
+    boolean asksAll = partitionIds.length == 0;
+    IntStream askedIds =
+        asksAll
+            ? IntStream.rangeClosed(1, gateway.getLatestSchema().getPartitionCount())
+            : Arrays.stream(partitionIds);
+    return Parallel.map(
+            askedIds.boxed().toList(),
+            id ->
+                pollOverlaps(
+                    () ->
+                        asksAll
+                            ? gateway.router().sendInBackground(id, request, WorkClass.CLEANUP, 0)
+                            : gateway.router().send(id, request)))
+        .map(lists -> lists.stream().flatMap(List::stream).distinct().toList());
+  }
+
+  /** Repeats {@code call} until it yields the overlaps of finished roots. */
+  private Promise<List<CascadeAddress>> pollOverlaps(Supplier<Promise<PartitionResponse>> call) {
+    var overlaps = new ArrayList<CascadeAddress>(0);
+    return Promise.repeatWhile(
+            () ->
+                call.get()
+                    .handle(
+                        response -> {
+                          if (!(response instanceof PartitionResponse.Overlaps found)) {
+                            return delayRetry();
+                          }
+                          overlaps.addAll(found.overlaps());
+                          return Promise.of(false);
+                        },
+                        _ -> delayRetry()))
+        .map(_ -> overlaps);
   }
 
   private Promise<Boolean> delayRetry() {
