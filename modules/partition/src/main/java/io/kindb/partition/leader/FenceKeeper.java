@@ -101,12 +101,15 @@ final class FenceKeeper {
 
     Promise<PartitionResponse> awaitCompletion(long deadlineMillis) {
       return Promise.repeatWhile(
-              () ->
-                  leadership.isActive()
-                          && leadership.getMonotonicMillis() < deadlineMillis
-                          && !isComplete()
-                      ? leadership.context.loop().sleep(DRAIN_POLL_MILLIS).map(_ -> true)
-                      : Promise.of(false))
+              () -> {
+                if (!leadership.isActive()
+                    || leadership.getMonotonicMillis() >= deadlineMillis
+                    || isComplete()) {
+                  return Promise.of(false);
+                }
+                leadership.flushProposals(); // An awaited outcome may be among them.
+                return leadership.context.loop().sleep(DRAIN_POLL_MILLIS).map(_ -> true);
+              })
           .map(
               _ ->
                   new PartitionResponse.FenceStatus(

@@ -39,7 +39,11 @@ final class OutcomeSweeper {
    * If {@code id} is below the watermark, returns a promise that completes once that is replicated.
    */
   @Nullable Promise<Unit> findExpiry(TransactionId id) {
-    return id.timestamp() < proposedWatermark ? watermarkApplied : null;
+    if (id.timestamp() >= proposedWatermark) {
+      return null;
+    }
+    leadership.flushProposals();
+    return watermarkApplied;
   }
 
   void sweepIfDue() {
@@ -64,7 +68,7 @@ final class OutcomeSweeper {
       var applied = new Promise<Unit>();
       proposedWatermark = watermark;
       watermarkApplied = applied;
-      leadership.propose(
+      leadership.proposeLazily(
           new Effect.ForgetOutcomes(watermark, outcomes.getCount(), retainedIndexes.toIntArray()),
           () -> applied.complete(Unit.VALUE));
     }

@@ -115,7 +115,7 @@ public final class PartitionLeader {
     tombstones.handleTick();
     sweeper.sweepIfDue();
     staleEntries.forgetIfDue();
-    leadership.flushProposals();
+    leadership.flushDueProposals();
   }
 
   public StaleEntryQueue getStaleEntries() {
