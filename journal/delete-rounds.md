@@ -43,3 +43,17 @@ So the floor is two round trips for each level. The acknowledgement has never wa
 
 48 of a workspace's 103 steps null a row that the same cascade deletes. I did not remove them. Running SET NULL last adds three round trips and keeps the calls. Holding such a step at its row until the
 delete arrives costs nothing if the row is doomed, but a timeout if one row survives, as when a user has commented in another workspace. Those steps are about 1% of the mix's log entries.
+
+## Outcomes that wait longer for another log entry
+
+On 48 nodes, 29% of the mix's log entries hold nothing but the outcome of a commit. An outcome waits for the next tick, 50 ms on average, and a partition has eight other entries a second.
+The commit "Let outcomes wait 400 ms for another log entry" tried a longer wait, and the next commit removed it.
+
+| Wait | Simulated, 330,000 rows: log entries a request | Frames a request | List p99, ms | Three real nodes: CPU µs a request |
+|---|--:|--:|--:|---|
+| Next tick | 0.95 | 5.00 | 28 | 287; 294; 299 |
+| 400 ms | 0.69 | 5.03 | 36 | 273; 307; 304 |
+
+The real nodes had 4,096 partitions, 1.5 million rows and 25,000 requests/s on 12 cores of an otherwise idle machine, in alternating runs of 15 s.
+I expected a quarter fewer entries to show in both frames and CPU. Pacing sets the number of frames, and the CPU did not fall. Meanwhile more lists met an unapplied insert and waited for its replication.
+It could pay on saturated machines if reads took their rows from a known outcome without waiting. Removals of entries and tombstones are 2% of the entries, so I left their wait alone.

@@ -76,7 +76,7 @@ final class CleanupWriter {
       applied.complete(Unit.VALUE);
     } else {
       cleanup.keys().sort(Bytes.ORDER);
-      leadership.proposeByNextTick(cleanup, () -> finishCleanup(cleanup, applied));
+      leadership.proposeLazily(cleanup, () -> finishCleanup(cleanup, applied));
     }
     return applied;
   }

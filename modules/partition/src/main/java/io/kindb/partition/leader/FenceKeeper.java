@@ -101,15 +101,12 @@ final class FenceKeeper {
 
     Promise<PartitionResponse> awaitCompletion(long deadlineMillis) {
       return Promise.repeatWhile(
-              () -> {
-                if (!leadership.isActive()
-                    || leadership.getMonotonicMillis() >= deadlineMillis
-                    || isComplete()) {
-                  return Promise.of(false);
-                }
-                leadership.flushProposals(); // An awaited outcome may be among them.
-                return leadership.context.loop().sleep(DRAIN_POLL_MILLIS).map(_ -> true);
-              })
+              () ->
+                  leadership.isActive()
+                          && leadership.getMonotonicMillis() < deadlineMillis
+                          && !isComplete()
+                      ? leadership.context.loop().sleep(DRAIN_POLL_MILLIS).map(_ -> true)
+                      : Promise.of(false))
           .map(
               _ ->
                   new PartitionResponse.FenceStatus(

@@ -1,6 +1,5 @@
 package io.kindb.partition.leader;
 
-import static java.util.Objects.requireNonNull;
 import static io.kindb.runtime.Invariants.checkInvariant;
 
 import io.kindb.catalog.Keys;
@@ -45,11 +44,7 @@ final class Leadership {
     final List<Effect> effects = new ArrayList<>(2);
     final List<Runnable> callbacks = new ArrayList<>(2);
     long index;
-    long dueMillis;
   }
-
-  /** In a large cluster under load, most partitions have another log entry within this time. */
-  private static final long MAX_LAZY_DELAY_MILLIS = 400;
 
   final LoopContext context;
   final long term;
@@ -173,28 +168,15 @@ final class Leadership {
 
   /**
    * Like {@link #propose}, for an effect that no client waits for. It shares the partition's next
-   * log entry, and waits at most until a tick after {@link #MAX_LAZY_DELAY_MILLIS}. All effects are applied in the order of the
+   * log entry, and waits at most until the next tick. All effects are applied in the order of the
    * calls.
    */
   void proposeLazily(Effect effect, Runnable onApplied) {
     if (nextProposal == null) {
       nextProposal = new Proposal();
-      nextProposal.dueMillis = getMonotonicMillis() + MAX_LAZY_DELAY_MILLIS;
     }
     nextProposal.effects.add(effect);
     nextProposal.callbacks.add(onApplied);
-  }
-
-  /** Like {@link #proposeLazily}, for an effect that waits at most until the next tick. */
-  void proposeByNextTick(Effect effect, Runnable onApplied) {
-    proposeLazily(effect, onApplied);
-    requireNonNull(nextProposal).dueMillis = Long.MIN_VALUE;
-  }
-
-  void flushDueProposals() {
-    if (nextProposal != null && nextProposal.dueMillis <= getMonotonicMillis()) {
-      flushProposals();
-    }
   }
 
   /** Replicates the effects that {@link #proposeLazily} has kept back. */

@@ -39,11 +39,7 @@ final class OutcomeSweeper {
    * If {@code id} is below the watermark, returns a promise that completes once that is replicated.
    */
   @Nullable Promise<Unit> findExpiry(TransactionId id) {
-    if (id.timestamp() >= proposedWatermark) {
-      return null;
-    }
-    leadership.flushProposals();
-    return watermarkApplied;
+    return id.timestamp() < proposedWatermark ? watermarkApplied : null;
   }
 
   void sweepIfDue() {
@@ -68,7 +64,7 @@ final class OutcomeSweeper {
       var applied = new Promise<Unit>();
       proposedWatermark = watermark;
       watermarkApplied = applied;
-      leadership.proposeLazily(
+      leadership.propose(
           new Effect.ForgetOutcomes(watermark, outcomes.getCount(), retainedIndexes.toIntArray()),
           () -> applied.complete(Unit.VALUE));
     }

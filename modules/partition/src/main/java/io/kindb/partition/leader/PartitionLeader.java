@@ -115,7 +115,7 @@ public final class PartitionLeader {
     tombstones.handleTick();
     sweeper.sweepIfDue();
     staleEntries.forgetIfDue();
-    leadership.flushDueProposals();
+    leadership.flushProposals();
   }
 
   public StaleEntryQueue getStaleEntries() {
