@@ -60,6 +60,7 @@ The invariant is now local: a tombstone and the entries that lead to it stay unt
 | Every tombstone with an overlap stays, and overlaps pass upwards in step results (chosen) | I had rejected this because a repeated step finds nothing. Once entries and tombstones stay, it finds the overlap again. So the replicated record and its request are gone |
 
 The price is memory outside the windows: up to one tombstone for each row that has a grandchild, if two paths race there. A chain already needed as much.
+Three 1 GB nodes deleted a project with a binary tree of 250,000 tasks, each with a comment, in 8.9 s. An older build took 12.7 s, but these are single runs on a loaded machine.
 A new leader also repeats the steps of every batch of entries that had an overlap.
 A root does not wait for its own cascade before the acknowledgement, since the client waits for all roots, so a diamond adds no round trip.
 
@@ -71,7 +72,7 @@ A tombstone for it would be cheaper, but every check of a block's history assume
 
 An exhaustive search over all 512 graphs of three rows and 500 random ones of five, with two or three deletes and the loss of a leader's memory at any time,
 found no early acknowledgement and no deadlock in 3.2 million states. Without own overlaps, 47 graphs failed; with only roots waiting, 116.
-It has no windows, shared entries or local steps. `OverlapWorkload` covers those in the simulator.
+It has no windows, shared entries or local steps. `OverlapWorkload` covers those in the simulator: each of four safeguards, removed alone, is caught within 25 seeds.
 
 My first version left a tombstone for every cycle of co-located rows, which a test of one-entry deletes caught. Tombstones that lead only to rows of their own log entry are now dropped.
 

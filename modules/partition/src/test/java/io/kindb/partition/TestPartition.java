@@ -1,6 +1,5 @@
 package io.kindb.partition;
 
-import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.ColumnType;
@@ -16,6 +15,7 @@ import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.leader.TransactionResolver;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.TransactionId;

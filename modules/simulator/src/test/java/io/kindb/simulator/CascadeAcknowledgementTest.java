@@ -1,14 +1,14 @@
 package io.kindb.simulator;
 
-import io.kindb.partition.protocol.PartitionRequest;
-import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.control.AdminRequest;
+import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedConnection;
 import io.kindb.simulator.cluster.SqlResult;
 import io.kindb.simulator.runtime.NetworkConditions;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

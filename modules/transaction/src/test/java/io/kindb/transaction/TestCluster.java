@@ -1,7 +1,5 @@
 package io.kindb.transaction;
 
-import io.kindb.partition.protocol.TransactionId;
-import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.kvclient.ClusterView;
@@ -14,8 +12,10 @@ import io.kindb.partition.PartitionHost;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.replication.ReplicationNode;
 import io.kindb.replication.ReplicationOptions;
 import io.kindb.runtime.EventLoop;

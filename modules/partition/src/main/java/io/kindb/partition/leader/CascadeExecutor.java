@@ -1,7 +1,7 @@
 package io.kindb.partition.leader;
 
-import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.protocol.CascadeAddress;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.List;

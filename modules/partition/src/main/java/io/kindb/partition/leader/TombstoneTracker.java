@@ -1,8 +1,8 @@
 package io.kindb.partition.leader;
 
-import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.lock.LockOwner;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
@@ -113,7 +113,10 @@ final class TombstoneTracker {
     TransactionId id = request.cascadeId();
     if (request.atAllParticipants()) {
       Promise<List<CascadeAddress>> overlaps =
-          leadership.context.cascadeExecutor().awaitRoots(id, leadership.state.getParticipantIds(id));
+          leadership
+              .context
+              .cascadeExecutor()
+              .awaitRoots(id, leadership.state.getParticipantIds(id));
       return limitWait(
           overlaps.map(PartitionResponse.Overlaps::new), request.timeoutMillis(), TIMED_OUT);
     }

@@ -335,7 +335,8 @@ public sealed interface PartitionRequest {
    * @param atAllParticipants whether this partition is the primary, and also asks the others
    */
   @Tag(51)
-  record AwaitSteps(TransactionId cascadeId, boolean atAllParticipants, long timeoutMillis) implements PartitionRequest {}
+  record AwaitSteps(TransactionId cascadeId, boolean atAllParticipants, long timeoutMillis)
+      implements PartitionRequest {}
 
   /** Removes entries that their rows are known not to hold any more. Yields {@code Done}. */
   @Tag(13)

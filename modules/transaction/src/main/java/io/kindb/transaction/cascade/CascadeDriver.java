@@ -1,12 +1,12 @@
 package io.kindb.transaction.cascade;
 
-import io.kindb.partition.protocol.TransactionId;
-import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.kvclient.Gateway;
 import io.kindb.partition.leader.CascadeExecutor;
 import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.Tombstone;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkClass;

@@ -1,24 +1,23 @@
 package io.kindb.transaction.cascade;
 
-import io.kindb.partition.protocol.TransactionId;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.function.Supplier;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.runtime.WorkClass;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Waits for overlaps on behalf of the tombstones of one event loop.
