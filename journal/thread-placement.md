@@ -42,6 +42,7 @@ Both changes together, against their parent commit; three alternating runs, with
 **The host's interference is as large as the effect**, and fell on two runs of the old build but on one of the new. The three quiet runs favor the change: 75 and 78 against 73 thousand
 at saturation, and a much steadier tail. The young generation's share of that was not measured alone. The load may be 5 to 15% slower, since flushes have three CPUs.
 
-## Not done
+## On a quiet host
 
-A new process still serves only two thirds of 40,000 requests/s for its first 7 s. JDK 25's ahead-of-time cache stores profiles but no compiled code, and needs a training run in the build; it was not tried.
+Two warm clusters of one build alternated, with a million rows. With placement they saturated at 76,000 and 81,000 requests/s, and without at 71,000 and 67,000. At 55,000 requests/s the median
+was 2.0 and 1.6 ms against 2.1 and 2.1, and p99 15 and 37 ms against 24 and 42. But confining the compiler had made the [warm-up](warm-up.md) longer, so it now leaves the spare CPUs while it has a backlog.
