@@ -33,7 +33,7 @@ probably came from the [warm-up](warm-up.md), which thread placement had lengthe
 ## Templates
 
 A simple-protocol statement shares a plan only if all its varying literals are replaced. The statement table showed a range of keys at a fifth of its prepared rate, because
-the bounds of BETWEEN were not. Neither were decimals, a number after SELECT, or anything in a statement with a comment, GROUP BY or DISTINCT. In the last two, only WHERE
+the bounds of BETWEEN were not. Neither were decimals, the first number of a SELECT list, or anything in a statement with a comment, GROUP BY or DISTINCT. In the last two, only WHERE
 clauses and row counts are now replaced, since a number elsewhere may be a position, or part of an expression that another must match.
 
 ## What is left

@@ -94,7 +94,7 @@ final class LiteralExtractor {
     boolean followsSelect = selectPrecedes;
     selectPrecedes = false;
     if (isDigit(first) || (first == '-' && valueExpected && isDigit(peek(1)))) {
-      readNumber(valueExpected || followsSelect);
+      readNumber(followsSelect);
       return tokenCount > 0;
     }
     if (isWordCharacter(first)) {
@@ -144,7 +144,7 @@ final class LiteralExtractor {
         && sql.regionMatches(true, start, word, 0, word.length());
   }
 
-  private void readNumber(boolean isReplaceable) {
+  private void readNumber(boolean followsSelect) {
     int start = position++;
     int pointCount = 0;
     boolean hasLetter = false;
@@ -154,7 +154,8 @@ final class LiteralExtractor {
     }
     // A cast binds tighter than the sign.
     boolean signedCast = sql.charAt(start) == '-' && sql.indexOf("::", position) >= 0;
-    boolean isValue = isReplaceable && !hasLetter && !signedCast;
+    boolean startsValueList = followsSelect && (peek(0) == ',' || peek(0) == ':');
+    boolean isValue = (valueExpected || startsValueList) && !hasLetter && !signedCast;
     if (isValue && pointCount == 1) {
       replaceLiteral(start, StatementTemplate.NUMERIC, sql.substring(start, position));
     } else if (isValue && pointCount == 0 && position - start <= MAX_DIGIT_COUNT) {

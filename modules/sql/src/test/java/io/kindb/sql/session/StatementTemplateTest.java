@@ -52,6 +52,7 @@ class StatementTemplateTest {
       strings = {
         "SELECT a + 1 FROM t GROUP BY a + 1",
         "SELECT -2147483648",
+        "SELECT 1/0 WHERE false",
         "SELECT * FROM t WHERE a = E'\\'' AND b = 1",
         "SELECT * FROM t WHERE a = $$ = 1 $$",
         "SELECT * FROM t -- WHERE a = 1",
