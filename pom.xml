@@ -16,6 +16,7 @@
     <module>modules/replication</module>
     <module>modules/partition</module>
     <module>modules/kvclient</module>
+    <module>modules/cascade</module>
     <module>modules/transaction</module>
     <module>modules/control</module>
     <module>modules/sql</module>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.kindb</groupId>
-      <artifactId>kindb-kvclient</artifactId>
+      <artifactId>kindb-cascade</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,5 +1,10 @@
 package io.kindb.cli;
 
+import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.EntryPage;
+import io.kindb.partition.leader.TombstoneHandle;
+import io.kindb.partition.leader.CascadeExecutor;
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -32,6 +37,7 @@ class ArchitectureTest {
           "replication",
           "partition",
           "kvclient",
+          "cascade",
           "transaction",
           "control",
           "sql",
@@ -50,6 +56,7 @@ class ArchitectureTest {
           "io.kindb.replication..",
           "io.kindb.partition..",
           "io.kindb.kvclient..",
+          "io.kindb.cascade..",
           "io.kindb.transaction..",
           "io.kindb.control..",
           "io.kindb.sql..",
@@ -89,6 +96,25 @@ class ArchitectureTest {
           .resideInAnyPackage(higherPackages)
           .check(CLASSES);
     }
+  }
+
+  @Test
+  void cascadeReachesTheLeaderOnlyThroughItsInterface() {
+    noClasses()
+        .that()
+        .resideInAPackage(formatPackage("cascade"))
+        .should()
+        .dependOnClassesThat(
+            resideInAnyPackage("io.kindb.partition..")
+                .and(not(resideInAnyPackage("io.kindb.partition.protocol")))
+                .and(
+                    not(
+                        belongToAnyOf(
+                            CascadeExecutor.class,
+                            TombstoneHandle.class,
+                            EntryPage.class,
+                            CascadeThresholds.class))))
+        .check(CLASSES);
   }
 
   @Test

@@ -19,7 +19,7 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.storage.Storage;
-import io.kindb.transaction.cascade.CascadeDriver;
+import io.kindb.cascade.CascadeDriver;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -27,7 +27,7 @@ import io.kindb.transaction.RowEvaluator;
 import io.kindb.transaction.audit.AuditWorker;
 import io.kindb.transaction.audit.Auditor;
 import io.kindb.transaction.audit.ClusterAuditor;
-import io.kindb.transaction.cascade.CascadeLister;
+import io.kindb.cascade.CascadeLister;
 import io.kindb.transaction.execution.ClusterDatabase;
 import io.kindb.transaction.execution.NodeResources;
 

@@ -26,7 +26,7 @@ import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
 import io.kindb.transaction.audit.AuditWorker;
 import io.kindb.transaction.audit.Auditor;
-import io.kindb.transaction.cascade.CascadeDriver;
+import io.kindb.cascade.CascadeDriver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

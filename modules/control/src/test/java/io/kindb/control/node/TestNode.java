@@ -36,7 +36,7 @@ import io.kindb.transaction.RowCursor;
 import io.kindb.transaction.RowEvaluator;
 import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.StatementSettings;
-import io.kindb.transaction.cascade.CascadeDriver;
+import io.kindb.cascade.CascadeDriver;
 import io.kindb.transaction.execution.ClusterDatabase;
 import io.kindb.transaction.execution.NodeResources;
 import java.util.ArrayList;

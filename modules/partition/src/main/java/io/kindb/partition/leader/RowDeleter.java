@@ -110,9 +110,8 @@ final class RowDeleter {
    */
   StepResult applyStep(Edge edge, byte[] rowKey, long referenceId, int depth) {
     TableSchema table = edge.getChild();
-    byte[] storedValue = writes.readRow(rowKey);
-    Row row = storedValue == null ? null : table.getRowCodec().decodeRow(rowKey, storedValue);
-    if (row == null || !edge.getReverseIndex().confirmReference(referenceId, row)) {
+    Row row = Step.findTargetRow(edge, rowKey, writes.readRow(rowKey), referenceId);
+    if (row == null) {
       return StepResult.STALE;
     }
     if (edge.getDeleteBehavior() == DeleteBehavior.CASCADE) {

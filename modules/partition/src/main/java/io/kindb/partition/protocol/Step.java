@@ -1,5 +1,7 @@
 package io.kindb.partition.protocol;
 
+import io.kindb.catalog.Row;
+import org.jspecify.annotations.Nullable;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
@@ -16,6 +18,17 @@ public record Step(int foreignKeyId, long referenceId, byte[] primaryKey) {
 
   public static boolean mayCreateTombstone(Edge edge) {
     return edge.getDeleteBehavior() == DeleteBehavior.CASCADE && edge.getChild().hasCascadeSteps();
+  }
+
+  /**
+   * Returns the row that a step on {@code edge} changes, or null if the row is absent or no longer
+   * holds {@code referenceId}. Every way of applying a step starts here (I8).
+   */
+  public static @Nullable Row findTargetRow(
+      Edge edge, byte[] rowKey, byte @Nullable [] storedValue, long referenceId) {
+    Row row =
+        storedValue == null ? null : edge.getChild().getRowCodec().decodeRow(rowKey, storedValue);
+    return row != null && edge.getReverseIndex().confirmReference(referenceId, row) ? row : null;
   }
 
   public static Step forEntry(int foreignKeyId, byte[] entryKey) {

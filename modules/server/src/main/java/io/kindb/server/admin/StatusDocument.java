@@ -12,7 +12,7 @@ import io.kindb.sql.activity.LatencyHistory;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.system.CascadeKeys;
-import io.kindb.transaction.cascade.RunningCascade;
+import io.kindb.cascade.RunningCascade;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -12,7 +12,7 @@ import io.kindb.runtime.netty.LoopFutures;
 import io.kindb.server.ClusterState;
 import io.kindb.server.StatusCollector;
 import io.kindb.sql.activity.LatencyHistory;
-import io.kindb.transaction.cascade.RunningCascade;
+import io.kindb.cascade.RunningCascade;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

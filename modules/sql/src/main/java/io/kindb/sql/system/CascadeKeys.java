@@ -4,7 +4,7 @@ import io.kindb.catalog.Column;
 import io.kindb.catalog.Table;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
-import io.kindb.transaction.cascade.RunningCascade;
+import io.kindb.cascade.RunningCascade;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

@@ -16,7 +16,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.transaction.audit.AuditReport;
 import io.kindb.transaction.audit.Finding;
-import io.kindb.transaction.cascade.RunningCascade;
+import io.kindb.cascade.RunningCascade;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

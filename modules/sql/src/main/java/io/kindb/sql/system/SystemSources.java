@@ -6,7 +6,7 @@ import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.transaction.audit.AuditReport;
-import io.kindb.transaction.cascade.RunningCascade;
+import io.kindb.cascade.RunningCascade;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -1,4 +1,4 @@
-package io.kindb.transaction.cascade;
+package io.kindb.cascade;
 
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
@@ -85,12 +85,8 @@ final class SetNullTransaction {
         .acquireLocks(context, List.of(new LockTarget(rowKey, RowLockMode.UPDATE)), OnConflict.WAIT)
         .then(
             results -> {
-              byte[] storedValue = results.getFirst().value();
-              Row row =
-                  storedValue == null
-                      ? null
-                      : edge.getChild().getRowCodec().decodeRow(rowKey, storedValue);
-              return row == null || !edge.getReverseIndex().confirmReference(referenceId, row)
+              Row row = Step.findTargetRow(edge, rowKey, results.getFirst().value(), referenceId);
+              return row == null
                   ? Promise.of(true)
                   : commitUpdate(edge, row);
             });

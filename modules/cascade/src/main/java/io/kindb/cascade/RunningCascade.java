@@ -1,4 +1,4 @@
-package io.kindb.transaction.cascade;
+package io.kindb.cascade;
 
 import io.kindb.catalog.Table;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.kindb.transaction.cascade;
+package io.kindb.cascade;
 
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.Parallel;

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.kindb</groupId>
+    <artifactId>kindb</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>kindb-cascade</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.kindb</groupId>
+      <artifactId>kindb-kvclient</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
