@@ -70,7 +70,7 @@ public final class PartitionHost implements StateMachine.Factory {
   private final FollowedTerms followedTerms;
   private final HolderMonitor holderMonitor;
   private final long startTimestamp;
-  private final FollowerBacklog followerBacklog = new FollowerBacklog();
+  private final FollowerBacklog followerBacklog;
   private final Int2ObjectMap<PartitionReplica> replicasById = new Int2ObjectLinkedOpenHashMap<>();
   private Consumer<Effect> effectListener = _ -> {};
 
@@ -106,6 +106,7 @@ public final class PartitionHost implements StateMachine.Factory {
             new LongAdder());
     startTimestamp = runtime.getClock().nextTimestamp();
     followedTerms = services.followedTerms;
+    followerBacklog = new FollowerBacklog(loop);
     holderMonitor = new HolderMonitor(loop, this::listRowLockTables);
     loop.getMessenger().serve(PartitionRequest.SERVICE, this::handleRequest);
     loop.getMessenger().serve(ReadBatch.SERVICE, this::handleBatch);
@@ -272,7 +273,7 @@ public final class PartitionHost implements StateMachine.Factory {
     context.staleEntryCollector().handleTick(listStaleEntryQueues());
     visitLeaders(PartitionLeader::handleTick);
     holderMonitor.handleTick();
-    followerBacklog.applyAll();
+    followerBacklog.handleTick();
     loop.schedule(TICK_MILLIS, this::handleTick);
   }
 

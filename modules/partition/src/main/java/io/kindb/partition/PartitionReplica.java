@@ -31,6 +31,9 @@ final class PartitionReplica implements StateMachine {
   private @Nullable ReplicaChecksum checksum;
   private boolean mayHoldLargePrepare;
 
+  /** The size of the deferred commands that the {@link FollowerBacklog} has counted. */
+  private int backlogBytes;
+
   PartitionReplica(PartitionHost host, Replica replica, byte @Nullable [] serializedState) {
     this.host = host;
     this.replica = replica;
@@ -83,6 +86,7 @@ final class PartitionReplica implements StateMachine {
     if (deferredCommands.size() == 1) {
       host.getFollowerBacklog().addReplica(this);
     }
+    backlogBytes += command.length;
     host.getFollowerBacklog().addCommandBytes(command.length);
   }
 
@@ -91,6 +95,12 @@ final class PartitionReplica implements StateMachine {
     for (byte[] command : deferredCommands) {
       PartitionFormat.decodeEffects(clusterVersion, command, this::applyEffect);
     }
+    clearDeferredCommands();
+  }
+
+  private void clearDeferredCommands() {
+    host.getFollowerBacklog().removeCommandBytes(backlogBytes);
+    backlogBytes = 0;
     deferredCommands.clear();
   }
 
@@ -146,7 +156,7 @@ final class PartitionReplica implements StateMachine {
 
   @Override
   public void close() {
-    deferredCommands.clear();
+    clearDeferredCommands();
     onLeadershipLost();
     preparedBudget.removeReplica(state);
     host.removeReplica(replica.getGroupId(), this);
