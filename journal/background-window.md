@@ -44,7 +44,7 @@ One window lets a dead peer block the others, which separate windows did not. So
 | Cluster | Tree, s | Direct children, s |
 |---|--:|--:|
 | 48 simulated, 65 µs | 3.0 → 0.7 | 4.1 → 0.7 |
-| The same at 50,000 requests/s | 7.8 → 1.6 | about 1 after, with earlier parameters |
+| The same at 50,000 requests/s | 7.8 → 1.6 | 0.8 after |
 | 300 simulated, 130 µs | 5.3 → 1.6 | 5.9 → 1.5 |
 | 1,000 simulated, 130 µs | 6.6 → 2.3 | 10.9 → 2.1 |
 | 1,000 simulated, 400 µs, with earlier parameters | 22 → 23 and 29 | 19 → 8.8 |
