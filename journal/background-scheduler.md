@@ -10,6 +10,8 @@
 | An unrelated insert failed after 10 s at 32 to 64 simulated nodes, and passed at 65 | Congestion control had a switch on the node count |
 | No simulated test could see the pacer | It paused for a multiple of a duration that is 0 in virtual time |
 
+The windows of single peers, and the limit of two peers, have since been [replaced](background-window.md).
+
 ## Design
 
 **Size.** No node knows the size of a cascade. A level multiplies the width of its parents by the fan-out that it sees (Knuth's estimate of a
@@ -103,7 +105,6 @@ Single runs of three nodes on four CPUs of a heavily loaded machine:
 
 ## Limits
 
-- The audit and partition moves are not work classes. They still have their own concurrency limits.
 - A delete with few children and many grandchildren is judged by its table's last cascade. A burst of those after a small one is admitted until the first shows its width.
 - A chain takes one replication round for each row, so its time depends on the disk and the network.
 - Nothing here has run on more than three real nodes, and backfills were not timed again.

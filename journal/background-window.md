@@ -97,6 +97,9 @@ the network to the root, which is the busiest machine. The gain needs followers 
 | `PreparedBudget` | It already takes its memory from the budget. What it adds is an order that all nodes agree on, by age. The budget's overflow goes to the first holder on each node, so two large transactions could refuse each other for ever |
 | `LargeCommitQueue` | No. A commit must reach all its participants at once, so it cannot leave in bursts, and the memory that it protects is on other nodes. Without it, [a load stalled](wide-transactions.md#many-wide-transactions-at-once) |
 
+So background work still has six controls: the level's window, `WorkScheduler`, `BackgroundDispatcher`, `PingLimiter`, recovery's delay and a scan task's buffer size. The
+numeric constants of the classes [counted before](background-scheduler.md#count) rose from 70 to 74. The audit and snapshot transfers now run as scheduler tasks, and keep their own concurrency limits.
+
 ## Depth
 
 A level of a chain takes two round trips and a sync: 0.85, 2.3 and 6.3 ms at simulated round trips of 0.2, 1 and 3 ms. Refusing a deep chain would need a walk of the same length

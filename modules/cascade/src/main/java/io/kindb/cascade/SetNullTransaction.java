@@ -86,9 +86,7 @@ final class SetNullTransaction {
         .then(
             results -> {
               Row row = Step.findTargetRow(edge, rowKey, results.getFirst().value(), referenceId);
-              return row == null
-                  ? Promise.of(true)
-                  : commitUpdate(edge, row);
+              return row == null ? Promise.of(true) : commitUpdate(edge, row);
             });
   }
 

@@ -1,9 +1,5 @@
 package io.kindb.cli;
 
-import io.kindb.partition.leader.CascadeThresholds;
-import io.kindb.partition.leader.EntryPage;
-import io.kindb.partition.leader.TombstoneHandle;
-import io.kindb.partition.leader.CascadeExecutor;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -15,6 +11,10 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.kindb.partition.leader.CascadeExecutor;
+import io.kindb.partition.leader.CascadeThresholds;
+import io.kindb.partition.leader.EntryPage;
+import io.kindb.partition.leader.TombstoneHandle;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Random;

@@ -1,9 +1,9 @@
 package io.kindb.partition;
 
-import io.kindb.runtime.WorkScheduler;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.WorkClass;
 import io.kindb.runtime.WorkPriority;
+import io.kindb.runtime.WorkScheduler;
 import java.util.ArrayDeque;
 
 /**

@@ -1,5 +1,6 @@
 package io.kindb.server;
 
+import io.kindb.cascade.CascadeDriver;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.node.ControlNode;
 import io.kindb.kvclient.ClusterView;
@@ -19,7 +20,6 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.ddl.BoundIndex;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.storage.Storage;
-import io.kindb.cascade.CascadeDriver;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package io.kindb.server;
 
+import io.kindb.cascade.CascadeLister;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.control.ClusterSettings;
 import io.kindb.control.node.ControlNode;
@@ -27,7 +28,6 @@ import io.kindb.transaction.RowEvaluator;
 import io.kindb.transaction.audit.AuditWorker;
 import io.kindb.transaction.audit.Auditor;
 import io.kindb.transaction.audit.ClusterAuditor;
-import io.kindb.cascade.CascadeLister;
 import io.kindb.transaction.execution.ClusterDatabase;
 import io.kindb.transaction.execution.NodeResources;
 

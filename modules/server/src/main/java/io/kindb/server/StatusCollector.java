@@ -1,5 +1,7 @@
 package io.kindb.server;
 
+import io.kindb.cascade.CascadeLister;
+import io.kindb.cascade.RunningCascade;
 import io.kindb.catalog.Catalog;
 import io.kindb.control.ClusterInspector;
 import io.kindb.control.PartitionStatus;
@@ -14,8 +16,6 @@ import io.kindb.sql.activity.LatencyHistory;
 import io.kindb.sql.activity.StatementStatistics;
 import io.kindb.storage.ReadStatistics;
 import io.kindb.storage.Storage;
-import io.kindb.cascade.CascadeLister;
-import io.kindb.cascade.RunningCascade;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

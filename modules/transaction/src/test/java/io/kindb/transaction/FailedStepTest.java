@@ -3,6 +3,8 @@ package io.kindb.transaction;
 import static io.kindb.transaction.Statements.insertRow;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.cascade.CascadeLister;
+import io.kindb.cascade.RunningCascade;
 import io.kindb.catalog.Keys;
 import io.kindb.kvclient.CommitOutcome;
 import io.kindb.kvclient.CommitRequest;
@@ -15,8 +17,6 @@ import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.Write;
-import io.kindb.cascade.CascadeLister;
-import io.kindb.cascade.RunningCascade;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

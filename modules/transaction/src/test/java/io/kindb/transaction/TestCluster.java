@@ -1,5 +1,6 @@
 package io.kindb.transaction;
 
+import io.kindb.cascade.CascadeDriver;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.kvclient.ClusterView;
@@ -26,7 +27,6 @@ import io.kindb.simulator.runtime.SimulatedProcess;
 import io.kindb.simulator.runtime.Simulation;
 import io.kindb.transaction.audit.AuditWorker;
 import io.kindb.transaction.audit.Auditor;
-import io.kindb.cascade.CascadeDriver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

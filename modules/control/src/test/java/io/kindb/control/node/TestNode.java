@@ -1,5 +1,6 @@
 package io.kindb.control.node;
 
+import io.kindb.cascade.CascadeDriver;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.Keys;
@@ -36,7 +37,6 @@ import io.kindb.transaction.RowCursor;
 import io.kindb.transaction.RowEvaluator;
 import io.kindb.transaction.ScanRange;
 import io.kindb.transaction.StatementSettings;
-import io.kindb.cascade.CascadeDriver;
 import io.kindb.transaction.execution.ClusterDatabase;
 import io.kindb.transaction.execution.NodeResources;
 import java.util.ArrayList;

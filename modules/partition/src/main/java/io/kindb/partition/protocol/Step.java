@@ -1,10 +1,10 @@
 package io.kindb.partition.protocol;
 
-import io.kindb.catalog.Row;
-import org.jspecify.annotations.Nullable;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import org.jspecify.annotations.Nullable;
 
 /** What the child's partition needs of one reverse-index entry under a tombstone. */
 public record Step(int foreignKeyId, long referenceId, byte[] primaryKey) {

@@ -1,5 +1,6 @@
 package io.kindb.server.admin;
 
+import io.kindb.cascade.RunningCascade;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.ReferentialAction;
@@ -12,7 +13,6 @@ import io.kindb.sql.activity.LatencyHistory;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.system.CascadeKeys;
-import io.kindb.cascade.RunningCascade;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,6 +2,7 @@ package io.kindb.server.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kindb.cascade.RunningCascade;
 import io.kindb.control.SchemaChangeStatus;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.MemoryBudget;
@@ -12,7 +13,6 @@ import io.kindb.runtime.netty.LoopFutures;
 import io.kindb.server.ClusterState;
 import io.kindb.server.StatusCollector;
 import io.kindb.sql.activity.LatencyHistory;
-import io.kindb.cascade.RunningCascade;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.kindb.sql.system;
 
+import io.kindb.cascade.RunningCascade;
 import io.kindb.catalog.Column;
 import io.kindb.catalog.Table;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
-import io.kindb.cascade.RunningCascade;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,6 +7,7 @@ import static io.kindb.sql.type.SqlType.INTEGER;
 import static io.kindb.sql.type.SqlType.INTEGER_ARRAY;
 import static io.kindb.sql.type.SqlType.TEXT;
 
+import io.kindb.cascade.RunningCascade;
 import io.kindb.catalog.Sequence;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
@@ -16,7 +17,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.transaction.audit.AuditReport;
 import io.kindb.transaction.audit.Finding;
-import io.kindb.cascade.RunningCascade;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.kindb.sql.system;
 
+import io.kindb.cascade.RunningCascade;
 import io.kindb.catalog.Sequence;
 import io.kindb.control.ClusterInspector;
 import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.transaction.audit.AuditReport;
-import io.kindb.cascade.RunningCascade;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
