@@ -101,6 +101,10 @@ record ColumnChangeGenerator(Choices choices, TableSpec table) {
                       ? NUMBER_TYPES
                       : List.of(ValueType.values());
             });
+    // PostgreSQL fails with XX000 if a foreign key's enum column is given its own type.
+    if (type == ValueType.CASE_ENUM && column.type() == type) {
+      type = ValueType.TEXT;
+    }
     String conversion =
         choices.drawText(
             "",
