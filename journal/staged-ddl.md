@@ -119,3 +119,10 @@ Instead of detecting such a change, writers now delay it while the table has an 
 
 Crashes at every stage found nothing. Pausing the gateway did: it woke after its block had been reversed and drew from its sequence, which stored the reclaimed counter again. A plain
 `DROP SEQUENCE` had the same race. Sequence requests now carry a catalog version.
+
+## A dropped column with a default
+
+The check of buffered writes was too wide. `bench contention` drops a column that has a default while blocks insert rows, and five of them got 40001 for a value that they had never named. That is the
+ordinary way to retire a column, and PostgreSQL lets those blocks commit. Exempting defaults would be wrong if the migration had copied the column, since the new row would miss the copy.
+A flag on the dropped column would have to survive every constructor that copies a column, and losing it would fail unsafely. Instead the catalog has one `CopyMark`, which a block replaces when it publishes
+the drop of something that it has read. A transaction that adopts a catalog with the same mark knows that nothing was copied.

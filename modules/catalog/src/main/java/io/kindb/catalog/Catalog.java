@@ -91,7 +91,7 @@ public record Catalog(
                     switch (object) {
                       case EnumType type -> type.databaseId() == databaseId;
                       case NamespaceEntry entry -> entry.key().databaseId() == databaseId;
-                      case Role _, DatabaseEntry _ -> true;
+                      case Role _, DatabaseEntry _, CopyMark _ -> true;
                     })
             .toList());
   }

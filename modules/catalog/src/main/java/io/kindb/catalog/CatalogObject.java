@@ -1,7 +1,8 @@
 package io.kindb.catalog;
 
 /** An element without stored keys. It needs no states, so one version adds, changes or drops it. */
-public sealed interface CatalogObject permits Role, EnumType, DatabaseEntry, NamespaceEntry {
+public sealed interface CatalogObject
+    permits Role, EnumType, DatabaseEntry, NamespaceEntry, CopyMark {
   int id();
 
   String name();

@@ -114,6 +114,26 @@ class MigrationLockTest {
     assertWriteFails(REPLACE_COLUMN, write, "ALTER TABLE tasks DROP points");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "; ALTER TABLE projects ADD color int"})
+  void bufferedInsertOfADefaultSurvivesTheDropOfItsColumn(String otherChange) {
+    migration.query(
+        "ALTER TABLE tasks ADD old int; UPDATE tasks SET old = 1; ALTER TABLE tasks DROP title");
+    migration.query("ALTER TABLE tasks ALTER points SET DEFAULT 2");
+    holder.query("BEGIN; INSERT INTO tasks (id) VALUES (0)");
+    migration.query("ALTER TABLE tasks DROP points" + otherChange);
+    holder.query("COMMIT");
+
+    assertThat(migration.query("SELECT count(*) FROM tasks")).containsExactly(List.of(21L));
+  }
+
+  @Test
+  void bufferedInsertOfADefaultFailsIfItsColumnWasCopied() {
+    migration.query("ALTER TABLE tasks ALTER points SET DEFAULT 2");
+    assertWriteFails(
+        REPLACE_COLUMN, "INSERT INTO tasks (id) VALUES (0)", "ALTER TABLE tasks DROP points");
+  }
+
   @Test
   void bufferedWriteOfColumnThatLosesItsNameFails() {
     assertWriteFails(

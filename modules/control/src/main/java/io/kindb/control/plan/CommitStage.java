@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
@@ -223,7 +224,14 @@ public final class CommitStage {
         .filter(phase -> !phase.isBefore(Phase.PUBLISH))
         .map(transition::computeCatalog)
         .map(this::hideDroppedTables)
+        .map(this::markCopy)
         .toList();
+  }
+
+  private Catalog markCopy(Catalog catalog) {
+    return droppedSourceIds.isEmpty()
+        ? catalog
+        : new CopyMark(staged.base().version()).applyTo(catalog);
   }
 
   private Catalog hideDroppedTables(Catalog catalog) {

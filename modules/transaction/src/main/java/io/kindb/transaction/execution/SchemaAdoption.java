@@ -3,6 +3,7 @@ package io.kindb.transaction.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Column;
+import io.kindb.catalog.CopyMark;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
@@ -68,7 +69,10 @@ final class SchemaAdoption {
           SqlState.SERIALIZATION_FAILURE,
           "a foreign key was changed during a transaction that deletes rows");
     }
-    alteredTables.forEach(table -> checkWrittenColumns(scope, table));
+    boolean mayHaveCopied =
+        !CopyMark.findMark(previous.getCatalog())
+            .equals(CopyMark.findMark(scope.schema().getCatalog()));
+    alteredTables.forEach(table -> checkWrittenColumns(scope, table, mayHaveCopied));
     alteredTables.forEach(table -> convertRows(scope, table));
   }
 
@@ -98,8 +102,13 @@ final class SchemaAdoption {
     }
   }
 
-  /** The change may have copied a column before it discarded it, without the buffered values. */
-  private static void checkWrittenColumns(WriteScope scope, TableSchema table) {
+  /**
+   * The change may have copied a column before it discarded it, without the buffered values. If no
+   * change has copied anything, an insert may lose a column that has a default, since an
+   * application that no longer knows the column still writes that.
+   */
+  private static void checkWrittenColumns(
+      WriteScope scope, TableSchema table, boolean mayHaveCopied) {
     Table current = scope.schema().getTable(table.getId()).getTable();
     List<Column> discardedColumns =
         table.getTable().columns().stream().filter(current::discardsColumn).toList();
@@ -111,7 +120,10 @@ final class SchemaAdoption {
         .forEachPut(
             table.getId(),
             change -> {
-              if (discardedColumns.stream().anyMatch(column -> writesColumn(change, column))) {
+              boolean mayLoseDefaults = change.base() == null && !mayHaveCopied;
+              if (discardedColumns.stream()
+                  .filter(column -> !(mayLoseDefaults && hasDefault(column)))
+                  .anyMatch(column -> writesColumn(change, column))) {
                 throw createAlteredError(table);
               }
             });
@@ -120,6 +132,10 @@ final class SchemaAdoption {
   private static boolean hasLostName(TableSchema table, Schema schema) {
     TableSchema namesake = schema.findByNameOf(table.getTable());
     return namesake != null && namesake.getId() != table.getId();
+  }
+
+  private static boolean hasDefault(Column column) {
+    return column.defaultExpression() != null || column.identity() != Column.Identity.NONE;
   }
 
   private static boolean writesColumn(RowChange change, Column column) {
