@@ -59,4 +59,12 @@ public record IndexExpressions(List<Column> columns, List<Key> keys, @Nullable S
         keys.stream().map(key -> new Key(mapper.apply(key.text), key.columnId, key.type)).toList(),
         predicate == null ? null : mapper.apply(predicate));
   }
+
+  /** Replaces the type of each column and key. The stored form of their values must not change. */
+  public IndexExpressions mapTypes(UnaryOperator<ColumnType> mapper) {
+    return new IndexExpressions(
+        columns.stream().map(column -> column.withType(mapper.apply(column.type()))).toList(),
+        keys.stream().map(key -> new Key(key.text, key.columnId, mapper.apply(key.type))).toList(),
+        predicate);
+  }
 }

@@ -2,8 +2,11 @@ package io.kindb.control.plan;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.Column;
+import io.kindb.catalog.ColumnType;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.EnumType;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexExpressions;
 import io.kindb.catalog.Table;
 import java.util.List;
 import java.util.Map;
@@ -31,14 +34,30 @@ final class PendingLabels {
   }
 
   private Table extendTable(Table table) {
-    return Elements.withColumns(table, table.columns().stream().map(this::extendColumn).toList());
+    return Elements.withContents(
+        table,
+        table.columns().stream().map(this::extendColumn).toList(),
+        table.indexes().stream().map(this::extendIndex).toList(),
+        table.checks());
   }
 
   private Column extendColumn(Column column) {
-    EnumType type = column.type().enumType();
-    return type == null || column.state() == ElementState.DROPPED
+    return column.state() == ElementState.DROPPED
         ? column
-        : column.withType(column.type().withEnumType(extendType(type)));
+        : column.withType(extendColumnType(column.type()));
+  }
+
+  /** A statement matches an index's expression only if both have equal definitions of the enum. */
+  private Index extendIndex(Index index) {
+    IndexExpressions expressions = index.expressions();
+    return expressions == null
+        ? index
+        : index.withExpressions(expressions.mapTypes(this::extendColumnType));
+  }
+
+  private ColumnType extendColumnType(ColumnType type) {
+    EnumType enumType = type.enumType();
+    return enumType == null ? type : type.withEnumType(extendType(enumType));
   }
 
   private EnumType extendType(EnumType type) {
