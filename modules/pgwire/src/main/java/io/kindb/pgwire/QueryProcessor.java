@@ -106,7 +106,7 @@ final class QueryProcessor {
   private Promise<?> dispatchMessage(FrontendMessage message, boolean syncFollows) {
     return switch (message) {
       case FrontendMessage.Query(String sql) -> {
-        endpoint.expectSimpleResults(session::getTimeZone);
+        endpoint.expectSimpleResults(session::getOutputStyle);
         yield session.executeQuery(sql);
       }
       case FrontendMessage.Parse(String name, String sql, int[] typeOids) ->
@@ -115,7 +115,7 @@ final class QueryProcessor {
       case FrontendMessage.Describe describe -> describeObject(describe);
       case FrontendMessage.Execute(String portalName, int rowLimit) -> {
         endpoint.expectPortalResults(
-            session.describePortal(portalName).resultFormats(), session.getTimeZone());
+            session.describePortal(portalName).resultFormats(), session.getOutputStyle());
         Promise<Boolean> execution = session.execute(portalName, rowLimit, syncFollows);
         yield rowLimit == 0
             ? execution
@@ -193,7 +193,7 @@ final class QueryProcessor {
         values[index] =
             FormatCodes.isBinary(bind.parameterFormats(), index)
                 ? codec.parseBinary(bytes)
-                : codec.parseText(Utf8.decode(bytes), session.getTimeZone());
+                : codec.parseText(Utf8.decode(bytes), session.getOutputStyle().zone());
       }
     }
     return values;

@@ -3,6 +3,7 @@ package io.kindb.pgwire;
 import io.kindb.runtime.ByteWriter;
 import io.kindb.runtime.Bytes;
 import io.kindb.sql.session.ResultColumn;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.TypeCodec;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
@@ -18,11 +19,11 @@ final class RowEncoder {
   private final short[] formats;
   private final ZoneId zone;
 
-  RowEncoder(List<ResultColumn> columns, short[] formats, ZoneId zone) {
+  RowEncoder(List<ResultColumn> columns, short[] formats, OutputStyle style) {
     codecs = new TypeCodec[columns.size()];
-    Arrays.setAll(codecs, index -> TypeCodec.of(columns.get(index).type()));
+    Arrays.setAll(codecs, index -> style.getCodec(columns.get(index).type()));
     this.formats = formats;
-    this.zone = zone;
+    zone = style.zone();
   }
 
   /** Writes a whole row, or nothing if a value cannot be encoded. */

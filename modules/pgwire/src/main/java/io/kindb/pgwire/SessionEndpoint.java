@@ -9,10 +9,10 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.session.SessionClient;
+import io.kindb.sql.type.OutputStyle;
 import io.netty.channel.Channel;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -46,16 +46,16 @@ final class SessionEndpoint implements SessionClient {
   }
 
   /** Prepares for a simple query, whose result sets are in text and are described first. */
-  void expectSimpleResults(Supplier<ZoneId> getZone) {
+  void expectSimpleResults(Supplier<OutputStyle> getStyle) {
     beginResultSet =
         columns -> {
           writer.writeRowDescription(columns, FormatCodes.ALL_TEXT);
-          return new RowEncoder(columns, FormatCodes.ALL_TEXT, getZone.get());
+          return new RowEncoder(columns, FormatCodes.ALL_TEXT, getStyle.get());
         };
   }
 
-  void expectPortalResults(short[] formats, ZoneId zone) {
-    beginResultSet = columns -> new RowEncoder(columns, formats, zone);
+  void expectPortalResults(short[] formats, OutputStyle style) {
+    beginResultSet = columns -> new RowEncoder(columns, formats, style);
   }
 
   /** Forgets the state of the operation that has ended, including a wait that it abandoned. */

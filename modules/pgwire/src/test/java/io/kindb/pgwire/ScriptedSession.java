@@ -12,8 +12,9 @@ import io.kindb.sql.session.Session;
 import io.kindb.sql.session.SessionClient;
 import io.kindb.sql.session.StatementDescription;
 import io.kindb.sql.session.TransactionStatus;
+import io.kindb.sql.type.IntervalStyle;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -129,8 +130,8 @@ final class ScriptedSession implements Session {
   }
 
   @Override
-  public ZoneId getTimeZone() {
-    return ZoneOffset.UTC;
+  public OutputStyle getOutputStyle() {
+    return new OutputStyle(ZoneOffset.UTC, IntervalStyle.POSTGRES);
   }
 
   @Override

@@ -8,7 +8,6 @@ import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.session.Session;
 import io.kindb.sql.session.SessionClient;
 import io.kindb.sql.session.SessionFactory;
-import io.kindb.sql.type.TypeCodec;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,9 +94,7 @@ final class RecordingClient implements SessionClient {
   }
 
   private String formatValue(ResultColumn column, Object value) {
-    return value == null
-        ? null
-        : TypeCodec.of(column.type()).formatText(value, session.getTimeZone());
+    return value == null ? null : session.getOutputStyle().formatValue(column.type(), value);
   }
 
   @Override

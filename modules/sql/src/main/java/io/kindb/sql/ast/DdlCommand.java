@@ -1,5 +1,6 @@
 package io.kindb.sql.ast;
 
+import io.kindb.catalog.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +72,14 @@ public sealed interface DdlCommand {
   /** {@code ALTER SCHEMA name OWNER TO owner}; {@code owner} is null for CURRENT_USER. */
   record SetSchemaOwner(String name, @Nullable String owner) implements DdlCommand {}
 
-  /** {@code COMMENT ON}. Comments are not stored, so neither the object nor the text is kept. */
-  record Comment() implements DdlCommand {}
+  /** A statement such as COMMENT ON, which has no effect but {@code notice}. */
+  record Skipped(String commandTag, String notice) implements DdlCommand {}
+
+  /**
+   * A DO block that runs {@code command}, and succeeds without effect if that raises {@code
+   * ignoredState}.
+   */
+  record Guarded(DdlCommand command, SqlState ignoredState) implements DdlCommand {}
 
   record Drop(RelationKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements DdlCommand {}

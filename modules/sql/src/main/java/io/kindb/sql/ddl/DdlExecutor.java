@@ -13,7 +13,6 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.sql.ast.DdlCommand;
 import io.kindb.sql.ast.DdlCommand.AlterTable;
-import io.kindb.sql.ast.DdlCommand.Comment;
 import io.kindb.sql.ast.DdlCommand.CreateIndex;
 import io.kindb.sql.ast.DdlCommand.CreateSchema;
 import io.kindb.sql.ast.DdlCommand.CreateSequence;
@@ -144,7 +143,8 @@ public final class DdlExecutor {
       case Rename rename -> "ALTER " + rename.kind();
       case SetOwner setOwner -> "ALTER " + setOwner.kind();
       case SetSchemaOwner _ -> "ALTER SCHEMA";
-      case Comment _ -> "COMMENT";
+      case DdlCommand.Skipped skipped -> skipped.commandTag();
+      case DdlCommand.Guarded _ -> "DO";
       case TypeCommand.Create _ -> "CREATE TYPE";
       case TypeCommand.DropTypes _ -> "DROP TYPE";
       case TypeCommand _ -> "ALTER TYPE";
@@ -180,10 +180,11 @@ public final class DdlExecutor {
       case Rename rename -> new RenameCommands(draft).renameRelation(rename);
       case SetOwner setOwner -> checkOwner(setOwner, draft, roles);
       case SetSchemaOwner setOwner -> namespaces.checkSchemaOwner(setOwner);
-      case Comment _ ->
-          draft.addNotice(
-              new SqlException(
-                  SqlState.SUCCESSFUL_COMPLETION, "comments are not stored, skipping"));
+      case DdlCommand.Skipped skipped ->
+          draft.addNotice(new SqlException(SqlState.SUCCESSFUL_COMPLETION, skipped.notice()));
+      case DdlCommand.Guarded guarded -> {
+        return bindGuarded(guarded, draft, context);
+      }
       case Drop drop -> new DropCommands(draft, drop.cascade()).dropRelations(drop);
       case DdlCommand.DropFunctions drop ->
           drop.names().forEach(name -> checkFunctionDrop(name, drop.ifExists(), draft));
@@ -194,6 +195,19 @@ public final class DdlExecutor {
     }
     SetNullRules.checkChange(draft.getBase(), draft.getClusterCatalog());
     return draft.buildChange();
+  }
+
+  private SchemaChange bindGuarded(
+      DdlCommand.Guarded guarded, CatalogDraft draft, EvaluationContext context) {
+    SchemaChange emptyChange = draft.buildChange();
+    try {
+      return bindCommand(guarded.command(), draft, context);
+    } catch (SqlException exception) {
+      if (exception.getSqlState() != guarded.ignoredState()) {
+        throw exception;
+      }
+      return emptyChange;
+    }
   }
 
   private static void checkPrivilege(DdlCommand command, Privileges privileges) {

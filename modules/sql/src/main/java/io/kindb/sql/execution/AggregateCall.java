@@ -3,8 +3,8 @@ package io.kindb.sql.execution;
 import io.kindb.sql.expression.Accumulator;
 import io.kindb.sql.expression.BoundAggregate;
 import io.kindb.sql.expression.BoundExpression;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +43,7 @@ public record AggregateCall(
     SqlType type = aggregate.type();
     String name = aggregate.function().signature().name();
     boolean retainsInputs = type.getLength() < 0 && name.endsWith("_agg");
-    Accumulator accumulator = aggregate.createAccumulator(frame.getTimeZone());
+    Accumulator accumulator = aggregate.createAccumulator(frame.getOutputStyle());
     return retainsInputs ? new ReservingAccumulator(frame, accumulator) : accumulator;
   }
 
@@ -79,11 +79,13 @@ public record AggregateCall(
   }
 
   /** Sorts the inputs first. Its result is read once, since a window call has no ORDER BY. */
-  private record OrderedAccumulator(BoundAggregate aggregate, ZoneId zone, RowSorter sorter)
+  private record OrderedAccumulator(BoundAggregate aggregate, OutputStyle style, RowSorter sorter)
       implements Accumulator {
     OrderedAccumulator(AggregateCall call, Frame frame) {
       this(
-          call.aggregate, frame.getTimeZone(), new RowSorter(frame, call.order, Operator.NO_LIMIT));
+          call.aggregate,
+          frame.getOutputStyle(),
+          new RowSorter(frame, call.order, Operator.NO_LIMIT));
     }
 
     @Override
@@ -93,7 +95,7 @@ public record AggregateCall(
 
     @Override
     public @Nullable Object getResult() {
-      Accumulator accumulator = aggregate.createAccumulator(zone);
+      Accumulator accumulator = aggregate.createAccumulator(style);
       int argumentCount = aggregate.arguments().size();
       sorter
           .finish()

@@ -4,13 +4,18 @@ import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.type.OutputStyle;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a session that its statements read and change. */
 public interface SessionContext {
-  ZoneId getTimeZone();
+  OutputStyle getOutputStyle();
+
+  default ZoneId getTimeZone() {
+    return getOutputStyle().zone();
+  }
 
   long getTransactionStartMicros();
 

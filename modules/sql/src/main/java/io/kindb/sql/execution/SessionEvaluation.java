@@ -5,6 +5,7 @@ import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Statement;
 import io.kindb.sql.expression.EvaluationContext;
+import io.kindb.sql.type.OutputStyle;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -42,6 +43,11 @@ public class SessionEvaluation implements EvaluationContext {
   @Override
   public ZoneId getTimeZone() {
     return session.getTimeZone();
+  }
+
+  @Override
+  public OutputStyle getOutputStyle() {
+    return session.getOutputStyle();
   }
 
   @Override

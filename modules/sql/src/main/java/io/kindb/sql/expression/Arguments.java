@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.sql.type.Interval;
 import io.kindb.sql.type.JsonText;
 import io.kindb.sql.type.JsonValue;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
 import java.math.BigDecimal;
 import java.time.ZoneId;
@@ -103,6 +104,10 @@ public final class Arguments {
 
   public ZoneId getTimeZone() {
     return context.getTimeZone();
+  }
+
+  OutputStyle getOutputStyle() {
+    return context.getOutputStyle();
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal calls in two positions are different call sites.

@@ -36,6 +36,11 @@ record ArrayBinder(TypeCoercer coercer, ComparisonBinder comparisons, CallResolv
   }
 
   BoundExpression bindTypedConstructor(List<BoundExpression> elements, SqlType arrayType) {
+    return createArray(coercer, elements, arrayType);
+  }
+
+  static BoundExpression createArray(
+      TypeCoercer coercer, List<BoundExpression> elements, SqlType arrayType) {
     List<BoundExpression> converted =
         elements.stream()
             .map(

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +152,12 @@ final class ArrayFunctions {
     registry.addSetFunction(
         Signature.of("unnest", ANY_ELEMENT, ANY_ARRAY),
         arguments -> arguments.getArray(0).iterator());
+    registry.addSetFunction(
+        Signature.of("generate_subscripts", INTEGER, ANY_ARRAY, INTEGER),
+        arguments -> generateSubscripts(arguments, false));
+    registry.addSetFunction(
+        Signature.of("generate_subscripts", INTEGER, ANY_ARRAY, INTEGER, BOOLEAN),
+        arguments -> generateSubscripts(arguments, arguments.getBoolean(2)));
     for (SqlType type : List.of(INTEGER, BIGINT)) {
       registry.addSetFunction(
           Signature.of("generate_series", type, type, type),
@@ -171,6 +178,14 @@ final class ArrayFunctions {
                 timestamp -> DateTimes.addInterval(timestamp, step, zone));
           });
     }
+  }
+
+  private static Iterator<?> generateSubscripts(Arguments arguments, boolean reverse) {
+    int count = arguments.getLong(1) == 1 ? arguments.getArray(0).size() : 0;
+    int lowerBound = arguments.getType(0).getLowerBound();
+    return LongStream.range(0, count)
+        .map(offset -> lowerBound + (reverse ? count - 1 - offset : offset))
+        .iterator();
   }
 
   private static Iterator<?> generateIntegers(Arguments arguments, long step) {
@@ -243,7 +258,7 @@ final class ArrayFunctions {
   }
 
   private static String joinElements(Arguments arguments) {
-    TypeCodec codec = TypeCodec.of(arguments.getType(0).getElementType());
+    TypeCodec codec = arguments.getOutputStyle().getCodec(arguments.getType(0).getElementType());
     String nullText = arguments.getCount() > 2 ? (String) arguments.findValue(2) : null;
     return Strings.join(
         arguments.getText(1),

@@ -36,9 +36,9 @@ final class Casts {
     return cast != null && cast.context == CastContext.IMPLICIT;
   }
 
-  /** Returns whether the cast between the types can depend on the session's time zone. */
-  static boolean readsTimeZone(SqlType source, SqlType target) {
-    return source != target && (isZoned(source) || isZoned(target));
+  /** Returns whether the cast between the types can depend on the session's settings. */
+  static boolean readsSettings(SqlType source, SqlType target) {
+    return source != target && (isStyled(source) || isZoned(target));
   }
 
   /**
@@ -88,7 +88,10 @@ final class Casts {
     return switch (type.getKind()) {
       case BOOLEAN -> value.toString();
       case CHAR -> ValueCodec.stripPadding((String) value);
-      default -> TypeCodec.of(type).formatText(value, getZone(type, context));
+      default ->
+          isStyled(type)
+              ? context.getOutputStyle().formatValue(type, value)
+              : TypeCodec.of(type).formatText(value, ZoneOffset.UTC);
     };
   }
 
@@ -164,6 +167,10 @@ final class Casts {
                   throw TypeErrors.createInvalidParameter(
                       "cannot cast this jsonb value to type " + target.getSqlName());
             });
+  }
+
+  private static boolean isStyled(SqlType type) {
+    return isZoned(type) || type.getScalarType() == SqlType.INTERVAL;
   }
 
   private static boolean isZoned(SqlType type) {

@@ -4,6 +4,8 @@ import io.kindb.catalog.Catalog;
 import io.kindb.catalog.NameScope;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.type.IntervalStyle;
+import io.kindb.sql.type.OutputStyle;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -18,6 +20,10 @@ public interface EvaluationContext {
   @Nullable Object getSlot(int index);
 
   ZoneId getTimeZone();
+
+  default OutputStyle getOutputStyle() {
+    return new OutputStyle(getTimeZone(), IntervalStyle.POSTGRES);
+  }
 
   /** Returns the start of the transaction, in microseconds since the Unix epoch. */
   long getTransactionStartMicros();

@@ -1,7 +1,7 @@
 package io.kindb.sql.expression;
 
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -60,12 +60,12 @@ public final class FunctionRegistry {
   }
 
   public void addAggregate(Signature signature, Function<List<SqlType>, Accumulator> factory) {
-    addZonedAggregate(signature, (types, _) -> factory.apply(types));
+    addFormattingAggregate(signature, (types, _) -> factory.apply(types));
   }
 
-  /** Adds an aggregate that reads the session's time zone. */
-  void addZonedAggregate(
-      Signature signature, BiFunction<List<SqlType>, ZoneId, Accumulator> factory) {
+  /** Adds an aggregate that prints its inputs in the session's style. */
+  void addFormattingAggregate(
+      Signature signature, BiFunction<List<SqlType>, OutputStyle, Accumulator> factory) {
     addOverload(aggregates, signature, new AggregateFunction(signature, factory));
   }
 

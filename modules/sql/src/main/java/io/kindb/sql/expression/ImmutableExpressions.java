@@ -48,7 +48,7 @@ public final class ImmutableExpressions {
     if (source.isArray() && target.isArray()) {
       return readsState(source.getElementType(), target.getElementType());
     }
-    return Casts.readsTimeZone(source, target)
+    return Casts.readsSettings(source, target)
         || (source.getCategory() == TypeCategory.STRING
             && STATEFUL_TEXT_CATEGORIES.contains(target.getCategory()))
         || (target.getCategory() == TypeCategory.STRING

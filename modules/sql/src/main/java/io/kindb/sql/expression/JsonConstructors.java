@@ -1,8 +1,8 @@
 package io.kindb.sql.expression;
 
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeErrors;
-import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,22 +29,22 @@ record JsonConstructors(SqlType type) {
     registry.addNullAccepting(Signature.of(name + "_build_object", type), this::buildObject);
     registry.addNullAccepting(
         Signature.ofVariadic(name + "_build_object", type, SqlType.ANY), this::buildObject);
-    registry.addZonedAggregate(
+    registry.addFormattingAggregate(
         Signature.of(name + "_agg", type, SqlType.ANY_ELEMENT),
-        (types, zone) -> new ArrayAggregate(type, types.getFirst(), zone));
-    registry.addZonedAggregate(
+        (types, style) -> new ArrayAggregate(type, types.getFirst(), style));
+    registry.addFormattingAggregate(
         Signature.of(name + "_object_agg", type, SqlType.ANY, SqlType.ANY),
-        (types, zone) -> new ObjectAggregate(type, types, zone));
+        (types, style) -> new ObjectAggregate(type, types, style));
   }
 
   private String convertValue(Arguments arguments) {
-    return new JsonWriter(arguments.getTimeZone())
+    return new JsonWriter(arguments.getOutputStyle())
         .appendValue(arguments.getType(0), arguments.getValue(0))
         .buildValue(type, "");
   }
 
   private String buildArray(Arguments arguments) {
-    JsonWriter writer = new JsonWriter(arguments.getTimeZone()).appendText("[");
+    JsonWriter writer = new JsonWriter(arguments.getOutputStyle()).appendText("[");
     for (int index = 0; index < arguments.getCount(); index++) {
       writer
           .appendText(index == 0 ? "" : ", ")
@@ -57,7 +57,7 @@ record JsonConstructors(SqlType type) {
     if (arguments.getCount() % 2 != 0) {
       throw TypeErrors.createInvalidParameter("argument list must have even number of elements");
     }
-    JsonWriter writer = new JsonWriter(arguments.getTimeZone()).appendText("{");
+    JsonWriter writer = new JsonWriter(arguments.getOutputStyle()).appendText("{");
     for (int index = 0; index < arguments.getCount(); index += 2) {
       if (arguments.findValue(index) == null) {
         throw TypeErrors.createInvalidParameter(
@@ -78,10 +78,10 @@ record JsonConstructors(SqlType type) {
     private final JsonWriter writer;
     private boolean empty = true;
 
-    ArrayAggregate(SqlType resultType, SqlType elementType, ZoneId zone) {
+    ArrayAggregate(SqlType resultType, SqlType elementType, OutputStyle style) {
       this.resultType = resultType;
       this.elementType = elementType;
-      writer = new JsonWriter(zone);
+      writer = new JsonWriter(style);
     }
 
     @Override
@@ -105,10 +105,10 @@ record JsonConstructors(SqlType type) {
     private final JsonWriter writer;
     private boolean empty = true;
 
-    ObjectAggregate(SqlType resultType, List<SqlType> argumentTypes, ZoneId zone) {
+    ObjectAggregate(SqlType resultType, List<SqlType> argumentTypes, OutputStyle style) {
       this.resultType = resultType;
       this.argumentTypes = argumentTypes;
-      writer = new JsonWriter(zone);
+      writer = new JsonWriter(style);
     }
 
     @Override

@@ -1,10 +1,9 @@
 package io.kindb.sql.expression;
 
 import io.kindb.sql.type.JsonText;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
-import io.kindb.sql.type.TypeCodec;
 import io.kindb.sql.type.TypeErrors;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +13,10 @@ final class JsonWriter {
   private static final Pattern HOUR_OFFSET = Pattern.compile("T.*[+-]\\d\\d(?=$| )");
 
   private final StringBuilder output = new StringBuilder();
-  private final ZoneId zone;
+  private final OutputStyle style;
 
-  JsonWriter(ZoneId zone) {
-    this.zone = zone;
+  JsonWriter(OutputStyle style) {
+    this.style = style;
   }
 
   JsonWriter appendText(String text) {
@@ -83,7 +82,7 @@ final class JsonWriter {
     if (value instanceof Boolean) {
       return value.toString();
     }
-    String text = TypeCodec.of(type).formatText(value, zone);
+    String text = style.formatValue(type, value);
     if (type != SqlType.TIMESTAMP && type != SqlType.TIMESTAMPTZ) {
       return text;
     }

@@ -11,7 +11,6 @@ import static io.kindb.sql.type.SqlType.TEXT;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.SqlType;
-import io.kindb.sql.type.TypeCodec;
 import io.kindb.sql.type.TypeErrors;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.nio.charset.StandardCharsets;
@@ -194,8 +193,9 @@ final class StringFunctions {
             .filter(index -> arguments.findValue(index) != null)
             .mapToObj(
                 index ->
-                    TypeCodec.of(arguments.getType(index))
-                        .formatText(arguments.getValue(index), arguments.getTimeZone()))
+                    arguments
+                        .getOutputStyle()
+                        .formatValue(arguments.getType(index), arguments.getValue(index)))
             .toList());
   }
 

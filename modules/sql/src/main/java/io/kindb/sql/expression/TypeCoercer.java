@@ -164,6 +164,12 @@ public final class TypeCoercer {
     if (target.isObjectReference()) {
       return tryResolveObject(expression, target, context);
     }
+    if (target.getScalarType().isObjectReference()
+        && source == SqlType.UNKNOWN
+        && expression instanceof BoundConstant literal
+        && literal.value() instanceof String text) {
+      return resolveObjects(text, target);
+    }
     if (source == SqlType.UNKNOWN && expression instanceof BoundParameter parameter) {
       return tryCoerce(parameterTypes.inferType(parameter, target), target, context);
     }
@@ -179,7 +185,7 @@ public final class TypeCoercer {
       return null;
     }
     var converted = new BoundCast(expression, target, -1, cast.conversion());
-    return Casts.readsTimeZone(source, target) ? converted : ConstantFolder.fold(converted);
+    return Casts.readsSettings(source, target) ? converted : ConstantFolder.fold(converted);
   }
 
   /** Parses a literal, which reports a malformed one now. Returns null if the time zone matters. */
@@ -190,7 +196,7 @@ public final class TypeCoercer {
     TypeCodec codec = TypeCodec.of(target);
     Object value = codec.parseText(text, ZoneOffset.UTC);
     boolean dependsOnZone =
-        Casts.readsTimeZone(SqlType.UNKNOWN, target)
+        Casts.readsSettings(SqlType.UNKNOWN, target)
             && !value.equals(codec.parseText(text, ZoneOffset.ofHours(1)));
     return dependsOnZone ? null : new BoundConstant(value, target);
   }
@@ -214,6 +220,15 @@ public final class TypeCoercer {
     }
     throw SqlException.createUnsupported(
         "a cast from " + source.getSqlName() + " to " + target.getSqlName());
+  }
+
+  /** Converts an array literal to an array of a {@code reg} type, by resolving each name. */
+  private BoundExpression resolveObjects(String text, SqlType target) {
+    List<?> names = (List<?>) TypeCodec.of(SqlType.TEXT_ARRAY).parseText(text, ZoneOffset.UTC);
+    return ArrayBinder.createArray(
+        this,
+        names.stream().<BoundExpression>map(name -> new BoundConstant(name, SqlType.TEXT)).toList(),
+        target);
   }
 
   private static BoundExpression applyModifier(

@@ -40,6 +40,11 @@ public final class SqlParser {
     List<Statement> statements = new ArrayList<>(1);
     while (scanner.skipToStatement()) {
       List<SqlToken> tokens = scanner.scanStatement();
+      Statement procedural = ProceduralConverter.convertStatement(tokens);
+      if (procedural != null) {
+        statements.add(procedural);
+        continue;
+      }
       TokenRewriter.rewriteStatement(tokens);
       ParserRuleContext tree = GrammarParser.parseStatement(tokens);
       Statement statement = RoleConverter.convertStatement(tokens);

@@ -53,7 +53,7 @@ final class UtilityConverter {
     node.acceptRule(RULE_comment_member_object);
     node.requireTokens(IS);
     node.readToken();
-    return new DdlCommand.Comment();
+    return new DdlCommand.Skipped("COMMENT", "comments are not stored, skipping");
   }
 
   /** VACUUM is a storage hint with no effect, whatever its options. */

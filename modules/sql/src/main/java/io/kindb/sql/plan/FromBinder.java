@@ -16,7 +16,6 @@ import io.kindb.sql.execution.VirtualScan;
 import io.kindb.sql.expression.BoundColumn;
 import io.kindb.sql.expression.BoundConstant;
 import io.kindb.sql.expression.BoundExpression;
-import io.kindb.sql.expression.RowValues;
 import io.kindb.sql.system.SystemRelations;
 import io.kindb.sql.system.VirtualTable;
 import io.kindb.sql.type.PostgresList;
@@ -34,13 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class FromBinder {
   /** Some items of the clause, with the names that they provide. */
   record Items(JoinTree tree, Scope scope) {}
-
-  private static final List<String> FUNCTIONS_WITH_VALUE_COLUMN =
-      List.of(
-          "json_array_elements",
-          "json_array_elements_text",
-          "jsonb_array_elements",
-          "jsonb_array_elements_text");
 
   private final Environment environment;
   private final PlanContext context;
@@ -194,21 +186,13 @@ final class FromBinder {
       return addDerived(planVirtualTable(virtualTable), List.of(), alias);
     }
     var calls = new CallCollector(0);
-    BoundExpression value =
+    var binder =
         new ClauseBinder(
-                Scope.createEmpty(nested),
-                "functions in FROM",
-                calls,
-                EnumSet.of(CallBinder.Kind.SET_RETURNING))
-            .bindExpression(function.call());
-    boolean hasNamedResult = FUNCTIONS_WITH_VALUE_COLUMN.contains(function.call().name().name());
-    var outputs = new ArrayList<OutputColumn>();
-    for (SqlType.Field field : value.type().getFields()) {
-      outputs.add(OutputColumn.of(field.name(), RowValues.selectField(value, outputs.size())));
-    }
-    if (!value.type().isRow()) {
-      outputs.add(OutputColumn.of(hasNamedResult ? "value" : name, value));
-    }
+            Scope.createEmpty(nested),
+            "functions in FROM",
+            calls,
+            EnumSet.of(CallBinder.Kind.SET_RETURNING));
+    var outputs = new ArrayList<>(TableFunctionColumns.bindColumns(binder, function.call(), name));
     if (function.withOrdinality()) {
       outputs.add(OutputColumn.of("ordinality", calls.addOrdinality()));
     }

@@ -9,8 +9,8 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.transaction.StatementSettings;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -317,8 +317,8 @@ final class ClientSession implements Session {
   }
 
   @Override
-  public ZoneId getTimeZone() {
-    return state.getTimeZone();
+  public OutputStyle getOutputStyle() {
+    return state.getOutputStyle();
   }
 
   @Override

@@ -18,7 +18,8 @@ final class CopyOutWriter {
   CopyOutWriter(SessionState state, CopyFormat format, List<ResultColumn> columns) {
     this.state = state;
     encoder = new CopyEncoder(format);
-    codecs = columns.stream().map(column -> TypeCodec.of(column.type())).toList();
+    codecs =
+        columns.stream().map(column -> state.getOutputStyle().getCodec(column.type())).toList();
     state.getClient().beginCopyOut(columns.size(), format.binary());
     binaryEncoder = format.binary() ? new BinaryCopyEncoder(codecs) : null;
     if (format.header() != CopyFormat.Header.ABSENT) {

@@ -2,6 +2,7 @@ package io.kindb.sql.session;
 
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import io.kindb.sql.type.OutputStyle;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,7 @@ public interface Session {
   TransactionStatus getTransactionStatus();
 
   /** Returns the zone in which timestamps are parsed and formatted. */
-  java.time.ZoneId getTimeZone();
+  OutputStyle getOutputStyle();
 
   ConnectionSettings getConnectionSettings();
 

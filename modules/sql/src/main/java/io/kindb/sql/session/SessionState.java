@@ -14,10 +14,10 @@ import io.kindb.sql.ast.Statement;
 import io.kindb.sql.execution.SessionContext;
 import io.kindb.sql.execution.SessionLocks;
 import io.kindb.sql.execution.SessionSequences;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.Database;
 import io.kindb.transaction.StatementSettings;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -244,8 +244,8 @@ final class SessionState implements SessionContext {
   }
 
   @Override
-  public ZoneId getTimeZone() {
-    return settings.getCurrent().getTimeZone();
+  public OutputStyle getOutputStyle() {
+    return settings.getCurrent().getOutputStyle();
   }
 
   @Override

@@ -54,7 +54,8 @@ enum Setting {
       "idle_session_timeout", "0", false, SettingParsers.acceptDuration(Integer.MAX_VALUE)),
   IN_HOT_STANDBY("in_hot_standby", "off", true, null),
   INTEGER_DATETIMES("integer_datetimes", "on", true, null),
-  INTERVAL_STYLE("IntervalStyle", "postgres", true, SettingParsers.acceptOnly("postgres")),
+  INTERVAL_STYLE(
+      "IntervalStyle", "postgres", true, SettingParsers.acceptOnly("postgres", "iso_8601")),
   IS_SUPERUSER("is_superuser", "on", true, null),
   /** A hint without effect, like {@link #WORK_MEM}. Drivers and poolers send both at startup. */
   JIT("jit", "off", false, SettingParsers::normalizeBoolean),

@@ -2,9 +2,10 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.sql.type.IntervalStyle;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.PostgresList;
 import io.kindb.sql.type.TimeZones;
-import java.time.ZoneId;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.SortedMap;
@@ -25,7 +26,7 @@ final class Settings {
   private final long lockTimeoutMillis;
   private final long deadlockTimeoutMillis;
   private final long slowStatementMillis;
-  private final ZoneId timeZone;
+  private final OutputStyle outputStyle;
   private final ConnectionSettings connectionSettings;
 
   private Settings(EnumMap<Setting, String> changedValues, SortedMap<String, String> customValues) {
@@ -40,7 +41,10 @@ final class Settings {
     deadlockTimeoutMillis = SettingParsers.parseDurationMillis(getValue(Setting.DEADLOCK_TIMEOUT));
     slowStatementMillis =
         SettingParsers.parseOptionalDurationMillis(getValue(Setting.LOG_MIN_DURATION_STATEMENT));
-    timeZone = TimeZones.getNamedZone(getValue(Setting.TIME_ZONE));
+    outputStyle =
+        new OutputStyle(
+            TimeZones.getNamedZone(getValue(Setting.TIME_ZONE)),
+            IntervalStyle.valueOf(getValue(Setting.INTERVAL_STYLE).toUpperCase(Locale.ROOT)));
   }
 
   String getValue(Setting setting) {
@@ -117,7 +121,7 @@ final class Settings {
     return slowStatementMillis;
   }
 
-  ZoneId getTimeZone() {
-    return timeZone;
+  OutputStyle getOutputStyle() {
+    return outputStyle;
   }
 }

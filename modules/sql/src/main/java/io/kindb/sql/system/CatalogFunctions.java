@@ -77,6 +77,9 @@ public final class CatalogFunctions {
     registry.addStable(
         Signature.of("pg_type_is_visible", BOOLEAN, OID),
         arguments -> findType(arguments) == null ? null : true);
+    registry.addStable(
+        Signature.of("pg_collation_is_visible", BOOLEAN, OID),
+        arguments -> arguments.getLong(0) == Oids.DEFAULT_COLLATION ? true : null);
     registry.addImmutable(
         Signature.of("pg_encoding_to_char", NAME, INTEGER),
         arguments -> arguments.getInt(0) == ServerCatalogs.UTF8_ENCODING ? "UTF8" : "");
@@ -92,6 +95,9 @@ public final class CatalogFunctions {
             Signature.of("obj_description", TEXT, OID, NAME),
             Signature.of("shobj_description", TEXT, OID, NAME),
             Signature.of("col_description", TEXT, OID, INTEGER),
+            Signature.of("pg_get_functiondef", TEXT, OID),
+            Signature.of("pg_get_viewdef", TEXT, OID),
+            Signature.of("pg_get_partkeydef", TEXT, OID),
             Signature.of("pg_get_function_result", TEXT, OID),
             Signature.of("pg_get_function_arguments", TEXT, OID),
             Signature.of("pg_function_is_visible", BOOLEAN, OID),

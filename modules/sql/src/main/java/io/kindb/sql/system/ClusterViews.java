@@ -12,7 +12,6 @@ import io.kindb.catalog.Sequence;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.control.SchemaChangeStatus;
-import io.kindb.partition.protocol.SequenceCounter;
 import io.kindb.runtime.Promise;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.transaction.audit.AuditReport;
@@ -25,8 +24,6 @@ import java.util.Locale;
 /** Defines the views of the schema {@code kindb}, which report the cluster's current state. */
 final class ClusterViews {
   private record CascadeRow(RunningCascade cascade, ZoneId timeZone) {}
-
-  private record SequenceRow(Sequence sequence, SequenceCounter counter) {}
 
   private ClusterViews() {}
 
@@ -95,25 +92,12 @@ final class ClusterViews {
   }
 
   private static RelationDefinition<?> defineSequences() {
-    return new RelationDefinition<SequenceRow>(
-            Namespace.KINDB, "sequences", ClusterViews::listSequences)
+    return new RelationDefinition<SequenceState>(
+            Namespace.KINDB, "sequences", SequenceState::listStates)
         .addColumn("sequence_name", TEXT, row -> row.sequence().name())
         .addColumn("last_value", BIGINT, row -> row.counter().value())
         .addColumn("is_called", BOOLEAN, row -> row.counter().isCalled())
         .addColumn("schema_name", TEXT, row -> row.sequence().namespace().schemaName());
-  }
-
-  private static Promise<List<SequenceRow>> listSequences(
-      SystemSources sources, EvaluationContext context) {
-    return Promise.all(
-        context.getCatalog().sequences().stream()
-            .map(
-                sequence ->
-                    sources
-                        .sequenceReader()
-                        .apply(sequence)
-                        .map(counter -> new SequenceRow(sequence, counter)))
-            .toList());
   }
 
   /** Each scan runs the audit, and has no rows if the whole cluster was checked and is clean. */

@@ -14,6 +14,7 @@ import static io.kindb.sql.type.SqlType.TEXT;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.sql.ddl.CatalogConstraint;
 import io.kindb.sql.ddl.CatalogConstraint.OfCheck;
@@ -21,6 +22,7 @@ import io.kindb.sql.ddl.CatalogConstraint.OfForeignKey;
 import io.kindb.sql.ddl.CatalogConstraint.OfKey;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.CatalogRelation.OfIndex;
+import io.kindb.sql.type.SqlType;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,7 +33,8 @@ final class ConstraintCatalogs {
   private ConstraintCatalogs() {}
 
   static List<RelationDefinition<?>> defineRelations() {
-    return List.of(defineIndexes(), defineIndexView(), defineConstraints());
+    return List.of(
+        defineIndexes(), defineIndexView(), defineConstraints(), OperatorClass.defineRelation());
   }
 
   static List<Integer> listColumnIds(CatalogConstraint constraint) {
@@ -76,6 +79,13 @@ final class ConstraintCatalogs {
             "indkey",
             INT2VECTOR,
             index -> AttributeEntry.listNumbers(index.table(), index.index().listKeyColumnIds()))
+        .addColumn(
+            "indclass",
+            SqlType.OIDVECTOR,
+            index ->
+                IndexSchema.listKeyColumns(index.table(), index.index()).stream()
+                    .map(column -> OperatorClass.getDefaultOid(SqlType.of(column.type())))
+                    .toList())
         .addColumn(
             "indoption",
             INT2VECTOR,
@@ -162,7 +172,7 @@ final class ConstraintCatalogs {
         : null;
   }
 
-  private static Stream<OfIndex> streamIndexes(Catalog catalog) {
+  static Stream<OfIndex> streamIndexes(Catalog catalog) {
     return CatalogRelation.streamTables(catalog).flatMap(CatalogRelation::streamIndexes);
   }
 

@@ -11,13 +11,16 @@ final class EmptyCatalogs {
   /** A relation's name and then its columns. A column without a type is an oid. */
   private static final List<String> CATALOG_SIGNATURES =
       List.of(
+          "pg_available_extensions name:name default_version:text installed_version:text comment:text",
           "pg_description objoid classoid objsubid:int4 description:text",
-          "pg_extension oid extname:name extowner extnamespace extversion:text",
+          "pg_extension oid extname:name extowner extnamespace extrelocatable:bool extversion:text",
           "pg_inherits inhrelid inhparent inhseqno:int4 inhdetachpending:bool",
+          "pg_language oid lanname:name",
           "pg_matviews schemaname:name matviewname:name definition:text",
           "pg_partitioned_table partrelid partstrat:char",
+          "pg_policies schemaname:name tablename:name policyname:name permissive:text roles:_name cmd:text qual:text with_check:text",
           "pg_policy oid polname:name polrelid polcmd:char polpermissive:bool polroles:_oid polqual:text polwithcheck:text",
-          "pg_proc oid proname:name pronamespace prokind:char prorettype proargtypes:oidvector proargnames:_text proargmodes:_char proallargtypes:_oid",
+          "pg_proc oid proname:name pronamespace prolang prosrc:text prokind:char prorettype proargtypes:oidvector proargnames:_text proargmodes:_char proallargtypes:_oid",
           "pg_publication oid pubname:name puballtables:bool",
           "pg_publication_namespace oid pnpubid pnnspid",
           "pg_publication_rel oid prpubid prrelid prqual:text prattrs:int2vector",

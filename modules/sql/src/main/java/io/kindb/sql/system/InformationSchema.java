@@ -17,9 +17,11 @@ import io.kindb.sql.ddl.TableColumn;
 import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.type.SqlType;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Defines the SQL standard's views of schemas, tables, columns, sequences and constraints. */
 final class InformationSchema {
@@ -73,6 +75,10 @@ final class InformationSchema {
             INTEGER,
             column -> TypeAttributes.findPrecision(column.getModifiedType()))
         .addColumn(
+            "numeric_precision_radix",
+            INTEGER,
+            column -> TypeAttributes.findPrecisionRadix(column.getModifiedType()))
+        .addColumn(
             "numeric_scale", INTEGER, column -> TypeAttributes.findScale(column.getModifiedType()))
         .addColumn(
             "datetime_precision",
@@ -91,7 +97,29 @@ final class InformationSchema {
                 column.getIdentity() == Column.Identity.NONE
                     ? null
                     : column.getIdentity().name().replace('_', ' '))
-        .addConstants(VARCHAR, "NEVER", "is_generated");
+        .addCatalogColumn("identity_start", VARCHAR, describeIdentity(Sequence::start))
+        .addCatalogColumn("identity_increment", VARCHAR, describeIdentity(Sequence::increment))
+        .addCatalogColumn("identity_maximum", VARCHAR, describeIdentity(Sequence::maximum))
+        .addCatalogColumn("identity_minimum", VARCHAR, describeIdentity(Sequence::minimum))
+        .addConstants(VARCHAR, formatFlag(false), "identity_cycle")
+        .addConstants(VARCHAR, "NEVER", "is_generated")
+        .addConstants(VARCHAR, null, "generation_expression");
+  }
+
+  /** Returns the accessor of a property of an identity column's sequence. */
+  private static BiFunction<AttributeEntry, Catalog, @Nullable Object> describeIdentity(
+      Function<Sequence, Long> property) {
+    return (attribute, catalog) -> {
+      Column column = attribute.tableColumn();
+      return column == null || column.identity() == Column.Identity.NONE
+          ? null
+          : catalog.sequences().stream()
+              .filter(sequence -> sequence.id() == column.sequenceId())
+              .map(property)
+              .findFirst()
+              .orElseThrow()
+              .toString();
+    };
   }
 
   private static RelationDefinition<?> defineSequences() {
@@ -219,8 +247,7 @@ final class InformationSchema {
   }
 
   private static Stream<RelationEntry> streamTables(Catalog catalog) {
-    return RelationEntry.streamEntries(catalog)
-        .filter(entry -> entry.userRelation() == null || entry.isTable());
+    return RelationEntry.streamEntries(catalog).filter(RelationEntry::isTableOrView);
   }
 
   /** As in PostgreSQL, omits the sequences of identity columns. */

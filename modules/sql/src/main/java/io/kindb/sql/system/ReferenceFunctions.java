@@ -4,6 +4,7 @@ import static io.kindb.sql.type.SqlType.OID;
 import static io.kindb.sql.type.SqlType.REGCLASS;
 import static io.kindb.sql.type.SqlType.REGNAMESPACE;
 import static io.kindb.sql.type.SqlType.REGPROC;
+import static io.kindb.sql.type.SqlType.REGPROCEDURE;
 import static io.kindb.sql.type.SqlType.REGROLE;
 import static io.kindb.sql.type.SqlType.REGTYPE;
 import static io.kindb.sql.type.SqlType.TEXT;
@@ -36,6 +37,9 @@ final class ReferenceFunctions {
   /** The only functions that pg_type names. Drivers recognize an array type by the first. */
   private static final List<ObjectReference> FUNCTIONS =
       List.of(new ObjectReference(750, "array_in"), ObjectReference.createUnnamed(0));
+
+  private static final ObjectReference ARRAY_INPUT =
+      new ObjectReference(FUNCTIONS.getFirst().oid(), "array_in(cstring,oid,integer)");
 
   /** Finds an object by a key, which is its OID or the text of its name. */
   private interface Lookup<K> {
@@ -87,6 +91,21 @@ final class ReferenceFunctions {
                         new ObjectReference(role.id(), Identifiers.quoteIdentifier(role.name()))));
     addListedType(
         registry, REGPROC, "function", SqlState.UNDEFINED_FUNCTION, _ -> FUNCTIONS.stream());
+    addType(
+        registry,
+        REGPROCEDURE,
+        "function",
+        SqlState.UNDEFINED_FUNCTION,
+        (text, _) -> findProcedure(text),
+        (oid, _) -> oid == ARRAY_INPUT.oid() ? ARRAY_INPUT : null);
+  }
+
+  private static @Nullable ObjectReference findProcedure(String signature) {
+    if (signature.replace(" ", "").equals(ARRAY_INPUT.name())) {
+      return ARRAY_INPUT;
+    }
+    refuseUnsupportedObject(REGPROC, signature.replaceFirst("(?s)\\(.*", ""));
+    return null;
   }
 
   static ObjectReference getInputFunction(SqlType type) {

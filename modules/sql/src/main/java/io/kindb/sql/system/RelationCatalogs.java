@@ -8,6 +8,7 @@ import static io.kindb.sql.type.SqlType.INTERNAL_CHAR;
 import static io.kindb.sql.type.SqlType.NAME;
 import static io.kindb.sql.type.SqlType.OID;
 import static io.kindb.sql.type.SqlType.REAL;
+import static io.kindb.sql.type.SqlType.REGTYPE;
 import static io.kindb.sql.type.SqlType.SMALLINT;
 import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
@@ -19,6 +20,7 @@ import io.kindb.catalog.Sequence;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ddl.CatalogRelation;
 import io.kindb.sql.ddl.TableColumn;
+import io.kindb.sql.type.ObjectReference;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,7 +39,8 @@ final class RelationCatalogs {
         defineDefaults(),
         defineSequences(),
         defineDependencies(),
-        defineTables());
+        defineTables(),
+        defineSequenceView());
   }
 
   /** PostgreSQL implements foreign keys as triggers, so psql looks for them if relhastriggers. */
@@ -46,8 +49,9 @@ final class RelationCatalogs {
         .addColumn("oid", OID, row -> row.entry().oid())
         .addColumn("relname", NAME, row -> row.entry().name())
         .addColumn("relnamespace", OID, row -> row.entry().namespace().getOid())
-        .addConstants(
-            OID, 0, "reltype", "reloftype", "relfilenode", "reltablespace", "reltoastrelid")
+        // Clients tell tables from indexes by this. No row type is listed in pg_type.
+        .addColumn("reltype", OID, row -> row.entry().isTableOrView() ? row.entry().oid() : 0)
+        .addConstants(OID, 0, "reloftype", "relfilenode", "reltablespace", "reltoastrelid")
         .addConstants(OID, Oids.ROLE, "relowner")
         .addColumn("relam", OID, row -> getAccessMethod(row.entry()))
         .addConstants(INTEGER, 0, "relpages", "relallvisible")
@@ -129,6 +133,28 @@ final class RelationCatalogs {
         .addColumn("seqmin", BIGINT, Sequence::minimum)
         .addColumn("seqcache", BIGINT, Sequence::cacheSize)
         .addConstants(BOOLEAN, false, "seqcycle");
+  }
+
+  private static RelationDefinition<?> defineSequenceView() {
+    return new RelationDefinition<SequenceState>(
+            Namespace.PG_CATALOG, "pg_sequences", SequenceState::listStates)
+        .addColumn("schemaname", NAME, row -> row.sequence().namespace().schemaName())
+        .addColumn("sequencename", NAME, row -> row.sequence().name())
+        .addContextColumn("sequenceowner", NAME, RoleCatalogs::getOwnerName)
+        .addColumn(
+            "data_type",
+            REGTYPE,
+            row ->
+                new ObjectReference(
+                    row.sequence().dataType().getOid(), row.sequence().dataType().getSqlName()))
+        .addColumn("start_value", BIGINT, row -> row.sequence().start())
+        .addColumn("min_value", BIGINT, row -> row.sequence().minimum())
+        .addColumn("max_value", BIGINT, row -> row.sequence().maximum())
+        .addColumn("increment_by", BIGINT, row -> row.sequence().increment())
+        .addConstants(BOOLEAN, false, "cycle")
+        .addColumn("cache_size", BIGINT, row -> row.sequence().cacheSize())
+        .addColumn(
+            "last_value", BIGINT, row -> row.counter().isCalled() ? row.counter().value() : null);
   }
 
   /** Lists only the dependencies of sequences on the columns that own them. */

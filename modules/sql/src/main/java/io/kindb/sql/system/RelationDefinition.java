@@ -61,6 +61,13 @@ final class RelationDefinition<R> {
     return addAccessor(columnName, type, (_, context) -> accessor.apply(context));
   }
 
+  /** Adds a column whose value needs other objects of the statement's catalog. */
+  RelationDefinition<R> addCatalogColumn(
+      String columnName, SqlType type, BiFunction<R, Catalog, @Nullable Object> accessor) {
+    return addAccessor(
+        columnName, type, (object, context) -> accessor.apply(object, context.getCatalog()));
+  }
+
   /** Adds columns that have {@code value} in every row. */
   RelationDefinition<R> addConstants(SqlType type, @Nullable Object value, String... columnNames) {
     for (String columnName : columnNames) {

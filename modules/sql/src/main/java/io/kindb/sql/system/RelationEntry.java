@@ -90,6 +90,10 @@ record RelationEntry(
     };
   }
 
+  boolean isTableOrView() {
+    return userRelation == null || isTable();
+  }
+
   boolean isTable() {
     return userRelation instanceof CatalogRelation.OfTable;
   }

@@ -28,6 +28,14 @@ final class TypeAttributes {
     };
   }
 
+  static @Nullable Integer findPrecisionRadix(ModifiedType type) {
+    return switch (type.type().getKind()) {
+      case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE -> 2;
+      case NUMERIC -> 10;
+      default -> null;
+    };
+  }
+
   static @Nullable Integer findScale(ModifiedType type) {
     return switch (type.type().getKind()) {
       case SMALLINT, INTEGER, BIGINT -> 0;

@@ -39,6 +39,11 @@ record ArrayCodec(SqlType type, TypeCodec elementCodec) implements TypeCodec {
   }
 
   @Override
+  public TypeCodec withIntervalStyle(IntervalStyle style) {
+    return new ArrayCodec(type, elementCodec.withIntervalStyle(style));
+  }
+
+  @Override
   public Object readBinary(ByteReader reader) {
     int elementCount = readHeader(reader);
     var elements = new ArrayList<@Nullable Object>();

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.StringJoiner;
 
 /** The output formats of a row value. A row type has no name, and so no input. */
-record CompositeCodec(List<SqlType> fieldTypes) implements TypeCodec {
+record CompositeCodec(List<SqlType> fieldTypes, IntervalStyle intervalStyle) implements TypeCodec {
   private static final int MAX_TEXT_LENGTH = 32 << 20;
   private static final String SPECIAL_CHARACTERS = "(),\"\\" + ArrayTextParser.WHITESPACE;
 
@@ -26,12 +26,11 @@ record CompositeCodec(List<SqlType> fieldTypes) implements TypeCodec {
   @Override
   public String formatText(Object value, ZoneId zone) {
     var output = new StringJoiner(",", "(", ")");
+    var style = new OutputStyle(zone, intervalStyle);
     for (int index = 0; index < fieldTypes.size(); index++) {
       Object field = ((Object[]) value)[index];
       output.add(
-          field == null
-              ? ""
-              : quoteIfNeeded(TypeCodec.of(fieldTypes.get(index)).formatText(field, zone)));
+          field == null ? "" : quoteIfNeeded(style.formatValue(fieldTypes.get(index), field)));
       if (output.length() > MAX_TEXT_LENGTH) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -39,6 +38,11 @@ record CompositeCodec(List<SqlType> fieldTypes) implements TypeCodec {
       }
     }
     return output.toString();
+  }
+
+  @Override
+  public TypeCodec withIntervalStyle(IntervalStyle style) {
+    return new CompositeCodec(fieldTypes, style);
   }
 
   @Override

@@ -2,10 +2,11 @@ package io.kindb.sql.type;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
+import java.math.BigDecimal;
 import java.time.ZoneId;
 
-/** The formats of {@code interval}. Output uses the {@code postgres} interval style. */
-final class IntervalCodec implements TypeCodec {
+/** The formats of {@code interval}. */
+record IntervalCodec(IntervalStyle style) implements TypeCodec {
   @Override
   public Object parseText(String text, ZoneId zone) {
     return new IntervalParser(text).parseInterval();
@@ -13,7 +14,39 @@ final class IntervalCodec implements TypeCodec {
 
   @Override
   public String formatText(Object value, ZoneId zone) {
-    var interval = (Interval) value;
+    return switch (style) {
+      case POSTGRES -> formatPostgres((Interval) value);
+      case ISO_8601 -> formatIso((Interval) value);
+    };
+  }
+
+  @Override
+  public TypeCodec withIntervalStyle(IntervalStyle newStyle) {
+    return new IntervalCodec(newStyle);
+  }
+
+  private static String formatIso(Interval interval) {
+    long micros = interval.micros();
+    String date =
+        formatIsoField(BigDecimal.valueOf(interval.months() / 12), 'Y')
+            + formatIsoField(BigDecimal.valueOf(interval.months() % 12), 'M')
+            + formatIsoField(BigDecimal.valueOf(interval.days()), 'D');
+    if (micros == 0) {
+      return date.isEmpty() ? "PT0S" : "P" + date;
+    }
+    return "P"
+        + date
+        + "T"
+        + formatIsoField(BigDecimal.valueOf(micros / DateTimes.MICROS_PER_HOUR), 'H')
+        + formatIsoField(BigDecimal.valueOf(micros / DateTimes.MICROS_PER_MINUTE % 60), 'M')
+        + formatIsoField(BigDecimal.valueOf(micros % DateTimes.MICROS_PER_MINUTE, 6), 'S');
+  }
+
+  private static String formatIsoField(BigDecimal amount, char designator) {
+    return amount.signum() == 0 ? "" : amount.stripTrailingZeros().toPlainString() + designator;
+  }
+
+  private static String formatPostgres(Interval interval) {
     var output = new StringBuilder();
     int previous = appendField(output, interval.months() / 12, "year", 0);
     previous = appendField(output, interval.months() % 12, "mon", previous);

@@ -63,6 +63,7 @@ public final class SqlType {
   public static final SqlType REGNAMESPACE = defineScalar(TypeKind.REGNAMESPACE);
   public static final SqlType REGROLE = defineScalar(TypeKind.REGROLE);
   public static final SqlType REGPROC = defineScalar(TypeKind.REGPROC);
+  public static final SqlType REGPROCEDURE = defineScalar(TypeKind.REGPROCEDURE);
   public static final SqlType UNKNOWN = defineScalar(TypeKind.UNKNOWN);
   public static final SqlType VOID = defineScalar(TypeKind.VOID);
   public static final SqlType RECORD = defineScalar(TypeKind.RECORD);
@@ -288,7 +289,8 @@ public final class SqlType {
         || this == REGTYPE
         || this == REGNAMESPACE
         || this == REGROLE
-        || this == REGPROC;
+        || this == REGPROC
+        || this == REGPROCEDURE;
   }
 
   /** Returns whether overload resolution favors this type within its category. */

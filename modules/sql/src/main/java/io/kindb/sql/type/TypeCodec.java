@@ -32,6 +32,11 @@ public interface TypeCodec {
 
   String formatText(Object value, ZoneId zone);
 
+  /** Returns a codec that prints intervals, also those in arrays and rows, in {@code style}. */
+  default TypeCodec withIntervalStyle(IntervalStyle style) {
+    return this;
+  }
+
   /**
    * Reads a value from a reader that ends with it. Callers use {@link #parseBinary}, which checks
    * the length.

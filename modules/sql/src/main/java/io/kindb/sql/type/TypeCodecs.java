@@ -13,7 +13,8 @@ final class TypeCodecs {
       case ARRAY -> new ArrayCodec(type, type.getElementType().getCodec());
       case ENUM -> new EnumCodec(type);
       case RECORD ->
-          new CompositeCodec(type.getFields().stream().map(SqlType.Field::type).toList());
+          new CompositeCodec(
+              type.getFields().stream().map(SqlType.Field::type).toList(), IntervalStyle.POSTGRES);
       case BOOLEAN -> new BooleanCodec();
       case SMALLINT, INTEGER, BIGINT, OID -> new IntegerCodec(type);
       case NUMERIC -> new NumericCodec();
@@ -21,8 +22,9 @@ final class TypeCodecs {
       case BYTEA -> new ByteaCodec();
       case UUID -> new UuidCodec();
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type);
-      case INTERVAL -> new IntervalCodec();
-      case REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC -> new ObjectReferenceCodec();
+      case INTERVAL -> new IntervalCodec(IntervalStyle.POSTGRES);
+      case REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
+          new ObjectReferenceCodec();
       default -> new StringCodec(type);
     };
   }

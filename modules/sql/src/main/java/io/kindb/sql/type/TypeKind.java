@@ -41,6 +41,7 @@ public enum TypeKind {
   REGNAMESPACE(4089, "regnamespace", TypeCategory.NUMERIC, 4),
   REGROLE(4096, "regrole", TypeCategory.NUMERIC, 4),
   REGPROC(24, "regproc", TypeCategory.NUMERIC, 4),
+  REGPROCEDURE(2202, "regprocedure", TypeCategory.NUMERIC, 4),
   /** {@link String}: a literal or parameter whose type its context has not determined yet. */
   UNKNOWN(705, "unknown", TypeCategory.UNKNOWN, -2),
   /** The empty {@link String}. */

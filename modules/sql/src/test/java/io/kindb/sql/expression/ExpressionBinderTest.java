@@ -7,6 +7,8 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.IntervalStyle;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
 import java.util.Arrays;
 import java.util.List;
@@ -181,7 +183,9 @@ class ExpressionBinderTest {
         binder
             .getCalls()
             .resolveAggregate(name, List.of(new BoundColumn(0, array.type().getElementType(), -1)));
-    Accumulator accumulator = aggregate.createAccumulator(ExpressionEvaluator.ZONE);
+    Accumulator accumulator =
+        aggregate.createAccumulator(
+            new OutputStyle(ExpressionEvaluator.ZONE, IntervalStyle.POSTGRES));
     ((List<?>) array.value()).forEach(element -> accumulator.add(new Object[] {element}));
     assertThat(ExpressionEvaluator.describeValue(aggregate.type(), accumulator.getResult()))
         .isEqualTo(expected);

@@ -2,6 +2,8 @@ package io.kindb.sql.expression;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.parser.SqlParser;
+import io.kindb.sql.type.IntervalStyle;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.lang.reflect.Proxy;
@@ -22,6 +24,7 @@ final class ExpressionEvaluator {
             (_, method, _) ->
                 switch (method.getName()) {
                   case "getTimeZone" -> ZONE;
+                  case "getOutputStyle" -> new OutputStyle(ZONE, IntervalStyle.POSTGRES);
                   case "findCandidateCache" -> cache;
                   case "recordWork" -> null;
                   default -> throw new AssertionError("unexpected call of " + method);
