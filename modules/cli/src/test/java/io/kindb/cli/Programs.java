@@ -20,11 +20,17 @@ final class Programs {
     return output;
   }
 
+  /** Copies a directory of the test resources below {@code parent}, and returns the copy. */
+  static Path copyProject(String name, Path parent) throws IOException, InterruptedException {
+    Path source = Path.of("src/test/resources", name);
+    runProgram(List.of("cp", "-R", source.toString(), parent.toString()));
+    return parent.resolve(source.getFileName());
+  }
+
   /** Copies a test resource with a package.json below {@code parent}, and installs its packages. */
   static Path installNodeProject(String name, Path parent)
       throws IOException, InterruptedException {
-    runProgram(List.of("cp", "-R", "src/test/resources/" + name, parent.toString()));
-    Path project = parent.resolve(name);
+    Path project = copyProject(name, parent);
     runProgram(
         List.of(
             "npm",
