@@ -22,6 +22,7 @@ eval(schema)
 
 class Project < ActiveRecord::Base
   has_many :tasks
+  validates :name, uniqueness: { case_sensitive: false }
 end
 
 class Task < ActiveRecord::Base
@@ -46,7 +47,8 @@ class FixtureTest < ActiveSupport::TestCase
     assert_equal({ "api" => 2, "website" => 1 }, Task.joins(:project).group("projects.name").count)
     project.tasks.first.destroy!
     assert_equal 1, project.tasks.update_all(done: true)
-    assert_raises(ActiveRecord::RecordNotUnique) { Project.create!(name: "api") }
+    assert_not Project.new(name: "API").valid?
+    assert_raises(ActiveRecord::RecordNotUnique) { Project.new(name: "api").save!(validate: false) }
   end
 
   test "reads an interval" do

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -71,6 +72,12 @@ public final class FunctionRegistry {
 
   public void addSetFunction(Signature signature, Function<Arguments, Iterator<?>> body) {
     addOverload(setFunctions, signature, new SetFunction(signature, body));
+  }
+
+  /** Returns the overloads of all scalar functions and operators, ordered by name. */
+  public List<Signature> listScalarSignatures() {
+    return new TreeMap<>(scalarFunctions)
+        .values().stream().flatMap(List::stream).map(ScalarFunction::signature).toList();
   }
 
   public boolean isAggregate(String name) {

@@ -50,8 +50,14 @@ public final class TypeCoercer {
 
   /** Returns whether a value of type {@code source} can be assigned to a {@code target} column. */
   public static boolean isAssignable(SqlType source, SqlType target) {
+    CastContext context = findCastContext(source, target);
+    return context != null && CastContext.ASSIGNMENT.permits(context);
+  }
+
+  /** Returns the context that the cast between the types requires, or null if there is no cast. */
+  public static @Nullable CastContext findCastContext(SqlType source, SqlType target) {
     Cast cast = Casts.findCast(source, target);
-    return source == target || (cast != null && CastContext.ASSIGNMENT.permits(cast.context()));
+    return cast == null ? null : cast.context();
   }
 
   /** Converts a value that is assigned to {@code column}. */

@@ -8,7 +8,6 @@ import static io.kindb.sql.type.SqlType.INTEGER_ARRAY;
 import static io.kindb.sql.type.SqlType.TEXT;
 
 import io.kindb.cascade.RunningCascade;
-import io.kindb.catalog.Sequence;
 import io.kindb.control.NodeStatus;
 import io.kindb.control.PartitionStatus;
 import io.kindb.control.SchemaChangeStatus;

@@ -20,7 +20,6 @@ final class EmptyCatalogs {
           "pg_partitioned_table partrelid partstrat:char",
           "pg_policies schemaname:name tablename:name policyname:name permissive:text roles:_name cmd:text qual:text with_check:text",
           "pg_policy oid polname:name polrelid polcmd:char polpermissive:bool polroles:_oid polqual:text polwithcheck:text",
-          "pg_proc oid proname:name pronamespace prolang prosrc:text prokind:char prorettype proargtypes:oidvector proargnames:_text proargmodes:_char proallargtypes:_oid",
           "pg_publication oid pubname:name puballtables:bool",
           "pg_publication_namespace oid pnpubid pnnspid",
           "pg_publication_rel oid prpubid prrelid prqual:text prattrs:int2vector",

@@ -22,6 +22,7 @@ final class Oids {
   static final long DEFAULT_TABLESPACE = 1663;
   static final long PG_CLASS = 1259;
   static final long FIRST_SYSTEM_RELATION = 12_000;
+  static final long FIRST_FUNCTION = 14_000;
 
   /** A primary key has its table's id in the catalog, and needs an OID of its own. */
   private static final long PRIMARY_KEY_OFFSET = 1L << 31;

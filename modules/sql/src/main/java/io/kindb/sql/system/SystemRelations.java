@@ -23,6 +23,7 @@ public final class SystemRelations {
               ServerCatalogs.defineRelations(),
               RoleCatalogs.defineRelations(),
               TypeCatalogs.defineRelations(),
+              FunctionCatalogs.defineRelations(),
               StatisticsViews.defineRelations(),
               EmptyCatalogs.defineRelations(),
               InformationSchema.defineRelations())
