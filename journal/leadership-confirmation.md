@@ -21,3 +21,5 @@ what an epoch could save.
 
 A round goes to one follower of three, preferably one that gets a packet in that turn anyway. A paused
 follower costs each loop one delay of 15 to 30 ms, and is then avoided.
+
+Most reads now need no round: see [the read path](read-path.md) and [witnesses](overlay.md).

@@ -70,7 +70,7 @@ Standbys and deferred outcomes were within the noise there; only the simulator s
 - **Counting each Raft message of a batch as one of n**, so that responses wait less. It only acted like a lower cost: 5.3 frames, and 9.3 and 23 ms.
 - **Deferred removals of stale entries.** The background windows already send few of them.
 
-Not built: answers through the confirming follower. By the bound above it is the largest remaining gain, up to half of 6 ms in a read's 10. It changes the argument for I6 and the path of a response.
+Not built: answers through the confirming follower. By the bound above it is the largest remaining gain, up to half of 6 ms in a read's 10. It changes the argument for I6 and the path of a response. [It was built later](overlay.md).
 One confirmation for each node pair saves no packet, since the rounds of all groups already share a frame.
 
 ## What I had wrong

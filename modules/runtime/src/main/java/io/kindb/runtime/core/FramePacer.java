@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when the frames of one loop leave. See journal/packets.md.
+ * Decides when the frames of one loop leave. See journal/packets.md and journal/overlay.md.
  *
  * <p>With few peers or few messages, a frame leaves at the end of its turn. Otherwise nearly every
  * message would be a packet, and the loop <i>paces</i>. A frame then has a <i>cost</i>, the delay
