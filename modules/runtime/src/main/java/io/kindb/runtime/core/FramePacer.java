@@ -27,7 +27,7 @@ final class FramePacer {
   private static final int MIN_PEER_COUNT = 9;
 
   /** A frame costs one queueing delay for each multiple of this in the loop's message rate. */
-  private static final long MESSAGES_PER_SECOND_PER_COST = 750;
+  private static final long MESSAGES_PER_SECOND_PER_COST = 1_000;
 
   /** A shorter queueing delay is partly jitter, which fewer frames would not reduce. */
   private static final long SATURATED_QUEUE_DELAY_NANOS = 2_000_000;

@@ -11,22 +11,30 @@ import org.jspecify.annotations.Nullable;
  * Chooses the relays of one loop's {@link Relayable} calls. See journal/overlay.md.
  *
  * <p>A node has about twelve replication peers in a cluster of any size. While frames are costly, a
- * message to any other node passes through a peer of both, if there is one. All messages then share
+ * message to any other node passes through a peer of both, or else through two relays. All messages then share
  * the frames of few links. Each takes the relay by which it is expected to arrive first.
  */
 final class Overlay {
   /** A link of the overlay has a frame every few milliseconds. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
+  /** The peers through which a node is reached: over {@code relayCount} relays, including them. */
+  private record Candidates(int relayCount, int[] nodeIds) {}
+
   private final LoopMessenger messenger;
-  private final Int2ObjectOpenHashMap<int[]> candidatesByNodeId = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<Candidates> candidatesByNodeId = new Int2ObjectOpenHashMap<>();
   private @Nullable PeerGraph graph;
 
   Overlay(LoopMessenger messenger) {
     this.messenger = messenger;
   }
 
-  /** Returns the relay towards {@code nodeId}, or {@code NO_NODE} if the direct link is better. */
+  /** Returns how many relays a message to {@code nodeId} passes, if it takes the overlay. */
+  int getRelayCount(int nodeId) {
+    return getCandidates(nodeId).relayCount;
+  }
+
+  /** Returns the first relay towards {@code nodeId}, or {@code NO_NODE} if the direct link is better. */
   int selectRelay(int nodeId) {
     long maxRoundTripNanos = messenger.getFramePacer().getRelayBudgetNanos();
     if (maxRoundTripNanos == 0) {
@@ -35,7 +43,7 @@ final class Overlay {
     long nowNanos = messenger.getLoop().getMonotonicNanos();
     int bestNodeId = NO_NODE;
     long bestDelayNanos = Long.MAX_VALUE;
-    for (int relayNodeId : listCandidates(nodeId)) {
+    for (int relayNodeId : getCandidates(nodeId).nodeIds) {
       Connection connection = messenger.getConnectionPool().getConnection(relayNodeId);
       if (isActive(connection, nowNanos)
           && connection.getMeter().getBaseRoundTripNanos() <= maxRoundTripNanos) {
@@ -75,22 +83,30 @@ final class Overlay {
   }
 
   @SuppressWarnings("ReferenceEquality") // The address book replaces the graph when it changes.
-  private int[] listCandidates(int nodeId) {
+  private Candidates getCandidates(int nodeId) {
     NodeContext context = messenger.getContext();
     PeerGraph currentGraph = context.getNetwork().getPeerGraph();
     if (graph != currentGraph) {
       graph = currentGraph;
       candidatesByNodeId.clear();
     }
-    int[] candidates = candidatesByNodeId.get(nodeId);
+    Candidates candidates = candidatesByNodeId.get(nodeId);
     if (candidates == null) {
-      int localNodeId = context.getNetwork().getLocalNodeId();
-      candidates =
-          currentGraph.arePeers(localNodeId, nodeId) && !context.isPacingForced()
-              ? new int[0]
-              : currentGraph.listCommonPeers(localNodeId, nodeId);
+      candidates = findCandidates(currentGraph, nodeId);
       candidatesByNodeId.put(nodeId, candidates);
     }
     return candidates;
+  }
+
+  private Candidates findCandidates(PeerGraph peerGraph, int nodeId) {
+    NodeContext context = messenger.getContext();
+    int localNodeId = context.getNetwork().getLocalNodeId();
+    if (peerGraph.arePeers(localNodeId, nodeId) && !context.isPacingForced()) {
+      return new Candidates(0, new int[0]);
+    }
+    int[] commonPeers = peerGraph.listCommonPeers(localNodeId, nodeId);
+    return commonPeers.length > 0 || peerGraph.arePeers(localNodeId, nodeId)
+        ? new Candidates(1, commonPeers)
+        : new Candidates(2, peerGraph.listPeersWithCommonPeer(localNodeId, nodeId));
   }
 }

@@ -36,6 +36,16 @@ final class PeerGraph {
         .toArray();
   }
 
+  /** Returns the peers of the first node that share a peer with the second, in ascending order. */
+  int[] listPeersWithCommonPeer(int firstNodeId, int secondNodeId) {
+    IntSet secondPeers = getPeers(secondNodeId);
+    return getPeers(firstNodeId)
+        .intStream()
+        .filter(nodeId -> getPeers(nodeId).intStream().anyMatch(secondPeers::contains))
+        .sorted()
+        .toArray();
+  }
+
   private IntSet getPeers(int nodeId) {
     return peersByNodeId.getOrDefault(nodeId, IntSets.EMPTY_SET);
   }

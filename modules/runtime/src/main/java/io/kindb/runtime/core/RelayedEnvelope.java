@@ -34,7 +34,11 @@ record RelayedEnvelope(
 
     /** The origin's direct link is down, so the response to a request takes the same relay. */
     @Tag(2)
-    DETOUR
+    DETOUR,
+
+    /** The recipient has no link of the overlay to the destination, and chooses the last relay. */
+    @Tag(3)
+    FIRST_RELAY
   }
 
   /** Returns the envelope for the next hop, which has no claim. */

@@ -42,7 +42,7 @@ final class Relays {
     if (relayNodeId == Network.NO_NODE) {
       return false;
     }
-    RelayedEnvelope relayed = wrapEnvelope(envelope, nodeId, Route.OVERLAY, null);
+    RelayedEnvelope relayed = wrapEnvelope(envelope, nodeId, getOverlayRoute(nodeId), null);
     if (relayed.envelope().length > MAX_OVERLAY_BYTES) {
       return false;
     }
@@ -67,12 +67,14 @@ final class Relays {
     int destinationNodeId = relayed.destinationNodeId();
     long[] claim = relayed.claim();
     if (claim != null) {
-      forwardAsWitness(
+      forwardEnvelope(
           relayed, claimVerifier.test(claim) ? relayed.envelope() : encodeRefusal(relayed));
     } else if (destinationNodeId == getLocalNodeId()) {
       messenger.receiveEnvelopes(
           new RelayedPath(sourceNodeId, relayed.originNodeId(), relayed.route()),
           new ByteReader(relayed.envelope()));
+    } else if (relayed.route() == Route.FIRST_RELAY) {
+      forwardEnvelope(relayed, relayed.envelope());
     } else if (relayed.route() != Route.OVERLAY || overlay.isLinkActive(destinationNodeId)) {
       sendTo(destinationNodeId, relayed);
     } else {
@@ -80,13 +82,21 @@ final class Relays {
     }
   }
 
-  private void forwardAsWitness(RelayedEnvelope relayed, byte[] envelope) {
+  private Route getOverlayRoute(int nodeId) {
+    return overlay.getRelayCount(nodeId) > 1 ? Route.FIRST_RELAY : Route.OVERLAY;
+  }
+
+  /** A first relay passes the envelope to no other, so nodes with different graphs form no cycle. */
+  private void forwardEnvelope(RelayedEnvelope relayed, byte[] envelope) {
     int nodeId = relayed.destinationNodeId();
     int nextNodeId = routes.getRelayNodeId(nodeId);
     Route route = Route.DIRECT;
     if (nextNodeId == Network.NO_NODE && nodeId != getLocalNodeId()) {
       nextNodeId = overlay.selectRelay(nodeId);
-      route = Route.OVERLAY;
+      route =
+          nextNodeId == Network.NO_NODE || relayed.route() == Route.FIRST_RELAY
+              ? Route.OVERLAY
+              : getOverlayRoute(nodeId);
     }
     sendTo(nextNodeId == Network.NO_NODE ? nodeId : nextNodeId, relayed.withRoute(route, envelope));
   }

@@ -64,6 +64,17 @@ class RelayTest {
   }
 
   @Test
+  void callPassesTwoRelaysIfTheNodesShareNoPeer() {
+    List<int[]> chain = List.of(new int[] {1, 3}, new int[] {3, 4}, new int[] {4, 2});
+    simulation.getNodes().forEach(node -> node.getProcess().getNetwork().setReplicaSets(chain));
+    startPacing();
+    for (int nodeId : List.of(1, 2, 3, 4)) {
+      warmLinks(nodeId, 1, 2, 3, 4);
+    }
+    assertThat(countHops(RELAYABLE)).isEqualTo(6);
+  }
+
+  @Test
   void largeRequestOrResponseIsDirect() {
     startPacing();
     assertThat(countHops(new Request(true, 0, 0, new byte[10_000]))).isEqualTo(2);
