@@ -1,5 +1,7 @@
 package io.kindb.control.placement;
 
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,6 +18,9 @@ final class CopysetBalancer {
   private final NodeSet nodes;
   private final List<List<Integer>> copysets = new ArrayList<>();
   private final int[] membershipCounts;
+
+  /** Its seed is fixed, so that equal inputs give equal plans. */
+  private final RandomGenerator tieBreaker = new SplittableRandom(1);
 
   /**
    * For each pair of nodes, the copysets that hold both. Distinct peers share a failover's load.
@@ -105,6 +110,7 @@ final class CopysetBalancer {
     List<Integer> bestCopyset = null;
     int bestDonor = NONE;
     long bestScore = Long.MIN_VALUE;
+    int tieCount = 0;
     for (List<Integer> copyset : copysets) {
       for (int donor : copyset) {
         if (membershipCounts[donor] >= membershipCounts[receiver] + 2
@@ -113,7 +119,8 @@ final class CopysetBalancer {
               ((long) membershipCounts[donor] << 20)
                   + countPairs(donor, copyset, donor)
                   - countPairs(receiver, copyset, donor);
-          if (score > bestScore) {
+          tieCount = score > bestScore ? 1 : score == bestScore ? tieCount + 1 : tieCount;
+          if (score >= bestScore && winsTie(tieCount)) {
             bestScore = score;
             bestCopyset = copyset;
             bestDonor = donor;
@@ -138,14 +145,27 @@ final class CopysetBalancer {
   private int findBestNode(List<Integer> copyset, int excluded) {
     int bestNode = NONE;
     long bestCost = Long.MAX_VALUE;
+    int tieCount = 0;
     for (int node = 0; node < nodes.getSize(); node++) {
       long cost = computeCost(node, copyset, excluded);
-      if (cost < bestCost && !copyset.contains(node)) {
+      if (cost <= bestCost && !copyset.contains(node)) {
+        tieCount = cost == bestCost ? tieCount + 1 : 1;
         bestCost = cost;
-        bestNode = node;
+        bestNode = winsTie(tieCount) ? node : bestNode;
       }
     }
     return bestNode;
+  }
+
+  /**
+   * Returns whether the last of {@code tieCount} equal candidates replaces the chosen one. Always
+   * taking the first would divide a large cluster into blocks, between which few calls have a relay.
+   */
+  private boolean winsTie(int tieCount) {
+    return tieCount == 1
+        || (nodes.getSize() > PlacementPlanner.PEER_COUNT
+            && copysets.size() > 1
+            && tieBreaker.nextInt(tieCount) == 0);
   }
 
   /** Orders nodes by failure-domain conflicts, then by load, then by repeated peers. */

@@ -77,6 +77,27 @@ class PlacementPlannerTest {
     assertThat(mainCopysetPartitionCount).isGreaterThan(4_096 * 9 / 10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"48, 48", "6, 48", "24, 48"})
+  void mostNodesShareAPeer(int initialCount, int nodeCount) {
+    List<List<Integer>> placement =
+        PlacementPlanner.planPlacement(
+            createNodes(nodeCount), 3, planNewCluster(createNodes(initialCount), 4096));
+    var peersByNodeId = new HashMap<Integer, Set<Integer>>();
+    for (List<Integer> replicas : placement.subList(1, placement.size())) {
+      replicas.forEach(id -> peersByNodeId.computeIfAbsent(id, _ -> new HashSet<>()).addAll(replicas));
+    }
+    long connectedPairCount =
+        peersByNodeId.values().stream()
+            .mapToLong(
+                peers ->
+                    peersByNodeId.values().stream()
+                        .filter(otherPeers -> !Collections.disjoint(peers, otherPeers))
+                        .count())
+            .sum();
+    assertThat((double) connectedPairCount / nodeCount / nodeCount).isGreaterThan(0.9);
+  }
+
   @Test
   void peersStayFewWhenNodesAreAddedOneAtATime() {
     List<List<Integer>> placement = planNewCluster(createNodes(1), 1024);
