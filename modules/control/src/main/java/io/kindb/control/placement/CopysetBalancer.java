@@ -1,11 +1,11 @@
 package io.kindb.control.placement;
 
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -159,7 +159,8 @@ final class CopysetBalancer {
 
   /**
    * Returns whether the last of {@code tieCount} equal candidates replaces the chosen one. Always
-   * taking the first would divide a large cluster into blocks, between which few calls have a relay.
+   * taking the first would divide a large cluster into blocks, between which few calls have a
+   * relay.
    */
   private boolean winsTie(int tieCount) {
     return tieCount == 1

@@ -85,7 +85,8 @@ class PlacementPlannerTest {
             createNodes(nodeCount), 3, planNewCluster(createNodes(initialCount), 4096));
     var peersByNodeId = new HashMap<Integer, Set<Integer>>();
     for (List<Integer> replicas : placement.subList(1, placement.size())) {
-      replicas.forEach(id -> peersByNodeId.computeIfAbsent(id, _ -> new HashSet<>()).addAll(replicas));
+      replicas.forEach(
+          id -> peersByNodeId.computeIfAbsent(id, _ -> new HashSet<>()).addAll(replicas));
     }
     long connectedPairCount =
         peersByNodeId.values().stream()

@@ -10,10 +10,10 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>With few peers or few messages, a frame leaves at the end of its turn. Otherwise nearly every
  * message would be a packet, and the loop <i>paces</i>. A frame then has a <i>cost</i>, the delay
- * that it causes to other messages, which grows with the queueing delay and with the rate of those
- * messages. It leaves once the time since the previous frame, multiplied by the number of its
- * messages that are not {@link Deferrable}, reaches that cost. So a rarely used connection waits
- * for nothing, a busy one sends batches, and all send fewer frames as the network's queues grow.
+ * that it causes to other messages, which is estimated from the queueing delay. It leaves once the
+ * time since the previous frame, multiplied by the number of its messages that are not {@link
+ * Deferrable}, reaches that cost. So a rarely used connection waits for nothing, a busy one sends
+ * batches, and all send fewer frames as the network's queues grow.
  *
  * <p>TCP acknowledges the second of two small segments in a packet of its own. So a frame costs
  * more until the peer has sent one since the previous, and the two ends of a busy connection
@@ -26,13 +26,7 @@ final class FramePacer {
   /** With fewer peers, the messages of one turn share frames without waiting. */
   private static final int MIN_PEER_COUNT = 9;
 
-  /** A frame costs one queueing delay for each multiple of this in the loop's message rate. */
-  private static final long MESSAGES_PER_SECOND_PER_COST = 1_000;
-
-  /** A shorter queueing delay is partly jitter, which fewer frames would not reduce. */
-  private static final long SATURATED_QUEUE_DELAY_NANOS = 2_000_000;
-
-  private static final int MIN_COST_PER_QUEUE_DELAY = 4;
+  private static final int COST_PER_QUEUE_DELAY = 6;
 
   /** Bounds the wait on a connection whose frames have a single message. */
   private static final int MAX_INTERVAL_PER_QUEUE_DELAY = 4;
@@ -92,7 +86,8 @@ final class FramePacer {
             || (windowPeerNodeIds.size() >= MIN_PEER_COUNT
                 && messagesPerSecond >= MIN_MESSAGES_PER_SECOND);
     queueDelayNanos = isPacing ? windowQueueDelayNanos / windowFrameCount : 0;
-    costNanos = computeCostNanos(queueDelayNanos, messagesPerSecond);
+    costNanos = COST_PER_QUEUE_DELAY * queueDelayNanos;
+    costNanos = costNanos < TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS) ? 0 : costNanos;
     // The fuller the frames are, the sooner the peer has one.
     unansweredCostNanos = costNanos * windowMessageCount / windowFrameCount;
     windowPeerNodeIds.clear();
@@ -100,16 +95,6 @@ final class FramePacer {
     windowMessageCount = 0;
     windowFrameCount = 0;
     windowQueueDelayNanos = 0;
-  }
-
-  private static long computeCostNanos(long queueDelayNanos, long messagesPerSecond) {
-    long minCostNanos = MIN_COST_PER_QUEUE_DELAY * queueDelayNanos;
-    if (minCostNanos < TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS)) {
-      return 0;
-    }
-    double saturation = Math.min(1, (double) queueDelayNanos / SATURATED_QUEUE_DELAY_NANOS);
-    double costPerQueueDelay = saturation * messagesPerSecond / MESSAGES_PER_SECOND_PER_COST;
-    return Math.max(minCostNanos, (long) (costPerQueueDelay * queueDelayNanos));
   }
 
   private void checkWaitingSchedules() {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Chooses the relays of one loop's {@link Relayable} calls. See journal/overlay.md.
  *
  * <p>A node has about twelve replication peers in a cluster of any size. While frames are costly, a
- * message to any other node passes through a peer of both, or else through two relays. All messages then share
- * the frames of few links. Each takes the relay by which it is expected to arrive first.
+ * message to any other node passes through a peer of both, or else through two relays. All messages
+ * then share the frames of few links. Each takes the relay by which it is expected to arrive first.
  */
 final class Overlay {
   /** A link of the overlay has a frame every few milliseconds. */
@@ -22,7 +22,8 @@ final class Overlay {
   private record Candidates(int relayCount, int[] nodeIds) {}
 
   private final LoopMessenger messenger;
-  private final Int2ObjectOpenHashMap<Candidates> candidatesByNodeId = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<Candidates> candidatesByNodeId =
+      new Int2ObjectOpenHashMap<>();
   private @Nullable PeerGraph graph;
 
   Overlay(LoopMessenger messenger) {
@@ -34,7 +35,10 @@ final class Overlay {
     return getCandidates(nodeId).relayCount;
   }
 
-  /** Returns the first relay towards {@code nodeId}, or {@code NO_NODE} if the direct link is better. */
+  /**
+   * Returns the first relay towards {@code nodeId}, or {@code NO_NODE} if the direct link is
+   * better.
+   */
   int selectRelay(int nodeId) {
     long maxRoundTripNanos = messenger.getFramePacer().getRelayBudgetNanos();
     if (maxRoundTripNanos == 0) {

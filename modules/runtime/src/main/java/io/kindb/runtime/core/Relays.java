@@ -86,7 +86,9 @@ final class Relays {
     return overlay.getRelayCount(nodeId) > 1 ? Route.FIRST_RELAY : Route.OVERLAY;
   }
 
-  /** A first relay passes the envelope to no other, so nodes with different graphs form no cycle. */
+  /**
+   * A first relay passes the envelope to no other, so nodes with different graphs form no cycle.
+   */
   private void forwardEnvelope(RelayedEnvelope relayed, byte[] envelope) {
     int nodeId = relayed.destinationNodeId();
     int nextNodeId = routes.getRelayNodeId(nodeId);

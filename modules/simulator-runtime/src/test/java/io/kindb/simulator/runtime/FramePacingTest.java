@@ -19,7 +19,6 @@ class FramePacingTest {
   private static final NetworkConditions CONGESTED = new NetworkConditions(500, 5_000, 0, 0, 0, 0);
 
   private final Simulation simulation = new Simulation(1);
-  private int callsPerMilli = CALLS_PER_MILLI;
 
   @Test
   void loopWithFewPeersDelaysNothing() {
@@ -31,15 +30,6 @@ class FramePacingTest {
   void queueingDelayReducesFrames() {
     startTraffic(10, CONGESTED);
     assertThat(measureFramesPerCall(10)).isLessThan(1);
-  }
-
-  @Test
-  void higherMessageRateHardlyRaisesTheFrameRate() {
-    startTraffic(10, CONGESTED);
-    double framesPerMilli = CALLS_PER_MILLI * measureFramesPerCall(10);
-    callsPerMilli = 4 * CALLS_PER_MILLI;
-    measureFramesPerCall(10);
-    assertThat(callsPerMilli * measureFramesPerCall(10)).isLessThan(1.3 * framesPerMilli);
   }
 
   @Test
@@ -80,11 +70,11 @@ class FramePacingTest {
   }
 
   private double measureFramesPerCall(int peerCount) {
-    int callCount = 500 * callsPerMilli;
+    int callCount = 500 * CALLS_PER_MILLI;
     long firstFrameCount = simulation.getNetwork().getFrameCount();
     for (int index = 1; index <= callCount; index++) {
       call(2 + index % peerCount, false).onValue(_ -> {});
-      if (index % callsPerMilli == 0) {
+      if (index % CALLS_PER_MILLI == 0) {
         simulation.runFor(1);
       }
     }

@@ -100,7 +100,7 @@ class PacketCountTest {
     traffic.run(REQUESTS_PER_MILLI, 250);
     MixTraffic.Report report = traffic.run(REQUESTS_PER_MILLI, 200);
     System.out.println(report);
-    assertThat(report.framesPerRequest()).isLessThan(5);
+    assertThat(report.framesPerRequest()).isLessThan(3.5);
     assertThat(report.computePercentile(TrackerRequest.READ_BY_KEY, 99)).isLessThan(30);
     assertThat(report.computePercentile(TrackerRequest.UPDATE, 99)).isLessThan(30);
   }
