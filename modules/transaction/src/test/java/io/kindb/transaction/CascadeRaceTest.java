@@ -9,7 +9,12 @@ import static io.kindb.transaction.Statements.setColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Schema;
+import io.kindb.kvclient.read.KeyRange;
+import io.kindb.kvclient.read.KeyReader;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionRequest.AcquireLocks;
 import io.kindb.partition.protocol.PartitionRequest.ApplySteps;
@@ -74,6 +79,31 @@ class CascadeRaceTest extends IntegrityTestBase {
     commitWithoutApplyingRow("tasks", 112, insertRow("tasks", 112, 11));
     client.execute(deleteRow("projects", 11));
     assertThat(selectAll("tasks")).isEmpty();
+  }
+
+  /** The audit accepts stale entries, so the index is read directly. */
+  @Test
+  void deleteRemovesEntryOfSetNullThatIsNotApplied() {
+    startTracker(
+        CatalogBuilder.createTracker().addIndex("tasks", "assignee_id", Index.Kind.SECONDARY));
+    for (int id = 112; id < 130; id++) {
+      client.execute(insertRow("tasks", id, 11, 7));
+    }
+    deleteWithoutCascade("users", 7);
+    deleteWithoutCascade("projects", 11);
+
+    cluster.cascadeGate.releaseRequests();
+
+    cluster.waitUntilIdle();
+    Schema schema = client.gateway.getLatestSchema();
+    for (IndexSchema index : schema.findTable("tasks").getIndexes()) {
+      for (int partitionId = 1; partitionId <= schema.getPartitionCount(); partitionId++) {
+        byte[] prefix = Keys.createRelationPrefix(partitionId, index.getIndex().id());
+        var reader = new KeyReader(client.gateway, schema, null, () -> {});
+        KeyRange range = KeyRange.forPrefix(prefix, schema.findTable("tasks").getId());
+        assertThat(await(reader.readPage(range, 1)).keys()).isEmpty();
+      }
+    }
   }
 
   @Test
