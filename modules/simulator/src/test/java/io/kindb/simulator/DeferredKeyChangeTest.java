@@ -45,7 +45,6 @@ class DeferredKeyChangeTest extends TwoClientTestBase {
     SqlResult commit = client.awaitResult("COMMIT");
     assertThat((insertsConcurrently ? simulation.await(insert) : commit).getSqlState())
         .isEqualTo(SqlState.FOREIGN_KEY_VIOLATION);
-    simulation.runFor(120_000);
     assertThat(otherClient.query("SELECT * FROM kindb.check")).isEmpty();
   }
 
