@@ -21,9 +21,6 @@ final class RocksConfiguration implements AutoCloseable {
   private static final int UNLIMITED_COUNT = 1 << 20;
   private static final long UNLIMITED_BYTES = 1L << 60;
 
-  /** Below this cache size, whole filters and indexes of large files would evict each other. */
-  private static final long MIN_CACHE_BYTES_FOR_WHOLE_FILTERS = 512 * MIB;
-
   /** The first read after a range deletion costs time linear in the memtable's ranges. */
   private static final int MAX_RANGE_DELETIONS_PER_MEMTABLE = 256;
 
@@ -55,7 +52,7 @@ final class RocksConfiguration implements AutoCloseable {
     options = new Options();
     options
         .setCreateIfMissing(true)
-        .setTableFormatConfig(createTableConfiguration(cacheBytes))
+        .setTableFormatConfig(createTableConfiguration())
         .useFixedLengthPrefixExtractor(Storage.FILTER_PREFIX_LENGTH)
         .setWriteBufferSize(memtableBytes)
         // Each insert pays a cache miss for this filter, and only misses of the memory tier gain.
@@ -97,20 +94,22 @@ final class RocksConfiguration implements AutoCloseable {
     filter.close();
   }
 
-  private BlockBasedTableConfig createTableConfiguration(long cacheBytes) {
-    var table =
-        new BlockBasedTableConfig()
-            .setFormatVersion(TABLE_FORMAT_VERSION)
-            .setChecksumType(ChecksumType.kXXH3)
-            .setBlockCache(cache)
-            .setBlockRestartInterval(KEYS_PER_RESTART_POINT)
-            .setFilterPolicy(filter)
-            .setWholeKeyFiltering(true)
-            .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
-            .setCacheIndexAndFilterBlocks(true)
-            .setPinL0FilterAndIndexBlocksInCache(true);
-    return cacheBytes >= MIN_CACHE_BYTES_FOR_WHOLE_FILTERS
-        ? table
-        : table.setIndexType(IndexType.kTwoLevelIndexSearch).setPartitionFilters(true);
+  /**
+   * Filters and indexes are partitioned into blocks. Whole ones take megabytes for each file, and
+   * once they exceed the cache, each miss reads that much.
+   */
+  private BlockBasedTableConfig createTableConfiguration() {
+    return new BlockBasedTableConfig()
+        .setFormatVersion(TABLE_FORMAT_VERSION)
+        .setChecksumType(ChecksumType.kXXH3)
+        .setBlockCache(cache)
+        .setBlockRestartInterval(KEYS_PER_RESTART_POINT)
+        .setFilterPolicy(filter)
+        .setWholeKeyFiltering(true)
+        .setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true)
+        .setCacheIndexAndFilterBlocks(true)
+        .setPinL0FilterAndIndexBlocksInCache(true);
   }
 }
