@@ -256,7 +256,10 @@ class TieredSessionTest {
     store.isResident = false;
     List<byte[]> keys = LongStream.range(10_000, 11_000).mapToObj(id -> createKey(id)).toList();
 
+    store.readCount = 0;
+
     Promise<Unit> batch = session.preloadReads(reader -> reader.getAll(keys, 1 << 20));
+    assertThat(store.readCount).as("reads of the store up to the batch's first miss").isEqualTo(1);
     simulation.await(session.preloadReads(reader -> reader.get(createKey(15_000))));
 
     assertThat(batch.isDone()).isFalse();

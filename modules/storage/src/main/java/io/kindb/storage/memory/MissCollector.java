@@ -47,8 +47,14 @@ final class MissCollector implements NonBlockingReader {
   @Override
   public List<byte @Nullable []> getAll(List<byte[]> keys, long maxBytes) {
     var values = new ArrayList<byte @Nullable []>(keys.size());
+    int earlierMissCount = getMissCount();
     for (long byteCount = 0; values.size() < keys.size() && byteCount < maxBytes; ) {
-      byte[] value = readValue(keys.get(values.size()), /* mayCache= */ false);
+      byte[] key = keys.get(values.size());
+      // After a miss the keys are read again anyway, so a worker asks the store instead of the loop.
+      byte[] value =
+          getMissCount() > earlierMissCount && !isLoaded(key)
+              ? recordIfMiss(key, session.findTierValue(key))
+              : readValue(key, /* mayCache= */ false);
       values.add(value);
       byteCount += value == null ? 0 : value.length;
     }
@@ -87,9 +93,14 @@ final class MissCollector implements NonBlockingReader {
   }
 
   private byte @Nullable [] readValue(byte[] key, boolean mayCache) {
-    boolean isLoaded =
-        loadedHashes != null && loadedHashes.contains(AdmissionFilter.computeHash(key));
-    byte[] value = session.findValue(key, isLoaded, mayCache);
+    return recordIfMiss(key, session.findValue(key, isLoaded(key), mayCache));
+  }
+
+  private boolean isLoaded(byte[] key) {
+    return loadedHashes != null && loadedHashes.contains(AdmissionFilter.computeHash(key));
+  }
+
+  private byte @Nullable [] recordIfMiss(byte[] key, byte @Nullable [] value) {
     if (DiskSession.isMiss(value)) {
       getMisses().keys.add(key);
       return null;

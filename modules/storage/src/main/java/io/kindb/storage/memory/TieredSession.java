@@ -165,12 +165,12 @@ public final class TieredSession implements StorageSession {
    * store is offered to the tier.
    */
   byte @Nullable [] findValue(byte[] key, boolean mayBlock, boolean mayCache) {
-    GroupCache cache = findCache(key);
     readCount++;
-    byte[] value = cache == null ? MISS : cache.findValue(key);
+    byte[] value = findTierValue(key);
     if (DiskSession.isMiss(value)) {
       missCount++;
       value = store.get(key, mayBlock);
+      GroupCache cache = findCache(key);
       if (mayCache
           && cache != null
           && value != null
@@ -180,6 +180,12 @@ public final class TieredSession implements StorageSession {
       }
     }
     return value;
+  }
+
+  /** Is like {@link #findValue}, but does not ask the store. */
+  byte @Nullable [] findTierValue(byte[] key) {
+    GroupCache cache = findCache(key);
+    return cache == null ? MISS : cache.findValue(key);
   }
 
   /** Returns false if the rest of {@code scan} is not in memory. */
