@@ -48,6 +48,15 @@ replica, about 600 a row, because a commit outlasts several young collections.
 
 The multi-get uses RocksDB's C API. The Java API reports a failed read as an absent key, and nearly every key of a load is absent.
 
+## With the memory tier
+
+On 12 CPUs, 5 million rows, three alternating runs on a host that withheld CPU time: KinDB loaded 227, 226 and 288 thousand rows/s, and PostgreSQL 190, 194 and 257. **That is 1.1 to 1.2 times,
+and still a miss.** [The tier](memory-tier.md) removed the gets, which with the cache were 6% of a load, and adds about 5% of its own. A parser for ISO timestamps removed 3%.
+
+In quiet runs a row costs about 28 µs: 20 on the loops, which are 80% busy, 3 in the compiler and 3 in flushes. Twice PostgreSQL's rate would leave the loops about 15. In a local profile, a quarter of
+their time is memtable inserts, a quarter the gateway, and a sixth the votes; no other method exceeds 2%. I did not establish why 0.1.0 loaded 7 to 11% faster than the builds after it. A candidate is that a load can make a node report slow
+links and hand over its leaderships, which one local load logged and another one suggested.
+
 ## Loads that refused each other
 
 On 512 MB nodes the faster gateway made one load fail with 40001 that used to finish. A refused commit was sent again at once. Its

@@ -39,6 +39,8 @@ mode on a shared 32-core virtual machine; the read rows cover all six runs.
 
 ## Cached ranges
 
+[The memory tier](memory-tier.md) has since replaced this cache, and batches are now sorted.
+
 The first cache of scans was keyed by their bounds, and any write under the same 14 bytes dropped it. The next list of children then
 submitted the pending batch and searched RocksDB, and with composite keys one insert dropped all of a tenant's lists. The cache now
 holds the pairs of a range under the scan's exact prefix, and a write updates them. In single profiles of the mix on 513,507 rows, RocksDB's

@@ -50,7 +50,8 @@ final class MissCollector implements NonBlockingReader {
     int earlierMissCount = getMissCount();
     for (long byteCount = 0; values.size() < keys.size() && byteCount < maxBytes; ) {
       byte[] key = keys.get(values.size());
-      // After a miss the keys are read again anyway, so a worker asks the store instead of the loop.
+      // After a miss the keys are read again anyway, so a worker asks the store instead of the
+      // loop.
       byte[] value =
           getMissCount() > earlierMissCount && !isLoaded(key)
               ? recordIfMiss(key, session.findTierValue(key))
