@@ -22,7 +22,7 @@ of 15 ms exclude each other on this network**, for any routing that I found. Wit
 
 ## Each change alone
 
-On the machines I switched parameters every 10 s within a run. Each row is one period; differences below 10% are noise, and the three clusters differ by more.
+On the machines I switched parameters every 10 s within a run. Each row is one period; differences below 10% are noise, and the four clusters differ by more.
 q is the queueing delay. Packets include one response to the client.
 
 | Cluster | Variant | Packets a request | p50, ms: all | read | list | update |
@@ -44,12 +44,28 @@ q is the queueing delay. Packets include one response to the client.
 | | Witnesses alone | 11.5 | 17 | 10 | 24 | 16 |
 | | Witnesses and the overlay, 4q | 11.4 | 16 | 10 | 24 | 15 |
 | | The same with 8q and 24q; with 16q and 100q | 8.8; 7.3 | 24; 34 | 15; 22 | 39; 58 | 20; 29 |
-CLUSTER_C
+| C | A cost that grows with the message rate, about 17q | 4.3 | 35 | 24 | 54 | 32 |
+| | Half that cost; one and a half times | 4.6; 4.2 | 32; 39 | 22; 26 | 49; 59 | 29; 35 |
+| | 17q without the overlay; without witnesses | 4.9; 4.5 | 40; 39 | 27; 29 | 61; 66 | 36; 32 |
+| D | Random copysets and a second relay, with 2q; 4q | 4.5; 4.1 | 32; 29 | 22; 20 | 48; 44 | 28; 26 |
+| | **The same with 6q** | **3.8** | **28** | **19** | **42** | **25** |
+| | The same with 9q; 13q | 3.5; 3.4 | 31; 33 | 21; 23 | 47; 50 | 27; 29 |
 
-**The cost of a frame.** At full load, latency hardly depends on it: what the waits add, the shorter queues give back. At 15,000 requests/s the same constants
-double the latency, because q never falls below the network's jitter of 1.2 ms. So the cost now grows with the loop's message rate, and with q up to 2 ms. The
-constants are fitted to these two loads on one kind of network. A network that has 2 ms of jitter and no shortage of packets would pay for that: in such a simulation
-the mix sends 2.7 frames a request instead of 4.6, and a read takes 18 ms instead of 9.
+**The placement was the largest fault.** I had estimated from a random graph that 97% of the pairs share a peer. On clusters A to C only 57% did: the planner took the first of
+equal candidates, which divides the nodes into blocks. So almost half of the calls still took sparse links. I noticed only because a second relay, meant for the last 3%, cut the simulated
+frames from 3.7 to 2.9 a request. Random ties then cut them to 1.7 at the same cost.
+
+| Share of the pairs within one relay; two | 48 nodes | 120 | 300 | 1,000 |
+|---|---|---|---|---|
+| The first candidate | 57%; 78% | 26%; 39% | 11%; 17% | 3%; 5% |
+| A random one | 98%; 100% | 71%; 100% | 37%; 99% | 13%; 74% |
+
+An existing placement is not changed for this, since nearly every partition would move. It keeps the first row until nodes join.
+
+**The cost of a frame.** At full load, latency hardly depends on it: what the waits add, the shorter queues give back. At 15,000 requests/s a high cost
+doubles the latency, because q never falls below the network's jitter of 1.2 ms. For cluster C I therefore let the cost grow with the loop's message rate. With the new placement
+a constant 6q is enough, and that rule went. A network with much jitter and no shortage of packets still pays for pacing: in `PacketCountTest`, an update takes 15 ms instead of 10.5,
+and a read 11 instead of 9.6, with 2.9 frames a request instead of 5.2.
 
 **Bare acknowledgements** were a packet a request. The sockets' counters split them evenly:
 
@@ -60,7 +76,7 @@ the mix sends 2.7 frames a request instead of 4.6, and a read takes 18 ms instea
 
 | Option | Result |
 |---|---|
-| Six replication peers | Simulated, at a cost of 16q: 2.4 frames and a read of 17 ms, against 2.3 and 17 ms. With 18 peers: 2.0 and 18 ms. The links are denser, but fewer pairs have a relay. It would halve the sources of a repair, for nothing |
+| Six replication peers | Simulated with the old ties, at a cost of 16q: 2.4 frames and a read of 17 ms, against 2.3 and 17 ms. With 18 peers: 2.0 and 18 ms. The links are denser, but fewer pairs have a relay. It would halve the sources of a repair, for nothing |
 | No standbys | 4.7 packets and 32 ms against 4.6 and 31. A deferred append now rides on the next frame anyway. They stay for clusters in which the overlay reaches few nodes |
 | All frames leave together, every 3 or 5 ms | 6.1 and 5.4 packets, 51 and 47 ms, against 5.2 and 46 |
 | At least 0.5 to 3 ms between turns | Up to a fifth less CPU time in the machine, and no lower latency |
@@ -70,7 +86,7 @@ the mix sends 2.7 frames a request instead of 4.6, and a read takes 18 ms instea
 | The follower acknowledges a commit to the gateway | Not built. It saves 1.2 of an update's 5.4 hops, and about 2 ms of the median, but a commit would be acknowledged before its leader knows of it |
 | Covering index entries | By counts: lists make 0.83 fewer calls a request, and updates, which become distributed, 0.6 more. The pacer sets the frames, so no packet is saved. A list would take half as long |
 | A one-phase insert | It saves 0.36 calls a request, all of which are deferrable and ride on other frames |
-| A second relay | Not built. It would reach all of 300 or 1,000 nodes, where one relay reaches a third or a tenth |
+| Other collectors | Young pauses take 25 ms about every 10 s, and a request passes five nodes, so they set the p99. On four nodes each: the parallel collector 17 ms, with the same total; young generations of 10% and 3% of the heap 18 and 8 ms, with twice and three times the total |
 
 ## What I had wrong
 
