@@ -21,6 +21,7 @@ ActiveRecord::Base.connection.enable_extension("plpgsql") # Every schema.rb from
 eval(schema)
 
 class Project < ActiveRecord::Base
+  attribute :duration, :interval
   has_many :tasks
   validates :name, uniqueness: { case_sensitive: false }
 end
@@ -51,8 +52,9 @@ class FixtureTest < ActiveSupport::TestCase
     assert_raises(ActiveRecord::RecordNotUnique) { Project.new(name: "api").save!(validate: false) }
   end
 
-  test "reads an interval" do
-    assert_equal 1.day + 90.minutes, Project.select("interval '1 day 01:30' AS duration").take.duration
+  test "stores an interval and a time" do
+    projects(:website).update!(duration: 1.day + 90.minutes)
+    assert_equal [1.day + 90.minutes, "09:30"], [Project.take.duration, Project.take.standup.strftime("%R")]
   end
 
   test "cascades" do

@@ -123,7 +123,13 @@ public enum DataType {
   JSON_ARRAY(JSON),
   @Tag(35)
   @Since(3)
-  ENUM_ARRAY(ENUM);
+  ENUM_ARRAY(ENUM),
+  /** {@link Long}: microseconds since midnight, up to 24:00. */
+  @Tag(36) @Since(3) TIME("time without time zone", 1083),
+  /** {@link Interval}. */
+  @Tag(37) @Since(3) INTERVAL("interval", 1186),
+  @Tag(38) @Since(3) TIME_ARRAY(TIME),
+  @Tag(39) @Since(3) INTERVAL_ARRAY(INTERVAL);
 
   private final String sqlName;
   private final int oid;

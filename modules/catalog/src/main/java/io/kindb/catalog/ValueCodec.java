@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Key encodings are prefix-free and sort like the SQL values under unsigned byte comparison.
  * Equal SQL values have equal key encodings, also across the integer widths and across {@code text}
- * and {@code varchar}. A key loses the scale of a numeric and the padding of a {@code char}, so it
+ * and {@code varchar}. A key loses the scale of a numeric, the fields of an interval and the padding of a {@code char}, so it
  * is never decoded. A {@code jsonb} key ignores the scale of its numbers too, but sorts by its
  * text, which is not the SQL order.
  *
@@ -42,9 +42,10 @@ public final class ValueCodec {
   public static void writeKey(ByteWriter writer, DataType type, Object value) {
     switch (type) {
       case BOOLEAN -> writer.writeBoolean((Boolean) value);
-      case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, ENUM ->
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, ENUM ->
           writer.writeLong((Long) value ^ Long.MIN_VALUE);
       case NUMERIC -> writeNumericKey(writer, (BigDecimal) value);
+ case INTERVAL -> writeNumericKey(writer, new BigDecimal(((Interval) value).computeSpanMicros()));
       case REAL, DOUBLE -> writeFloatKey(writer, (Double) value);
       case TEXT, VARCHAR, JSON -> writeStringKey(writer, (String) value);
       case JSONB -> writeStringKey(writer, stripFractionZeros((String) value));
@@ -60,9 +61,10 @@ public final class ValueCodec {
   public static void writeValue(ByteWriter writer, DataType type, Object value) {
     switch (type) {
       case BOOLEAN -> writer.writeBoolean((Boolean) value);
-      case SMALLINT, INTEGER, BIGINT, DATE, ENUM -> writeZigZag(writer, (Long) value);
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, ENUM -> writeZigZag(writer, (Long) value);
       case TIMESTAMP, TIMESTAMPTZ -> writer.writeLong((Long) value);
       case NUMERIC -> writeNumericValue(writer, (BigDecimal) value);
+ case INTERVAL -> writeIntervalValue(writer, (Interval) value);
       case REAL, DOUBLE -> writer.writeLong(Double.doubleToLongBits((Double) value));
       case TEXT, VARCHAR, CHAR, JSONB, JSON -> writer.writeString((String) value);
       case BYTEA -> writer.writeBytes((byte[]) value);
@@ -75,12 +77,13 @@ public final class ValueCodec {
   public static Object readValue(ByteReader reader, DataType type) {
     return switch (type) {
       case BOOLEAN -> reader.readBoolean();
-      case SMALLINT, INTEGER, BIGINT, DATE, ENUM -> readZigZag(reader);
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, ENUM -> readZigZag(reader);
       case TIMESTAMP, TIMESTAMPTZ -> reader.readLong();
       case NUMERIC -> new BigDecimal(new BigInteger(reader.readBytes()), (int) readZigZag(reader));
       case REAL, DOUBLE -> Double.longBitsToDouble(reader.readLong());
       case TEXT, VARCHAR, CHAR, JSONB, JSON -> reader.readString();
-      case BYTEA -> reader.readBytes();
+      case INTERVAL -> new Interval((int) readZigZag(reader), (int) readZigZag(reader), readZigZag(reader));
+case BYTEA -> reader.readBytes();
       case UUID -> new UUID(reader.readLong(), reader.readLong());
       default -> readArrayValue(reader, type.getElementType());
     };
@@ -187,7 +190,9 @@ public final class ValueCodec {
     writeZigZag(writer, value.scale());
   }
 
-  private static void writeUuid(ByteWriter writer, UUID value) {
+  private static void writeIntervalValue(ByteWriter writer, Interval value) { writeZigZag(writer, value.months()); writeZigZag(writer, value.days()); writeZigZag(writer, value.micros()); }
+
+private static void writeUuid(ByteWriter writer, UUID value) {
     writer.writeLong(value.getMostSignificantBits());
     writer.writeLong(value.getLeastSignificantBits());
   }

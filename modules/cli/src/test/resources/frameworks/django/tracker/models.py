@@ -1,3 +1,5 @@
+from datetime import time, timedelta
+
 from django.contrib.postgres.fields import ArrayField
 from django.db import models
 
@@ -14,6 +16,8 @@ class Task(models.Model):
     project = models.ForeignKey(Project, models.CASCADE)
     number = models.IntegerField()
     title = models.TextField(db_index=True, db_default="untitled")
+    estimate = models.DurationField(default=timedelta(hours=25))
+    reminder = models.TimeField(default=time(9, 30))
     watchers = models.ManyToManyField("auth.User")
 
     class Meta:

@@ -1,4 +1,5 @@
 from concurrent.futures import ThreadPoolExecutor
+from datetime import time, timedelta
 
 from django.contrib.auth.models import User
 from django.db import IntegrityError, connection, connections, models, transaction
@@ -30,6 +31,12 @@ class QueryTest(TestCase):
         self.assertEqual(
             Project.objects.values_list(TruncDate("created_at"), flat=True).get(),
             timezone.localdate(project.created_at),
+        )
+
+    def test_stores_times_and_durations(self):
+        self.assertEqual(
+            Task.objects.filter(reminder__hour=9).aggregate(total=models.Sum("estimate"), last=models.Max("reminder")),
+            {"total": timedelta(hours=75), "last": time(9, 30)},
         )
 
     def test_cascades(self):

@@ -7,6 +7,8 @@ class CreateTracker < ActiveRecord::Migration[6.1]
       t.jsonb :options, default: { "color" => "blue" }
       t.text :labels, array: true, default: []
       t.decimal :budget, precision: 10, scale: 2
+      t.interval :duration, default: "P1D"
+      t.time :standup, default: "09:30"
       t.timestamps
     end
     create_table :tasks do |t|

@@ -14,8 +14,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows with enum, array and json columns, while the enum gains labels and the table gains and loses
- * plain, partial and expression indexes. Each row repeats its label in all three columns, and
+ * Rows with enum, array, json, interval and time columns, while the enum gains labels and the table gains and loses
+ * plain, partial and expression indexes. Each row repeats its label in the first three, and
  * labels sort as their texts do, so every query can check its own snapshot.
  */
 final class DocumentWorkload implements Workload {
@@ -30,7 +30,7 @@ final class DocumentWorkload implements Workload {
           "CREATE INDEX IF NOT EXISTS documents_state ON documents (state)",
           "DROP INDEX IF EXISTS documents_state",
           "CREATE INDEX IF NOT EXISTS documents_tags ON documents (tags)",
-          "DROP INDEX IF EXISTS documents_tags",
+          "DROP INDEX IF EXISTS documents_tags", "CREATE INDEX IF NOT EXISTS documents_estimate ON documents (estimate, due)", "DROP INDEX IF EXISTS documents_estimate",
           "CREATE INDEX IF NOT EXISTS documents_body ON documents ((body ->> 'state'))",
           "DROP INDEX IF EXISTS documents_body",
           "CREATE INDEX IF NOT EXISTS documents_unassigned ON documents (slug) WHERE author_id IS NULL",
@@ -68,7 +68,8 @@ final class DocumentWorkload implements Workload {
         CREATE TABLE authors (id int PRIMARY KEY);
         CREATE TABLE documents (id int PRIMARY KEY, author_id int REFERENCES authors ON DELETE SET NULL,
           parent_id int REFERENCES documents ON DELETE CASCADE, slug text NOT NULL,
-          archived boolean NOT NULL, state document_state NOT NULL, tags text[] NOT NULL, body json NOT NULL);
+          archived boolean NOT NULL, state document_state NOT NULL, tags text[] NOT NULL, body json NOT NULL,
+          estimate interval NOT NULL, due time NOT NULL);
         CREATE UNIQUE INDEX documents_slug ON documents (lower(slug)) WHERE NOT archived"""
             .formatted(LAST_LABEL));
   }
@@ -122,13 +123,12 @@ final class DocumentWorkload implements Workload {
   }
 
   private String formatInsert(int id, String label) {
-    return "INSERT INTO documents VALUES (%d, %s, %s, %s, false, '%5$s', '{%5$s,NULL}', '{\"state\": \"%5$s\"}')"
+    return "INSERT INTO documents VALUES (%d, %s, %s, %s, false, '%5$s', '{%5$s,NULL}', '{\"state\": \"%5$s\"}', '%6$s', '%6$s'::interval)"
         .formatted(
             id,
             choices.drawText("NULL", Integer.toString(choices.drawIndex(AUTHOR_COUNT))),
             id == 0 || choices.drawChance(40) ? "NULL" : Integer.toString(choices.drawIndex(id)),
-            drawSlug(),
-            label);
+            drawSlug(), label, choices.drawText("1 day", "24:00", "-01:30", "2 days -24:00"));
   }
 
   private Promise<Unit> checkRows(Client client) {
@@ -181,7 +181,7 @@ final class DocumentWorkload implements Workload {
               choices.drawText(
                   "NOT archived",
                   "lower(slug) = " + drawSlug() + " AND NOT archived",
-                  "author_id IS NULL",
+                  "estimate = '1 day' AND due < '12:00'", "estimate < '24:00'", "author_id IS NULL",
                   "author_id IS NOT NULL AND NOT archived"));
     };
   }

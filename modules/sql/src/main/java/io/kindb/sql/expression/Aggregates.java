@@ -13,7 +13,7 @@ import static io.kindb.sql.type.SqlType.REAL;
 import static io.kindb.sql.type.SqlType.SMALLINT;
 import static io.kindb.sql.type.SqlType.TEXT;
 
-import io.kindb.sql.type.Interval;
+import io.kindb.catalog.Interval;
 import io.kindb.sql.type.Numerics;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.ValueOrder;
@@ -39,7 +39,7 @@ final class Aggregates {
           SqlType.DATE,
           SqlType.TIMESTAMP,
           SqlType.TIMESTAMPTZ,
-          INTERVAL,
+          INTERVAL, SqlType.TIME,
           SqlType.OID,
           SqlType.ANY_ENUM,
           ANY_ARRAY);

@@ -2,7 +2,7 @@ package io.kindb.sql.expression;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.sql.type.Interval;
+import io.kindb.catalog.Interval;
 import io.kindb.sql.type.JsonText;
 import io.kindb.sql.type.JsonValue;
 import io.kindb.sql.type.OutputStyle;

@@ -12,7 +12,7 @@ import static io.kindb.sql.type.SqlType.TIMESTAMP;
 import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
 
 import io.kindb.sql.type.DateTimes;
-import io.kindb.sql.type.Interval;
+import io.kindb.catalog.Interval;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.sql.type.TypeErrors;

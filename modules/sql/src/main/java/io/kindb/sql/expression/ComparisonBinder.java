@@ -140,7 +140,10 @@ public final class ComparisonBinder {
           ? SqlType.CHAR
           : SqlType.TEXT;
     }
-    if (type == null || !type.isComparable()) {
+    if (List.of(left, right).containsAll(List.of(SqlType.TIME, SqlType.INTERVAL))) {
+ return SqlType.INTERVAL; // The only implicit cast between categories that a comparison can use.
+ }
+ if (type == null || !type.isComparable()) {
       throw CallResolver.createUndefinedError(operator.getSymbol(), List.of(left, right));
     }
     if (type == SqlType.REAL

@@ -10,7 +10,7 @@ import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.type.DateTimes;
-import io.kindb.sql.type.Interval;
+import io.kindb.catalog.Interval;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TimeField;
 import io.kindb.sql.type.TimeZones;
@@ -32,7 +32,7 @@ final class DateTimeFields {
   private DateTimeFields() {}
 
   static void register(FunctionRegistry registry) {
-    for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+    for (SqlType type : List.of(DATE, SqlType.TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
       registry.addTemporal(
           Signature.of("extract", NUMERIC, TEXT, type),
           arguments -> extractField(arguments, type == DATE));
@@ -79,7 +79,9 @@ final class DateTimeFields {
     if (type == INTERVAL) {
       return extractFromInterval(field, arguments.getInterval(1));
     }
-    boolean isTimeField = field.compareTo(TimeField.HOUR) <= 0;
+    if (type == SqlType.TIME) {
+ return field == TimeField.EPOCH ? BigDecimal.valueOf(arguments.getLong(1), 6) : extractFromTime(field, arguments.getLong(1)); }
+ boolean isTimeField = field.compareTo(TimeField.HOUR) <= 0;
     if ((hasOnlyDateFields && isTimeField)
         || (field == TimeField.TIMEZONE && type != TIMESTAMPTZ)) {
       throw createUnitError(field);

@@ -166,12 +166,12 @@ final class FunctionConverter {
 
   private static Expression convertTimeFunction(SyntaxNode node) {
     int keyword = node.peekToken();
-    if (keyword == CURRENT_TIME || keyword == LOCALTIME) {
+    if (keyword == CURRENT_TIME) {
       throw node.createUnsupportedError();
     }
     FunctionCall call = FunctionCall.of(node.readText(), List.of());
     List<Integer> precision = TypeConverter.readModifiers(node);
-    String typeName = keyword == CURRENT_TIMESTAMP ? "timestamptz" : "timestamp";
+    String typeName = switch (keyword) { case CURRENT_TIMESTAMP -> "timestamptz"; case LOCALTIME -> "time"; default -> "timestamp"; };
     return precision.isEmpty() ? call : new Cast(call, new TypeName(typeName, precision, false));
   }
 

@@ -54,7 +54,7 @@ public final class SqlFormatter {
       Set.of(
           "current_timestamp",
           "current_date",
-          "localtimestamp",
+          "localtime", "localtimestamp",
           "current_user",
           "session_user",
           "current_schema",

@@ -1,5 +1,8 @@
 package io.kindb.sql.system;
 
+import io.kindb.sql.expression.FunctionRegistry;
+import java.util.stream.Collectors;
+import java.util.function.Function;
 import static io.kindb.sql.system.RelationDefinition.defineCatalog;
 import static io.kindb.sql.type.SqlType.INTERNAL_CHAR;
 import static io.kindb.sql.type.SqlType.INTERNAL_CHAR_ARRAY;
@@ -38,8 +41,18 @@ final class FunctionCatalogs {
     return List.of(defineFunctions(), defineCasts());
   }
 
-  static boolean hasFunction(long oid) {
-    return oid >= Oids.FIRST_FUNCTION && oid < Oids.FIRST_FUNCTION + SIGNATURES.size();
+  static void register(FunctionRegistry registry) {
+    addProperty(registry, "pg_function_is_visible", SqlType.BOOLEAN, _ -> true);
+    addProperty(registry, "pg_get_function_result", TEXT, signature -> signature.returnType().getSqlName());
+    addProperty(registry, "pg_get_function_arguments", TEXT,
+        signature -> signature.parameterTypes().stream().map(SqlType::getSqlName).collect(Collectors.joining(", ")));
+  }
+
+  private static void addProperty(FunctionRegistry registry, String name, SqlType type, Function<Signature, Object> property) {
+    registry.addImmutable(Signature.of(name, type, OID), arguments -> {
+      long index = arguments.getLong(0) - Oids.FIRST_FUNCTION;
+      return index >= 0 && index < SIGNATURES.size() ? property.apply(SIGNATURES.get((int) index)) : null;
+    });
   }
 
   private static RelationDefinition<?> defineFunctions() {

@@ -1,5 +1,6 @@
 package io.kindb.sql.type;
 
+import io.kindb.catalog.Interval;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import java.time.DateTimeException;

@@ -1,5 +1,6 @@
 package io.kindb.sql.type;
 
+import io.kindb.catalog.Interval;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
 import java.math.BigDecimal;

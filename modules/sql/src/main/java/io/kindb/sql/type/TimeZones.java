@@ -1,5 +1,6 @@
 package io.kindb.sql.type;
 
+import io.kindb.catalog.Interval;
 import io.kindb.catalog.SqlException;
 import java.time.Instant;
 import java.time.ZoneId;

@@ -22,7 +22,8 @@ final class TypeCodecs {
       case BYTEA -> new ByteaCodec();
       case UUID -> new UuidCodec();
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type);
-      case INTERVAL -> new IntervalCodec(IntervalStyle.POSTGRES);
+      case TIME -> new TimeCodec();
+case INTERVAL -> new IntervalCodec(IntervalStyle.POSTGRES);
       case REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           new ObjectReferenceCodec();
       default -> new StringCodec(type);

@@ -1,5 +1,6 @@
 package io.kindb.sql.type;
 
+import io.kindb.catalog.Interval;
 import io.kindb.catalog.DataType;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,8 @@ public enum TypeKind {
   TIMESTAMPTZ(DataType.TIMESTAMPTZ, "timestamptz", TypeCategory.DATETIME, 8),
   JSONB(DataType.JSONB, "jsonb", TypeCategory.USER, -1),
 
-  /** {@link Interval}. */
-  INTERVAL(1186, "interval", TypeCategory.TIMESPAN, 16),
+  TIME(DataType.TIME, "time", TypeCategory.DATETIME, 8),
+ INTERVAL(DataType.INTERVAL, "interval", TypeCategory.TIMESPAN, 16),
   JSON(DataType.JSON, "json", TypeCategory.USER, -1),
   /** {@link String}: an identifier. */
   NAME(19, "name", TypeCategory.STRING, 64),

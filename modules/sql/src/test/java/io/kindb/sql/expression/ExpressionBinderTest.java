@@ -131,7 +131,7 @@ class ExpressionBinderTest {
         "'NaN'::numeric",
         "ln(2.0)",
         "'{{1}}'::int[]",
-        "'10:00'::time",
+        "'10:00'::timetz",
         "'aa' ~ '(a)\\1'",
         "to_tsvector('a')",
         "'a' COLLATE \"de_DE\"",

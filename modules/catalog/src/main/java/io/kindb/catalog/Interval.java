@@ -1,7 +1,7 @@
-package io.kindb.sql.type;
+package io.kindb.catalog;
 
-import io.kindb.catalog.SqlException;
-import io.kindb.catalog.SqlState;
+import java.util.concurrent.TimeUnit;
+
 import java.math.BigInteger;
 
 /** An {@code interval}. The fields are independent, because days and months vary in length. */
@@ -16,7 +16,7 @@ public record Interval(int months, int days, long micros) {
    */
   public BigInteger computeSpanMicros() {
     return BigInteger.valueOf((long) months * DAYS_PER_MONTH + days)
-        .multiply(BigInteger.valueOf(DateTimes.MICROS_PER_DAY))
+        .multiply(BigInteger.valueOf(TimeUnit.DAYS.toMicros(1)))
         .add(BigInteger.valueOf(micros));
   }
 
@@ -46,7 +46,7 @@ public record Interval(int months, int days, long micros) {
 
   public Interval divide(double divisor) {
     if (divisor == 0) {
-      throw TypeErrors.createDivisionByZero();
+      throw new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
     }
     return fromFractions(months / divisor, days / divisor, micros / divisor);
   }
@@ -71,7 +71,7 @@ public record Interval(int months, int days, long micros) {
     return Math.rint(value * 1e6) / 1e6;
   }
 
-  static SqlException createRangeError() {
+  public static SqlException createRangeError() {
     return new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "interval out of range");
   }
 }
