@@ -20,6 +20,7 @@ const outputDirectory = mkdtempSync("drizzle-");
 runKit("generate", "--schema=drizzle-schema.js", `--out=${outputDirectory}/migrations`);
 await migrate(db, { migrationsFolder: `${outputDirectory}/migrations` });
 await migrate(clients[1], { migrationsFolder: `${outputDirectory}/migrations` });
+assert.match(runKit("push", "--schema=drizzle-schema.js", `--url=${urls[1]}`), /No changes detected/);
 runKit("pull", `--url=${urls[2]}`, `--out=${outputDirectory}/pulled`);
 // The order of tables and constraints is that of catalog queries without ORDER BY.
 const pulledLines = readFileSync(`${outputDirectory}/pulled/schema.ts`, "utf8").split("\n");

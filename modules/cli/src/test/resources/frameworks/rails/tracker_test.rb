@@ -12,6 +12,7 @@ migrations.rollback
 migrations.migrate
 schema = ActiveRecord::SchemaDumper.dump(ActiveRecord::Base.connection, StringIO.new).string
 puts schema.lines.grep_v(/enable_extension|^\s*(#|$)/)
+$stdout.flush # A forked process would print the buffer again.
 
 # As `rails test` does, load the dumped schema into a separate database.
 ActiveRecord::Base.connection.create_database("#{ActiveRecord::Base.connection.current_database}_test")

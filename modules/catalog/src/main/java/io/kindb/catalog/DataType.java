@@ -125,11 +125,19 @@ public enum DataType {
   @Since(3)
   ENUM_ARRAY(ENUM),
   /** {@link Long}: microseconds since midnight, up to 24:00. */
-  @Tag(36) @Since(3) TIME("time without time zone", 1083),
+  @Tag(36)
+  @Since(3)
+  TIME("time without time zone", 1083),
   /** {@link Interval}. */
-  @Tag(37) @Since(3) INTERVAL("interval", 1186),
-  @Tag(38) @Since(3) TIME_ARRAY(TIME),
-  @Tag(39) @Since(3) INTERVAL_ARRAY(INTERVAL);
+  @Tag(37)
+  @Since(3)
+  INTERVAL("interval", 1186),
+  @Tag(38)
+  @Since(3)
+  TIME_ARRAY(TIME),
+  @Tag(39)
+  @Since(3)
+  INTERVAL_ARRAY(INTERVAL);
 
   private final String sqlName;
   private final int oid;

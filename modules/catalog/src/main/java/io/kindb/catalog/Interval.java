@@ -1,8 +1,7 @@
 package io.kindb.catalog;
 
-import java.util.concurrent.TimeUnit;
-
 import java.math.BigInteger;
+import java.util.concurrent.TimeUnit;
 
 /** An {@code interval}. The fields are independent, because days and months vary in length. */
 public record Interval(int months, int days, long micros) {

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Key encodings are prefix-free and sort like the SQL values under unsigned byte comparison.
  * Equal SQL values have equal key encodings, also across the integer widths and across {@code text}
- * and {@code varchar}. A key loses the scale of a numeric, the fields of an interval and the padding of a {@code char}, so it
- * is never decoded. A {@code jsonb} key ignores the scale of its numbers too, but sorts by its
- * text, which is not the SQL order.
+ * and {@code varchar}. A key loses the scale of a numeric, the fields of an interval and the
+ * padding of a {@code char}, so it is never decoded. A {@code jsonb} key ignores the scale of its
+ * numbers too, but sorts by its text, which is not the SQL order.
  *
  * <p>Value encodings are self-delimiting and lossless. They too are shared by the integer widths
  * and by {@code text} and {@code varchar}, so widening a column rewrites no row.
@@ -45,7 +45,8 @@ public final class ValueCodec {
       case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, ENUM ->
           writer.writeLong((Long) value ^ Long.MIN_VALUE);
       case NUMERIC -> writeNumericKey(writer, (BigDecimal) value);
- case INTERVAL -> writeNumericKey(writer, new BigDecimal(((Interval) value).computeSpanMicros()));
+      case INTERVAL ->
+          writeNumericKey(writer, new BigDecimal(((Interval) value).computeSpanMicros()));
       case REAL, DOUBLE -> writeFloatKey(writer, (Double) value);
       case TEXT, VARCHAR, JSON -> writeStringKey(writer, (String) value);
       case JSONB -> writeStringKey(writer, stripFractionZeros((String) value));
@@ -64,7 +65,7 @@ public final class ValueCodec {
       case SMALLINT, INTEGER, BIGINT, DATE, TIME, ENUM -> writeZigZag(writer, (Long) value);
       case TIMESTAMP, TIMESTAMPTZ -> writer.writeLong((Long) value);
       case NUMERIC -> writeNumericValue(writer, (BigDecimal) value);
- case INTERVAL -> writeIntervalValue(writer, (Interval) value);
+      case INTERVAL -> writeIntervalValue(writer, (Interval) value);
       case REAL, DOUBLE -> writer.writeLong(Double.doubleToLongBits((Double) value));
       case TEXT, VARCHAR, CHAR, JSONB, JSON -> writer.writeString((String) value);
       case BYTEA -> writer.writeBytes((byte[]) value);
@@ -82,8 +83,9 @@ public final class ValueCodec {
       case NUMERIC -> new BigDecimal(new BigInteger(reader.readBytes()), (int) readZigZag(reader));
       case REAL, DOUBLE -> Double.longBitsToDouble(reader.readLong());
       case TEXT, VARCHAR, CHAR, JSONB, JSON -> reader.readString();
-      case INTERVAL -> new Interval((int) readZigZag(reader), (int) readZigZag(reader), readZigZag(reader));
-case BYTEA -> reader.readBytes();
+      case INTERVAL ->
+          new Interval((int) readZigZag(reader), (int) readZigZag(reader), readZigZag(reader));
+      case BYTEA -> reader.readBytes();
       case UUID -> new UUID(reader.readLong(), reader.readLong());
       default -> readArrayValue(reader, type.getElementType());
     };
@@ -190,9 +192,13 @@ case BYTEA -> reader.readBytes();
     writeZigZag(writer, value.scale());
   }
 
-  private static void writeIntervalValue(ByteWriter writer, Interval value) { writeZigZag(writer, value.months()); writeZigZag(writer, value.days()); writeZigZag(writer, value.micros()); }
+  private static void writeIntervalValue(ByteWriter writer, Interval value) {
+    writeZigZag(writer, value.months());
+    writeZigZag(writer, value.days());
+    writeZigZag(writer, value.micros());
+  }
 
-private static void writeUuid(ByteWriter writer, UUID value) {
+  private static void writeUuid(ByteWriter writer, UUID value) {
     writer.writeLong(value.getMostSignificantBits());
     writer.writeLong(value.getLeastSignificantBits());
   }

@@ -74,8 +74,11 @@ class ValueCodecTest {
   static Arbitrary<?> generateValues(DataType type) {
     return switch (type) {
       case BOOLEAN -> Arbitraries.of(true, false);
-      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, ENUM -> Arbitraries.longs();
- case INTERVAL -> Combinators.combine(Arbitraries.integers(), Arbitraries.integers(), Arbitraries.longs()).as(Interval::new);
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, ENUM ->
+          Arbitraries.longs();
+      case INTERVAL ->
+          Combinators.combine(Arbitraries.integers(), Arbitraries.integers(), Arbitraries.longs())
+              .as(Interval::new);
       case NUMERIC ->
           Combinators.combine(
                   Arbitraries.of("", "-"),
@@ -100,8 +103,9 @@ class ValueCodecTest {
     return switch (pair.left) {
       case Boolean left -> left.compareTo((Boolean) pair.right);
       case Long left -> left.compareTo((Long) pair.right);
-      case Interval left -> left.computeSpanMicros().compareTo(((Interval) pair.right).computeSpanMicros());
-case BigDecimal left -> left.compareTo((BigDecimal) pair.right);
+      case Interval left ->
+          left.computeSpanMicros().compareTo(((Interval) pair.right).computeSpanMicros());
+      case BigDecimal left -> left.compareTo((BigDecimal) pair.right);
       case Double left ->
           left.doubleValue() == (Double) pair.right ? 0 : left.compareTo((Double) pair.right);
       case byte[] left -> Arrays.compareUnsigned(left, (byte[]) pair.right);

@@ -14,9 +14,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rows with enum, array, json, interval and time columns, while the enum gains labels and the table gains and loses
- * plain, partial and expression indexes. Each row repeats its label in the first three, and
- * labels sort as their texts do, so every query can check its own snapshot.
+ * Rows with enum, array, json, interval and time columns, while the enum gains labels and the table
+ * gains and loses plain, partial and expression indexes. Each row repeats its label in the first
+ * three, and labels sort as their texts do, so every query can check its own snapshot.
  */
 final class DocumentWorkload implements Workload {
   private static final int DOCUMENT_COUNT = 40;
@@ -30,7 +30,9 @@ final class DocumentWorkload implements Workload {
           "CREATE INDEX IF NOT EXISTS documents_state ON documents (state)",
           "DROP INDEX IF EXISTS documents_state",
           "CREATE INDEX IF NOT EXISTS documents_tags ON documents (tags)",
-          "DROP INDEX IF EXISTS documents_tags", "CREATE INDEX IF NOT EXISTS documents_estimate ON documents (estimate, due)", "DROP INDEX IF EXISTS documents_estimate",
+          "DROP INDEX IF EXISTS documents_tags",
+          "CREATE INDEX IF NOT EXISTS documents_estimate ON documents (estimate, due)",
+          "DROP INDEX IF EXISTS documents_estimate",
           "CREATE INDEX IF NOT EXISTS documents_body ON documents ((body ->> 'state'))",
           "DROP INDEX IF EXISTS documents_body",
           "CREATE INDEX IF NOT EXISTS documents_unassigned ON documents (slug) WHERE author_id IS NULL",
@@ -128,7 +130,9 @@ final class DocumentWorkload implements Workload {
             id,
             choices.drawText("NULL", Integer.toString(choices.drawIndex(AUTHOR_COUNT))),
             id == 0 || choices.drawChance(40) ? "NULL" : Integer.toString(choices.drawIndex(id)),
-            drawSlug(), label, choices.drawText("1 day", "24:00", "-01:30", "2 days -24:00"));
+            drawSlug(),
+            label,
+            choices.drawText("1 day", "24:00", "-01:30", "2 days -24:00"));
   }
 
   private Promise<Unit> checkRows(Client client) {
@@ -181,7 +185,9 @@ final class DocumentWorkload implements Workload {
               choices.drawText(
                   "NOT archived",
                   "lower(slug) = " + drawSlug() + " AND NOT archived",
-                  "estimate = '1 day' AND due < '12:00'", "estimate < '24:00'", "author_id IS NULL",
+                  "estimate = '1 day' AND due < '12:00'",
+                  "estimate < '24:00'",
+                  "author_id IS NULL",
                   "author_id IS NOT NULL AND NOT archived"));
     };
   }

@@ -123,7 +123,8 @@ final class ColumnTypes {
     return child.getCategory() == parent.getCategory()
         && switch (child.getCategory()) {
           case NUMERIC -> child.isInteger() || parent.isFloat();
-          case STRING -> true; case DATETIME -> child != SqlType.TIME && parent != SqlType.TIME;
+          case STRING -> true;
+          case DATETIME -> child != SqlType.TIME && parent != SqlType.TIME;
           default -> false;
         };
   }

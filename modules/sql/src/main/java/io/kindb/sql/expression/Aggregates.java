@@ -39,7 +39,8 @@ final class Aggregates {
           SqlType.DATE,
           SqlType.TIMESTAMP,
           SqlType.TIMESTAMPTZ,
-          INTERVAL, SqlType.TIME,
+          INTERVAL,
+          SqlType.TIME,
           SqlType.OID,
           SqlType.ANY_ENUM,
           ANY_ARRAY);

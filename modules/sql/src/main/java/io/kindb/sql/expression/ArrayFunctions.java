@@ -11,8 +11,8 @@ import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
 import static io.kindb.sql.type.SqlType.TIMESTAMP;
 import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
 
-import io.kindb.sql.type.DateTimes;
 import io.kindb.catalog.Interval;
+import io.kindb.sql.type.DateTimes;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.sql.type.TypeErrors;

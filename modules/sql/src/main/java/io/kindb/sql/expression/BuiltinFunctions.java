@@ -14,7 +14,8 @@ public final class BuiltinFunctions {
     RegexFunctions.register(registry);
     BinaryFunctions.register(registry);
     DateTimeFunctions.register(registry);
-    DateTimeFields.register(registry); TimeFunctions.register(registry);
+    DateTimeFields.register(registry);
+    TimeFunctions.register(registry);
     ArrayFunctions.register(registry);
     EnumFunctions.register(registry);
     JsonAccessors.register(registry);

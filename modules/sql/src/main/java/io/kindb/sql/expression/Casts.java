@@ -73,8 +73,10 @@ final class Casts {
     if (source.isArray() && target.isArray()) {
       return findArrayCast(source.getElementType(), target.getElementType());
     }
-    if (source == SqlType.TIME || target == SqlType.TIME) { return TimeFunctions.findCast(source, target); }
-if (source.getCategory() == TypeCategory.DATETIME
+    if (source == SqlType.TIME || target == SqlType.TIME) {
+      return TimeFunctions.findCast(source, target);
+    }
+    if (source.getCategory() == TypeCategory.DATETIME
         && target.getCategory() == TypeCategory.DATETIME) {
       return createDateTimeCast(source, target);
     }

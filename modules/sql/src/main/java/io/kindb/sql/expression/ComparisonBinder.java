@@ -141,9 +141,10 @@ public final class ComparisonBinder {
           : SqlType.TEXT;
     }
     if (List.of(left, right).containsAll(List.of(SqlType.TIME, SqlType.INTERVAL))) {
- return SqlType.INTERVAL; // The only implicit cast between categories that a comparison can use.
- }
- if (type == null || !type.isComparable()) {
+      return SqlType
+          .INTERVAL; // The only implicit cast between categories that a comparison can use.
+    }
+    if (type == null || !type.isComparable()) {
       throw CallResolver.createUndefinedError(operator.getSymbol(), List.of(left, right));
     }
     if (type == SqlType.REAL

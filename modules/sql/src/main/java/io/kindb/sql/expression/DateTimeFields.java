@@ -8,9 +8,9 @@ import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TIMESTAMP;
 import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
 
+import io.kindb.catalog.Interval;
 import io.kindb.catalog.SqlException;
 import io.kindb.sql.type.DateTimes;
-import io.kindb.catalog.Interval;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TimeField;
 import io.kindb.sql.type.TimeZones;
@@ -80,8 +80,11 @@ final class DateTimeFields {
       return extractFromInterval(field, arguments.getInterval(1));
     }
     if (type == SqlType.TIME) {
- return field == TimeField.EPOCH ? BigDecimal.valueOf(arguments.getLong(1), 6) : extractFromTime(field, arguments.getLong(1)); }
- boolean isTimeField = field.compareTo(TimeField.HOUR) <= 0;
+      return field == TimeField.EPOCH
+          ? BigDecimal.valueOf(arguments.getLong(1), 6)
+          : extractFromTime(field, arguments.getLong(1));
+    }
+    boolean isTimeField = field.compareTo(TimeField.HOUR) <= 0;
     if ((hasOnlyDateFields && isTimeField)
         || (field == TimeField.TIMEZONE && type != TIMESTAMPTZ)) {
       throw createUnitError(field);

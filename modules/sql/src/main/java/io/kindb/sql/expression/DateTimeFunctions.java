@@ -8,10 +8,10 @@ import static io.kindb.sql.type.SqlType.TEXT;
 import static io.kindb.sql.type.SqlType.TIMESTAMP;
 import static io.kindb.sql.type.SqlType.TIMESTAMPTZ;
 
+import io.kindb.catalog.Interval;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.DateTimes;
-import io.kindb.catalog.Interval;
 import io.kindb.sql.type.ModifiedType;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TimeZones;
@@ -66,7 +66,9 @@ final class DateTimeFunctions {
             new ModifiedType(TIMESTAMPTZ, Math.min(arguments.getInt(0), 6))
                 .applyModifier(getNow.applyAsLong(arguments), false));
     registry.addStable(Signature.of("localtimestamp", TIMESTAMP), getLocalNow::applyAsLong);
- registry.addStable(Signature.of("localtime", SqlType.TIME), arguments -> TimeFunctions.wrapTime(getLocalNow.applyAsLong(arguments)));
+    registry.addStable(
+        Signature.of("localtime", SqlType.TIME),
+        arguments -> TimeFunctions.wrapTime(getLocalNow.applyAsLong(arguments)));
     registry.addStable(
         Signature.of("current_date", DATE),
         arguments -> DateTimes.convertTimestampToDate(getLocalNow.applyAsLong(arguments)));

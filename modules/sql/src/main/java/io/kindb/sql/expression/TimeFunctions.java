@@ -18,17 +18,23 @@ final class TimeFunctions {
   private TimeFunctions() {}
 
   static void register(FunctionRegistry registry) {
-    registry.addImmutable(Signature.of("+", TIME, TIME, INTERVAL),
+    registry.addImmutable(
+        Signature.of("+", TIME, TIME, INTERVAL),
         arguments -> wrapTime(arguments.getLong(0) + wrapTime(arguments.getInterval(1).micros())));
-    registry.addImmutable(Signature.of("+", TIME, INTERVAL, TIME),
+    registry.addImmutable(
+        Signature.of("+", TIME, INTERVAL, TIME),
         arguments -> wrapTime(arguments.getLong(1) + wrapTime(arguments.getInterval(0).micros())));
-    registry.addImmutable(Signature.of("-", TIME, TIME, INTERVAL),
+    registry.addImmutable(
+        Signature.of("-", TIME, TIME, INTERVAL),
         arguments -> wrapTime(arguments.getLong(0) - wrapTime(arguments.getInterval(1).micros())));
-    registry.addImmutable(Signature.of("-", INTERVAL, TIME, TIME),
+    registry.addImmutable(
+        Signature.of("-", INTERVAL, TIME, TIME),
         arguments -> new Interval(0, 0, arguments.getLong(0) - arguments.getLong(1)));
-    registry.addImmutable(Signature.of("+", TIMESTAMP, DATE, TIME),
+    registry.addImmutable(
+        Signature.of("+", TIMESTAMP, DATE, TIME),
         arguments -> createTimestamp(arguments.getLong(0), arguments.getLong(1)));
-    registry.addImmutable(Signature.of("+", TIMESTAMP, TIME, DATE),
+    registry.addImmutable(
+        Signature.of("+", TIMESTAMP, TIME, DATE),
         arguments -> createTimestamp(arguments.getLong(1), arguments.getLong(0)));
   }
 
@@ -47,7 +53,9 @@ final class TimeFunctions {
         CastContext.ASSIGNMENT,
         (value, context) ->
             DateTimes.isFiniteTimestamp((Long) value)
-                ? wrapTime(DateTimes.convertToLocal((Long) value, source == TIMESTAMP ? ZoneOffset.UTC : context.getTimeZone()))
+                ? wrapTime(
+                    DateTimes.convertToLocal(
+                        (Long) value, source == TIMESTAMP ? ZoneOffset.UTC : context.getTimeZone()))
                 : null);
   }
 
@@ -56,6 +64,7 @@ final class TimeFunctions {
   }
 
   private static long createTimestamp(long date, long time) {
-    return DateTimes.addInterval(DateTimes.convertDateToTimestamp(date), new Interval(0, 0, time), ZoneOffset.UTC);
+    return DateTimes.addInterval(
+        DateTimes.convertDateToTimestamp(date), new Interval(0, 0, time), ZoneOffset.UTC);
   }
 }

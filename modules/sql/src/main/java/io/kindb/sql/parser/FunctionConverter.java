@@ -171,7 +171,12 @@ final class FunctionConverter {
     }
     FunctionCall call = FunctionCall.of(node.readText(), List.of());
     List<Integer> precision = TypeConverter.readModifiers(node);
-    String typeName = switch (keyword) { case CURRENT_TIMESTAMP -> "timestamptz"; case LOCALTIME -> "time"; default -> "timestamp"; };
+    String typeName =
+        switch (keyword) {
+          case CURRENT_TIMESTAMP -> "timestamptz";
+          case LOCALTIME -> "time";
+          default -> "timestamp";
+        };
     return precision.isEmpty() ? call : new Cast(call, new TypeName(typeName, precision, false));
   }
 

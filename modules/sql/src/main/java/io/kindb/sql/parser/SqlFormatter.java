@@ -54,7 +54,8 @@ public final class SqlFormatter {
       Set.of(
           "current_timestamp",
           "current_date",
-          "localtime", "localtimestamp",
+          "localtime",
+          "localtimestamp",
           "current_user",
           "session_user",
           "current_schema",

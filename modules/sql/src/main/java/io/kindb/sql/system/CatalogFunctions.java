@@ -33,7 +33,8 @@ public final class CatalogFunctions {
 
   public static void register(FunctionRegistry registry) {
     ReferenceFunctions.register(registry);
-    ExpandedArrays.register(registry); FunctionCatalogs.register(registry);
+    ExpandedArrays.register(registry);
+    FunctionCatalogs.register(registry);
     registerDefinitions(registry);
     registerProperties(registry);
     registerAbsentFeatures(registry);
@@ -80,7 +81,7 @@ public final class CatalogFunctions {
     registry.addStable(
         Signature.of("pg_collation_is_visible", BOOLEAN, OID),
         arguments -> arguments.getLong(0) == Oids.DEFAULT_COLLATION ? true : null);
-    
+
     registry.addImmutable(
         Signature.of("pg_encoding_to_char", NAME, INTEGER),
         arguments -> arguments.getInt(0) == ServerCatalogs.UTF8_ENCODING ? "UTF8" : "");
@@ -99,7 +100,6 @@ public final class CatalogFunctions {
             Signature.of("pg_get_functiondef", TEXT, OID),
             Signature.of("pg_get_viewdef", TEXT, OID),
             Signature.of("pg_get_partkeydef", TEXT, OID),
-            
             Signature.of("oidvectortypes", TEXT, OIDVECTOR),
             Signature.of("pg_get_triggerdef", TEXT, OID, BOOLEAN),
             Signature.of("pg_get_statisticsobjdef_columns", TEXT, OID))) {

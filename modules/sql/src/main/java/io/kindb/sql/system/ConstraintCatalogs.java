@@ -107,7 +107,7 @@ final class ConstraintCatalogs {
     return defineCatalog("pg_constraint", CatalogConstraint::streamConstraints)
         .addColumn("oid", OID, Oids::getConstraintOid)
         .addColumn("conname", NAME, CatalogConstraint::getName)
-        .addAccessor(
+        .addComputedColumn(
             "connamespace",
             OID,
             (constraint, context) ->

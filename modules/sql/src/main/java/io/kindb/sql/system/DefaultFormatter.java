@@ -2,9 +2,11 @@ package io.kindb.sql.system;
 
 import io.kindb.sql.ast.Expression.Cast;
 import io.kindb.sql.ast.Expression.Literal;
+import io.kindb.sql.expression.EvaluationContext;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.ModifiedType;
+import io.kindb.sql.type.OutputStyle;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.math.BigInteger;
@@ -19,17 +21,18 @@ import org.jspecify.annotations.Nullable;
 final class DefaultFormatter {
   private DefaultFormatter() {}
 
-  static @Nullable String formatDefault(AttributeEntry attribute) {
+  static @Nullable String formatDefault(AttributeEntry attribute, EvaluationContext context) {
+    OutputStyle style = context.getOutputStyle();
     String text = attribute.findDefault();
     if (text == null) {
       return null;
     }
     return switch (SqlParser.parseExpression(text)) {
       case Literal literal when literal.kind() == Literal.Kind.STRING ->
-          formatConstant(literal.text(), new ModifiedType(attribute.type(), -1));
+          formatConstant(literal.text(), new ModifiedType(attribute.type(), -1), style);
       case Literal literal
           when literal.kind() == Literal.Kind.INTEGER || literal.kind() == Literal.Kind.DECIMAL ->
-          formatConstant(literal.text(), new ModifiedType(getNumberType(literal), -1));
+          formatConstant(literal.text(), new ModifiedType(getNumberType(literal), -1), style);
       case Cast(Literal literal, var typeName) when literal.kind() == Literal.Kind.STRING -> {
         ModifiedType type =
             ModifiedType.resolve(
@@ -37,7 +40,7 @@ final class DefaultFormatter {
         // The text of a reg type names an object, and has no other form.
         yield type.type().getScalarType().isObjectReference()
             ? text
-            : formatConstant(literal.text(), type);
+            : formatConstant(literal.text(), type, style);
       }
       default -> text;
     };
@@ -54,10 +57,9 @@ final class DefaultFormatter {
   }
 
   /** A constant has no cast only if the parser would give its bare text the same type. */
-  private static String formatConstant(String input, ModifiedType type) {
-    TypeCodec codec = TypeCodec.of(type.type());
-    Object value = codec.parseText(input, ZoneOffset.UTC);
-    String text = codec.formatText(value, ZoneOffset.UTC);
+  private static String formatConstant(String input, ModifiedType type, OutputStyle style) {
+    Object value = TypeCodec.of(type.type()).parseText(input, ZoneOffset.UTC);
+    String text = style.formatValue(type.type(), value);
     boolean needsCast =
         switch (type.type().getKind()) {
           case BOOLEAN -> false;

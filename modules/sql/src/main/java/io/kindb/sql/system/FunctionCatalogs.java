@@ -1,8 +1,5 @@
 package io.kindb.sql.system;
 
-import io.kindb.sql.expression.FunctionRegistry;
-import java.util.stream.Collectors;
-import java.util.function.Function;
 import static io.kindb.sql.system.RelationDefinition.defineCatalog;
 import static io.kindb.sql.type.SqlType.INTERNAL_CHAR;
 import static io.kindb.sql.type.SqlType.INTERNAL_CHAR_ARRAY;
@@ -15,11 +12,14 @@ import static io.kindb.sql.type.SqlType.TEXT_ARRAY;
 
 import io.kindb.sql.expression.BuiltinFunctions;
 import io.kindb.sql.expression.CastContext;
+import io.kindb.sql.expression.FunctionRegistry;
 import io.kindb.sql.expression.Signature;
 import io.kindb.sql.expression.TypeCoercer;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCategory;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,16 +43,28 @@ final class FunctionCatalogs {
 
   static void register(FunctionRegistry registry) {
     addProperty(registry, "pg_function_is_visible", SqlType.BOOLEAN, _ -> true);
-    addProperty(registry, "pg_get_function_result", TEXT, signature -> signature.returnType().getSqlName());
-    addProperty(registry, "pg_get_function_arguments", TEXT,
-        signature -> signature.parameterTypes().stream().map(SqlType::getSqlName).collect(Collectors.joining(", ")));
+    addProperty(
+        registry, "pg_get_function_result", TEXT, signature -> signature.returnType().getSqlName());
+    addProperty(
+        registry,
+        "pg_get_function_arguments",
+        TEXT,
+        signature ->
+            signature.parameterTypes().stream()
+                .map(SqlType::getSqlName)
+                .collect(Collectors.joining(", ")));
   }
 
-  private static void addProperty(FunctionRegistry registry, String name, SqlType type, Function<Signature, Object> property) {
-    registry.addImmutable(Signature.of(name, type, OID), arguments -> {
-      long index = arguments.getLong(0) - Oids.FIRST_FUNCTION;
-      return index >= 0 && index < SIGNATURES.size() ? property.apply(SIGNATURES.get((int) index)) : null;
-    });
+  private static void addProperty(
+      FunctionRegistry registry, String name, SqlType type, Function<Signature, Object> property) {
+    registry.addImmutable(
+        Signature.of(name, type, OID),
+        arguments -> {
+          long index = arguments.getLong(0) - Oids.FIRST_FUNCTION;
+          return index >= 0 && index < SIGNATURES.size()
+              ? property.apply(SIGNATURES.get((int) index))
+              : null;
+        });
   }
 
   private static RelationDefinition<?> defineFunctions() {

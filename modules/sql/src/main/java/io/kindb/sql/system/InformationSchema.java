@@ -63,7 +63,7 @@ final class InformationSchema {
             AttributeEntry::relation)
         .addColumn("column_name", NAME, AttributeEntry::name)
         .addColumn("ordinal_position", INTEGER, AttributeEntry::number)
-        .addColumn("column_default", VARCHAR, DefaultFormatter::formatDefault)
+        .addComputedColumn("column_default", VARCHAR, DefaultFormatter::formatDefault)
         .addColumn("is_nullable", VARCHAR, column -> formatFlag(!column.isNotNull()))
         .addColumn("data_type", VARCHAR, column -> formatDataType(column.type()))
         .addColumn(
@@ -97,23 +97,23 @@ final class InformationSchema {
                 column.getIdentity() == Column.Identity.NONE
                     ? null
                     : column.getIdentity().name().replace('_', ' '))
-        .addCatalogColumn("identity_start", VARCHAR, describeIdentity(Sequence::start))
-        .addCatalogColumn("identity_increment", VARCHAR, describeIdentity(Sequence::increment))
-        .addCatalogColumn("identity_maximum", VARCHAR, describeIdentity(Sequence::maximum))
-        .addCatalogColumn("identity_minimum", VARCHAR, describeIdentity(Sequence::minimum))
+        .addComputedColumn("identity_start", VARCHAR, describeIdentity(Sequence::start))
+        .addComputedColumn("identity_increment", VARCHAR, describeIdentity(Sequence::increment))
+        .addComputedColumn("identity_maximum", VARCHAR, describeIdentity(Sequence::maximum))
+        .addComputedColumn("identity_minimum", VARCHAR, describeIdentity(Sequence::minimum))
         .addConstants(VARCHAR, formatFlag(false), "identity_cycle")
         .addConstants(VARCHAR, "NEVER", "is_generated")
         .addConstants(VARCHAR, null, "generation_expression");
   }
 
   /** Returns the accessor of a property of an identity column's sequence. */
-  private static BiFunction<AttributeEntry, Catalog, @Nullable Object> describeIdentity(
+  private static BiFunction<AttributeEntry, EvaluationContext, @Nullable Object> describeIdentity(
       Function<Sequence, Long> property) {
-    return (attribute, catalog) -> {
+    return (attribute, context) -> {
       Column column = attribute.tableColumn();
       return column == null || column.identity() == Column.Identity.NONE
           ? null
-          : catalog.sequences().stream()
+          : context.getCatalog().sequences().stream()
               .filter(sequence -> sequence.id() == column.sequenceId())
               .map(property)
               .findFirst()

@@ -120,7 +120,7 @@ final class RelationCatalogs {
                     .filter(attribute -> attribute.findDefault() != null))
         .addColumn("adrelid", OID, attribute -> attribute.relation().oid())
         .addColumn("adnum", SMALLINT, AttributeEntry::number)
-        .addColumn("adbin", TEXT, DefaultFormatter::formatDefault);
+        .addComputedColumn("adbin", TEXT, DefaultFormatter::formatDefault);
   }
 
   private static RelationDefinition<?> defineSequences() {

@@ -52,20 +52,13 @@ final class RelationDefinition<R> {
    */
   RelationDefinition<R> addColumn(
       String columnName, SqlType type, Function<R, @Nullable Object> accessor) {
-    return addAccessor(columnName, type, (object, _) -> accessor.apply(object));
+    return addComputedColumn(columnName, type, (object, _) -> accessor.apply(object));
   }
 
   /** Adds a column whose value depends on the session and not on the row. */
   RelationDefinition<R> addContextColumn(
       String columnName, SqlType type, Function<EvaluationContext, Object> accessor) {
-    return addAccessor(columnName, type, (_, context) -> accessor.apply(context));
-  }
-
-  /** Adds a column whose value needs other objects of the statement's catalog. */
-  RelationDefinition<R> addCatalogColumn(
-      String columnName, SqlType type, BiFunction<R, Catalog, @Nullable Object> accessor) {
-    return addAccessor(
-        columnName, type, (object, context) -> accessor.apply(object, context.getCatalog()));
+    return addComputedColumn(columnName, type, (_, context) -> accessor.apply(context));
   }
 
   /** Adds columns that have {@code value} in every row. */
@@ -95,7 +88,7 @@ final class RelationDefinition<R> {
             });
   }
 
-  RelationDefinition<R> addAccessor(
+  RelationDefinition<R> addComputedColumn(
       String columnName,
       SqlType type,
       BiFunction<R, EvaluationContext, @Nullable Object> accessor) {

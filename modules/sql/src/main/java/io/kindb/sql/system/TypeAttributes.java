@@ -47,7 +47,8 @@ final class TypeAttributes {
   static @Nullable Integer findTimePrecision(ModifiedType type) {
     return switch (type.type().getKind()) {
       case DATE -> 0;
-      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> type.modifier() < 0 ? DEFAULT_TIME_PRECISION : type.modifier();
+      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
+          type.modifier() < 0 ? DEFAULT_TIME_PRECISION : type.modifier();
       default -> null;
     };
   }

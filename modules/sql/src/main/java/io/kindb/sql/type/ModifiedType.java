@@ -72,7 +72,8 @@ public record ModifiedType(SqlType type, int modifier) {
     return switch (type.getKind()) {
       case VARCHAR, CHAR -> type.getSqlName() + "(" + getMaxLength() + ")";
       case NUMERIC -> "numeric(" + getPrecision() + "," + getScale() + ")";
-      case TIME, TIMESTAMP, TIMESTAMPTZ -> type.getSqlName().replaceFirst(" ", "(" + modifier + ") ");
+      case TIME, TIMESTAMP, TIMESTAMPTZ ->
+          type.getSqlName().replaceFirst(" ", "(" + modifier + ") ");
       default -> type.getSqlName();
     };
   }
@@ -121,7 +122,8 @@ public record ModifiedType(SqlType type, int modifier) {
                 "NUMERIC scale");
         yield (precision << Short.SIZE | (scale & ((1 << NUMERIC_SCALE_BITS) - 1))) + HEADER_SIZE;
       }
-      case TIME, TIMESTAMP, TIMESTAMPTZ -> checkBounds(
+      case TIME, TIMESTAMP, TIMESTAMPTZ ->
+          checkBounds(
               Math.min(first, MAX_TIMESTAMP_PRECISION),
               0,
               MAX_TIMESTAMP_PRECISION,

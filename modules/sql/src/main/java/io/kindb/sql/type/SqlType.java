@@ -54,7 +54,7 @@ public final class SqlType {
   public static final SqlType TIMESTAMPTZ = defineScalar(TypeKind.TIMESTAMPTZ);
   public static final SqlType JSONB = defineScalar(TypeKind.JSONB);
   public static final SqlType INTERVAL = defineScalar(TypeKind.INTERVAL);
- public static final SqlType TIME = defineScalar(TypeKind.TIME);
+  public static final SqlType TIME = defineScalar(TypeKind.TIME);
   public static final SqlType JSON = defineScalar(TypeKind.JSON);
   public static final SqlType NAME = defineScalar(TypeKind.NAME);
   public static final SqlType INTERNAL_CHAR = defineScalar(TypeKind.INTERNAL_CHAR);
@@ -91,7 +91,7 @@ public final class SqlType {
   public static final SqlType TIMESTAMPTZ_ARRAY = register(TIMESTAMPTZ.createArrayType(1185));
   public static final SqlType JSONB_ARRAY = register(JSONB.createArrayType(3807));
   public static final SqlType INTERVAL_ARRAY = register(INTERVAL.createArrayType(1187));
- public static final SqlType TIME_ARRAY = register(TIME.createArrayType(1183));
+  public static final SqlType TIME_ARRAY = register(TIME.createArrayType(1183));
   public static final SqlType JSON_ARRAY = register(JSON.createArrayType(199));
   public static final SqlType NAME_ARRAY = register(NAME.createArrayType(1003));
   public static final SqlType INTERNAL_CHAR_ARRAY = register(INTERNAL_CHAR.createArrayType(1002));

@@ -35,10 +35,14 @@ final class TimeCodec implements TypeCodec {
       new DateTimeParser(SqlType.DATE, time.group("date")).parseValue(zone);
     }
     int minute = Integer.parseInt(time.group("minute"));
-    long secondMicros = time.group("second") == null ? 0 : (long) Math.rint(Double.parseDouble(time.group("second")) * 1e6);
+    long secondMicros =
+        time.group("second") == null
+            ? 0
+            : (long) Math.rint(Double.parseDouble(time.group("second")) * 1e6);
     checkRange(minute < 60 && secondMicros <= DateTimes.MICROS_PER_MINUTE);
     int hour = convertHour(Integer.parseInt(time.group("hour")), time.group("meridiem"));
-    return checkTime(hour * DateTimes.MICROS_PER_HOUR + minute * DateTimes.MICROS_PER_MINUTE + secondMicros);
+    return checkTime(
+        hour * DateTimes.MICROS_PER_HOUR + minute * DateTimes.MICROS_PER_MINUTE + secondMicros);
   }
 
   @Override

@@ -23,7 +23,7 @@ final class TypeCodecs {
       case UUID -> new UuidCodec();
       case DATE, TIMESTAMP, TIMESTAMPTZ -> new DateTimeCodec(type);
       case TIME -> new TimeCodec();
-case INTERVAL -> new IntervalCodec(IntervalStyle.POSTGRES);
+      case INTERVAL -> new IntervalCodec(IntervalStyle.POSTGRES);
       case REGCLASS, REGTYPE, REGNAMESPACE, REGROLE, REGPROC, REGPROCEDURE ->
           new ObjectReferenceCodec();
       default -> new StringCodec(type);

@@ -1,6 +1,5 @@
 package io.kindb.sql.type;
 
-import io.kindb.catalog.Interval;
 import io.kindb.catalog.DataType;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ public enum TypeKind {
   JSONB(DataType.JSONB, "jsonb", TypeCategory.USER, -1),
 
   TIME(DataType.TIME, "time", TypeCategory.DATETIME, 8),
- INTERVAL(DataType.INTERVAL, "interval", TypeCategory.TIMESPAN, 16),
+  INTERVAL(DataType.INTERVAL, "interval", TypeCategory.TIMESPAN, 16),
   JSON(DataType.JSON, "json", TypeCategory.USER, -1),
   /** {@link String}: an identifier. */
   NAME(19, "name", TypeCategory.STRING, 64),
