@@ -179,3 +179,24 @@ its predecessor's write. One transaction in 200 holds its lock for up to 4 s, si
 
 On 62c4925, `scripts/measure-operations history` ran 300 s with 9 kills, 15 pauses and 163 moves. Of 17,597 such transactions, 17,548 committed, 15 got 40001 and 34 lost
 or had no connection. No guarantee was violated, and `kindb check` was clean.
+
+## Acknowledged cascades and lookups
+
+The default `cascade_wait` became 60 s, with the promise that no descendant is readable after an acknowledgement without a NOTICE. Every recorded
+client had a wait of 0, so nothing checked that on real processes. Nor did any request take the server's path for a query of one row by its key.
+
+| Option | Verdict |
+|---|---|
+| A delete without a NOTICE is atomic with its cascade | Wrong: a concurrent read may see the cascade in progress |
+| No read that starts after the response has an orphan | It misses writes and lookups, and a concurrent delete makes orphans of its own |
+| The completion is a second invocation with the delete's interval, which is possible only while the deleted row is absent | Chosen. The search is unchanged, and covers every kind of request |
+
+A read that finds a task absent removes the model's path from the project to that task's comments, so the completion would have spared exactly the
+rows that an overlapping cascade leaves. The model therefore keeps each group's last written reference. Wide families now race a second delete.
+
+Two faults were planted in the server, each for 45 s on three local nodes. The unmodified server passed, and so does PostgreSQL.
+
+| Planted fault | Families with `ACKNOWLEDGED_CASCADE` |
+|---|--:|
+| No NOTICE after an expired wait | 57 of 1,071, and 9 under other rules |
+| A step ignores the tombstone of another cascade | 2 of 1,068 |

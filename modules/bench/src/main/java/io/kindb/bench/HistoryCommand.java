@@ -39,7 +39,7 @@ final class HistoryCommand extends BenchSubcommand {
   @Option(
       names = "--rate",
       converter = Converters.PositiveInteger.class,
-      description = "Row families started per second. Each takes about 27 requests.")
+      description = "Row families started per second. Each takes about 37 requests.")
   int familyRate = 40;
 
   @Option(

@@ -27,6 +27,7 @@ class HistoryWorkloadTest {
 
     assertThat(report.hasPassed()).as(report.formatText()).isTrue();
     assertThat(report.narrowCascades().count()).isPositive();
+    assertThat(report.completeDeleteCount()).isPositive();
     assertThat(report.responseCounts().get("Mutex")).containsOnlyKeys("00000");
   }
 

@@ -32,7 +32,7 @@ final class CascadeTimer {
         && Stream.of(RowGroup.values()).anyMatch(child -> child.getParents().contains(group))) {
       startTimesMicros.add(response.endMicros());
     }
-    Response.Snapshot snapshot = response.snapshot();
+    Response.Snapshot snapshot = exchange.findFamilySnapshot();
     if (snapshot == null) {
       return true;
     }

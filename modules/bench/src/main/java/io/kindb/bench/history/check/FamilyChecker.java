@@ -67,11 +67,13 @@ final class FamilyChecker {
   private Optional<Guarantee> checkResponse(
       Invocation invocation, LongConsumer cascadeDurationsMicros) {
     Exchange exchange = invocation.exchange();
-    if (exchange.response().snapshot() != null) {
+    if (exchange.findFamilySnapshot() != null) {
       lastReadStartMicros = Math.max(lastReadStartMicros, exchange.response().startMicros());
     }
     Optional<Guarantee> violated = linearizer.completeInvocation(invocation);
-    if (violated.isEmpty() && !cascadeTimer.checkExchange(exchange, cascadeDurationsMicros)) {
+    if (violated.isEmpty()
+        && !invocation.isCascadeCompletion()
+        && !cascadeTimer.checkExchange(exchange, cascadeDurationsMicros)) {
       return Optional.of(Guarantee.CASCADE_COMPLETES);
     }
     return violated;
@@ -86,14 +88,23 @@ final class FamilyChecker {
           || (response.hasUnknownOutcome() && FamilyRequest.isReadOnly(exchange.request()))) {
         continue;
       }
-      var invocation = new Invocation(invocationCount++, exchange, findLinkActions(exchange));
-      events.add(new Event(response.startMicros(), false, invocation));
-      if (!response.hasUnknownOutcome()) {
-        events.add(new Event(response.endMicros(), true, invocation));
+      addEvents(events, exchange, false);
+      if (response.cascadeComplete() && response.rowCount() > 0) {
+        addEvents(events, exchange, true);
       }
     }
     events.sort(Comparator.comparingLong(Event::timeMicros).thenComparing(Event::isResponse));
     return events;
+  }
+
+  private void addEvents(List<Event> events, Exchange exchange, boolean isCascadeCompletion) {
+    Response response = exchange.response();
+    var invocation =
+        new Invocation(invocationCount++, exchange, findLinkActions(exchange), isCascadeCompletion);
+    events.add(new Event(response.startMicros(), false, invocation));
+    if (!response.hasUnknownOutcome()) {
+      events.add(new Event(response.endMicros(), true, invocation));
+    }
   }
 
   private Set<DeleteAction> findLinkActions(Exchange exchange) {

@@ -33,6 +33,7 @@ public final class HistoryChecker {
   private final ViolationLog violations = new ViolationLog();
   private final Histogram narrowCascadeMicros = new Histogram(3);
   private final Histogram wideCascadeMicros = new Histogram(3);
+  private long completeDeleteCount;
   private long lateConfirmationCount;
   private long loadEndMicros = Long.MAX_VALUE;
 
@@ -69,6 +70,7 @@ public final class HistoryChecker {
             .filter(checker -> !checker.isVerifiedAfter(loadEndMicros))
             .count(),
         responseCounts,
+        completeDeleteCount,
         LatencySummary.summarizeMicros(narrowCascadeMicros),
         LatencySummary.summarizeMicros(wideCascadeMicros),
         lateConfirmationCount,
@@ -79,6 +81,9 @@ public final class HistoryChecker {
   private void checkRound(Round round) {
     for (Exchange exchange : round.exchanges()) {
       countResponse(exchange.request().getClass().getSimpleName(), exchange.response());
+      if (exchange.response().cascadeComplete() && exchange.response().rowCount() > 0) {
+        completeDeleteCount++;
+      }
     }
     familyCheckers
         .computeIfAbsent(

@@ -12,6 +12,7 @@ import java.util.SortedMap;
  * @param unverifiedFamilyCount families without a read after the load, or with an unfinished
  *     cascade
  * @param responseCounts by request type and SQLSTATE
+ * @param completeDeleteCount deletes that were acknowledged without a NOTICE
  * @param lateConfirmationCount cascades for which no read confirmed completion within 60 seconds
  * @param violations descriptions of the first violations
  */
@@ -20,6 +21,7 @@ public record HistoryReport(
     long familyCount,
     long unverifiedFamilyCount,
     SortedMap<String, SortedMap<String, Long>> responseCounts,
+    long completeDeleteCount,
     LatencySummary narrowCascades,
     LatencySummary wideCascades,
     long lateConfirmationCount,
@@ -33,7 +35,8 @@ public record HistoryReport(
   public String formatText() {
     var text = new StringBuilder("Responses by SQLSTATE%n".formatted());
     responseCounts.forEach((type, counts) -> text.append("  %-20s %s%n".formatted(type, counts)));
-    text.append("From a delete's acknowledgement to a read without orphans%n".formatted())
+    text.append("Deletes acknowledged without a NOTICE: %d%n".formatted(completeDeleteCount))
+        .append("From a delete's acknowledgement to a read without orphans%n".formatted())
         .append(LatencySummary.HEADER)
         .append(narrowCascades.formatLine("narrow families"))
         .append(wideCascades.formatLine("wide families"))

@@ -23,8 +23,14 @@ import java.util.Set;
  * later. An exchange with an unknown outcome stays open forever.
  */
 final class Linearizer {
-  /** An exchange, with the delete actions of links that it may follow. */
-  record Invocation(int id, Exchange exchange, Set<DeleteAction> linkActions) {}
+  /**
+   * An exchange, with the delete actions of links that it may follow.
+   *
+   * @param isCascadeCompletion whether this is the second effect of a delete that was acknowledged
+   *     without a NOTICE
+   */
+  record Invocation(
+      int id, Exchange exchange, Set<DeleteAction> linkActions, boolean isCascadeCompletion) {}
 
   /** A state, and the open invocations that have taken effect in it. */
   private record Candidate(FamilyState state, Set<Invocation> applied) {}
@@ -88,6 +94,10 @@ final class Linearizer {
   }
 
   private List<Transition> listTransitions(Candidate candidate, Invocation invocation) {
+    if (invocation.isCascadeCompletion()) {
+      return List.of(
+          specification.applyCascadeCompletion(candidate.state(), invocation.exchange().request()));
+    }
     return invocation.linkActions().stream()
         .map(
             action -> specification.applyExchange(candidate.state(), invocation.exchange(), action))

@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** A connection that executes each request once, and moves to the next host if it is lost. */
 final class Client implements AutoCloseable {
   /** What a successful request returned. */
-  record Reply(int rowCount, Response.@Nullable Snapshot snapshot) {}
+  record Reply(int rowCount, boolean cascadeComplete, Response.@Nullable Snapshot snapshot) {
+    Reply(int rowCount, Response.@Nullable Snapshot snapshot) {
+      this(rowCount, false, snapshot);
+    }
+  }
 
   private final Database database;
   private final Duration timeout;
@@ -45,6 +49,7 @@ final class Client implements AutoCloseable {
           clockMicros.getAsLong(),
           Response.SUCCESS,
           reply.rowCount(),
+          reply.cascadeComplete(),
           reply.snapshot(),
           null);
     } catch (SQLException e) {
@@ -72,6 +77,7 @@ final class Client implements AutoCloseable {
             clockMicros.getAsLong(),
             sqlState,
             0,
+            false,
             null,
             exception.getMessage());
     if (FailureKind.classifySqlState(sqlState) == FailureKind.CONNECTION_LOST) {

@@ -5,6 +5,7 @@ import io.kindb.bench.jdbc.Database;
 import io.kindb.bench.jdbc.Session;
 import io.kindb.bench.jdbc.SqlFunction;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -17,14 +18,19 @@ final class ClientPool implements AutoCloseable {
   /** Clients change host at random, so that they return to a host that has recovered. */
   private static final int MEAN_REQUESTS_PER_CONNECTION = 300;
 
+  /** Early acknowledgements let the history read families while their cascades run. */
+  private static final List<String> CASCADE_WAITS =
+      List.of("60s", "0", "60s", "0", "60s", "20ms", "1s");
+
   private final BlockingQueue<Client> idleClients;
 
   ClientPool(Database database, int clientCount, LongSupplier clockMicros) {
     idleClients = new ArrayBlockingQueue<>(clientCount, true);
     for (int index = 0; index < clientCount; index++) {
-      // Early acknowledgements let the history read families while their cascades run.
+      String cascadeWait = CASCADE_WAITS.get(index % CASCADE_WAITS.size());
       idleClients.add(
-          new Client(database.withDefaultCascadeWait("0"), index, REQUEST_TIMEOUT, clockMicros));
+          new Client(
+              database.withDefaultCascadeWait(cascadeWait), index, REQUEST_TIMEOUT, clockMicros));
     }
   }
 

@@ -116,8 +116,9 @@ final class FamilyPlanner {
     if (percentile < 60) {
       return chooseCommitMode(new Reparent(child, chooseParent(child, 0.4)));
     }
-    if (percentile < 70 && !isWide) {
-      return chooseCommitMode(new Delete(random.nextInt(3) == 0 ? RowGroup.PROJECT_1 : child));
+    if (percentile < 70) {
+      RowGroup group = isWide ? RowGroup.PROJECT_0 : child;
+      return chooseCommitMode(new Delete(random.nextInt(3) == 0 ? RowGroup.PROJECT_1 : group));
     }
     if (percentile < 78 && layout == KeyLayout.UNIQUE) {
       return chooseCommitMode(new ChangeKey(CASCADE_PATH.get(chooseDepth())));

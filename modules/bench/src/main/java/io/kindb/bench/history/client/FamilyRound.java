@@ -5,12 +5,14 @@ import io.kindb.bench.history.model.Exchange;
 import io.kindb.bench.history.model.Family;
 import io.kindb.bench.history.model.FamilyRequest;
 import io.kindb.bench.history.model.Response;
+import io.kindb.bench.history.model.RowGroup;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Executes requests on one family, and collects their exchanges as one history entry. */
 final class FamilyRound {
@@ -21,6 +23,10 @@ final class FamilyRound {
 
   /** Longer than the cascade deadline, so that a late cascade is observed. */
   private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
+
+  /** The rows that a cascade reaches last come first. */
+  private static final List<RowGroup> LOOKED_UP_GROUPS =
+      List.of(RowGroup.COMMENT_0, RowGroup.NOTE_0, RowGroup.TASK_0, RowGroup.PROJECT_0);
 
   private final ClientPool clients;
   private final Family family;
@@ -35,10 +41,18 @@ final class FamilyRound {
   HistoryEntry.Round executePlan(FamilyPlanner.Plan plan) {
     if (plan.setup().stream().allMatch(this::executeWithRetry)) {
       try (var tasks = new TaskGroup()) {
-        plan.racingRequests().forEach(request -> tasks.startTask(() -> executeAfterDelay(request)));
+        plan.racingRequests()
+            .forEach(
+                request ->
+                    tasks.startTask(
+                        () -> {
+                          executeAfterDelay(request);
+                          lookUpRow(FamilyRequest.findWrittenGroup(request));
+                        }));
         executeAfterDelay(plan.delete());
         plan.lateRequests().forEach(request -> tasks.startTask(() -> executeRequest(request)));
         tasks.startTask(() -> plan.reinserts().forEach(this::executeRequest));
+        tasks.startTask(() -> LOOKED_UP_GROUPS.forEach(this::lookUpRow));
         pollUntilNoOrphan();
       }
     }
@@ -47,8 +61,16 @@ final class FamilyRound {
 
   /** Reads the family until it has no orphan, or until the timeout. */
   HistoryEntry.Round verifyFamily() {
+    lookUpRow(LOOKED_UP_GROUPS.get(ThreadLocalRandom.current().nextInt(LOOKED_UP_GROUPS.size())));
     pollUntilNoOrphan();
     return new HistoryEntry.Round(family, List.copyOf(exchanges));
+  }
+
+  /** Does nothing unless {@code group} has one row. */
+  private void lookUpRow(@Nullable RowGroup group) {
+    if (group != null && family.getRowCount(group) == 1) {
+      executeRequest(new FamilyRequest.Lookup(group));
+    }
   }
 
   private boolean executeWithRetry(FamilyRequest request) {

@@ -8,6 +8,7 @@ import io.kindb.bench.history.model.FamilyRequest.ChangeKey;
 import io.kindb.bench.history.model.FamilyRequest.Delete;
 import io.kindb.bench.history.model.FamilyRequest.Insert;
 import io.kindb.bench.history.model.FamilyRequest.ListTasks;
+import io.kindb.bench.history.model.FamilyRequest.Lookup;
 import io.kindb.bench.history.model.FamilyRequest.Read;
 import io.kindb.bench.history.model.FamilyRequest.Reparent;
 import io.kindb.bench.history.model.FamilyRequest.Transfer;
@@ -17,6 +18,7 @@ import io.kindb.bench.history.model.Response;
 import io.kindb.bench.history.model.RowGroup;
 import io.kindb.bench.jdbc.Session;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -42,15 +44,31 @@ record FamilyStatements(Session session, Family family) {
       case Insert(RowGroup group, RowGroup parent) -> new Reply(insertGroup(group, parent), null);
       case Reparent(RowGroup group, RowGroup parent) ->
           new Reply(reparentGroup(group, parent), null);
-      case Delete(RowGroup group) -> new Reply(changeGroup("DELETE FROM %s", group), null);
+      case Delete(RowGroup group) -> deleteGroup(group);
       case ChangeKey(RowGroup group) ->
           new Reply(changeGroup("UPDATE %s SET unique_id = -id", group), null);
       case Transfer(long amount) ->
           new Reply(session.runTransaction(_ -> transferAmount(amount)), null);
-      case Block block -> session.runTransaction(_ -> executeBlock(block));
+      case Block block -> commitBlock(block);
+      case Lookup(RowGroup group) -> new Reply(0, lookUpRow(group));
       case ListTasks(RowGroup project) -> new Reply(countTasks(project), null);
       case Read(boolean usesReverseIndex) -> new Reply(0, readSnapshot(usesReverseIndex));
     };
+  }
+
+  private Reply deleteGroup(RowGroup group) throws SQLException {
+    PreparedStatement statement = bindChange("DELETE FROM %s", group);
+    int rowCount = statement.executeUpdate();
+    return new Reply(rowCount, statement.getWarnings() == null, null);
+  }
+
+  /** The driver reports a NOTICE of COMMIT as a warning of the connection. */
+  private Reply commitBlock(Block block) throws SQLException {
+    Connection connection = session.getConnection();
+    connection.clearWarnings();
+    Reply reply = session.runTransaction(_ -> executeBlock(block));
+    return new Reply(
+        reply.rowCount(), reply.cascadeComplete() && connection.getWarnings() == null, null);
   }
 
   private Reply executeBlock(Block block) throws SQLException {
@@ -114,11 +132,16 @@ record FamilyStatements(Session session, Family family) {
 
   private int changeGroup(String sqlFormat, RowGroup group, Object... assignedValues)
       throws SQLException {
+    return bindChange(sqlFormat, group, assignedValues).executeUpdate();
+  }
+
+  private PreparedStatement bindChange(String sqlFormat, RowGroup group, Object... assignedValues)
+      throws SQLException {
     var parameters = new ArrayList<>(List.of(assignedValues));
     String sql =
         sqlFormat.formatted(family.layout().getTableName(group.getTable()))
             + formatCondition("id", List.of(group), parameters);
-    return bindStatement(sql, parameters).executeUpdate();
+    return bindStatement(sql, parameters);
   }
 
   private int countTasks(RowGroup project) throws SQLException {
@@ -147,8 +170,18 @@ record FamilyStatements(Session session, Family family) {
           formatSelect(table)
               + formatCondition(isByReference ? "parent_id" : "id", groups, parameters));
     }
-    try (ResultSet result =
-        bindStatement(String.join(" UNION ALL ", queries), parameters).executeQuery()) {
+    return queryRows(String.join(" UNION ALL ", queries), parameters);
+  }
+
+  private Response.Snapshot lookUpRow(RowGroup group) throws SQLException {
+    var parameters = new ArrayList<>();
+    return queryRows(
+        formatSelect(group.getTable()) + formatCondition("id", List.of(group), parameters),
+        parameters);
+  }
+
+  private Response.Snapshot queryRows(String sql, List<Object> parameters) throws SQLException {
+    try (ResultSet result = bindStatement(sql, parameters).executeQuery()) {
       return new SnapshotReader(family).readRows(result);
     }
   }

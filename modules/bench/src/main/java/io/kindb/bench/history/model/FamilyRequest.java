@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(FamilyRequest.Transfer.class),
   @JsonSubTypes.Type(FamilyRequest.Block.class),
   @JsonSubTypes.Type(FamilyRequest.ListTasks.class),
+  @JsonSubTypes.Type(FamilyRequest.Lookup.class),
   @JsonSubTypes.Type(FamilyRequest.Read.class)
 })
 public sealed interface FamilyRequest {
@@ -42,12 +43,28 @@ public sealed interface FamilyRequest {
   /** A query for the tasks of one project. Only its row count is recorded. */
   record ListTasks(RowGroup project) implements FamilyRequest {}
 
+  /** A query by primary key for a group of one row. */
+  record Lookup(RowGroup group) implements FamilyRequest {}
+
   /**
    * One statement that reads the whole family; its tasks by reference if {@code usesReverseIndex}.
    */
   record Read(boolean usesReverseIndex) implements FamilyRequest {}
 
   static boolean isReadOnly(FamilyRequest request) {
-    return request instanceof Read || request instanceof ListTasks;
+    return request instanceof Read || request instanceof ListTasks || request instanceof Lookup;
+  }
+
+  /** Returns a group that {@code request} writes, or null if it only reads. */
+  static @Nullable RowGroup findWrittenGroup(FamilyRequest request) {
+    return switch (request) {
+      case Insert insert -> insert.group();
+      case Reparent reparent -> reparent.group();
+      case Delete delete -> delete.group();
+      case ChangeKey change -> change.group();
+      case Transfer _ -> RowGroup.ACCOUNT_1;
+      case Block block -> findWrittenGroup(block.write());
+      case ListTasks _, Lookup _, Read _ -> null;
+    };
   }
 }

@@ -10,6 +10,8 @@ public enum Guarantee {
   NO_NEW_CHILD,
   /** Every descendant of a deleted row is removed or nulled within 60 seconds. */
   CASCADE_COMPLETES,
+  /** After a delete is acknowledged without a NOTICE, no descendant is read or written. */
+  ACKNOWLEDGED_CASCADE,
   /** A removed row or reference is never read again. */
   NO_REAPPEARANCE,
   /** A cascade changes only descendants of the deleted row. */

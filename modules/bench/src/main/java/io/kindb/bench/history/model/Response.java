@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sqlState {@link #SUCCESS}, {@link #NOT_SENT} or the error's SQLSTATE
  * @param rowCount the update count of a successful write, or the length of a list
- * @param snapshot the result of a successful {@link FamilyRequest.Read}
+ * @param cascadeComplete whether a delete was acknowledged without a NOTICE
+ * @param snapshot the result of a successful {@link FamilyRequest.Read} or {@link
+ *     FamilyRequest.Lookup}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Response(
@@ -18,6 +20,7 @@ public record Response(
     long endMicros,
     String sqlState,
     int rowCount,
+    boolean cascadeComplete,
     @Nullable Snapshot snapshot,
     @Nullable String message) {
   public static final String SUCCESS = "00000";

@@ -47,13 +47,16 @@ public record RowStates(long bits) {
         && (getStates(child) & getReferenceState(child, parent)) != 0;
   }
 
-  /** Returns the states in which the cascade from the deleted {@code group} has no step left. */
-  RowStates completeCascade(RowGroup group) {
+  /**
+   * Returns the states in which no cascade has a step left below the deleted {@code group}. {@code
+   * writtenRows} has each group's last written reference, which leads through removed groups too.
+   */
+  RowStates completeCascade(RowGroup group, RowStates writtenRows) {
     RowStates result = this;
     for (RowGroup child : RowGroup.values()) {
-      if (includesReference(child, group)) {
+      if (writtenRows.includesReference(child, group)) {
         int remainingStates = getStates(child) & ~getReferenceState(child, group);
-        result = result.replaceStates(child, remainingStates).completeCascade(child);
+        result = result.replaceStates(child, remainingStates).completeCascade(child, writtenRows);
       }
     }
     return result;

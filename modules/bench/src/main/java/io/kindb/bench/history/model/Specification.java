@@ -7,15 +7,19 @@ import io.kindb.bench.history.model.FamilyRequest.ChangeKey;
 import io.kindb.bench.history.model.FamilyRequest.Delete;
 import io.kindb.bench.history.model.FamilyRequest.Insert;
 import io.kindb.bench.history.model.FamilyRequest.ListTasks;
+import io.kindb.bench.history.model.FamilyRequest.Lookup;
 import io.kindb.bench.history.model.FamilyRequest.Read;
 import io.kindb.bench.history.model.FamilyRequest.Reparent;
 import io.kindb.bench.history.model.FamilyRequest.Transfer;
 import io.kindb.bench.history.model.Transition.Accepted;
 import io.kindb.bench.history.model.Transition.Rejected;
 import io.kindb.bench.jdbc.FailureKind;
+import java.util.List;
 
 /** Decides whether an exchange can take effect in a state of {@code family}. */
 public record Specification(Family family) {
+  private static final List<RowGroup> ALL_GROUPS = List.of(RowGroup.values());
+
   /** An exchange with an unknown outcome is applied as if it had succeeded. */
   public Transition applyExchange(FamilyState state, Exchange exchange, DeleteAction linkAction) {
     Response response = exchange.response();
@@ -38,8 +42,15 @@ public record Specification(Family family) {
             state.addBalance(hasTransfer ? amount : 0), new Exchange(write, response), linkAction);
       }
       case ListTasks(RowGroup project) -> checkTaskCount(state, project, response.rowCount());
-      case Read _ -> state.readSnapshot(requireNonNull(response.snapshot()));
+      case Lookup(RowGroup group) ->
+          state.readGroups(List.of(group), requireNonNull(response.snapshot()));
+      case Read _ -> state.readGroups(ALL_GROUPS, requireNonNull(response.snapshot()));
     };
+  }
+
+  /** Completes the cascade of {@code delete}, which is possible only while its rows are absent. */
+  public Transition applyCascadeCompletion(FamilyState state, FamilyRequest delete) {
+    return state.completeCascade(requireNonNull(FamilyRequest.findWrittenGroup(delete)));
   }
 
   private Transition checkRowCount(
@@ -88,7 +99,7 @@ public record Specification(Family family) {
           case Reparent(RowGroup group, RowGroup parent) ->
               rows.includesPresent(group) && state.mayLackOriginalKey(parent);
           case Delete(RowGroup group) -> state.isRestricted(group, linkAction);
-          case ChangeKey _, Transfer _, Block _, ListTasks _, Read _ -> false;
+          case ChangeKey _, Transfer _, Block _, ListTasks _, Lookup _, Read _ -> false;
         };
     return violatesForeignKey && sqlState.equals(FailureKind.FOREIGN_KEY_VIOLATION)
         ? new Accepted(state)

@@ -23,6 +23,7 @@ import io.kindb.bench.history.model.FamilyRequest.ChangeKey;
 import io.kindb.bench.history.model.FamilyRequest.Delete;
 import io.kindb.bench.history.model.FamilyRequest.Insert;
 import io.kindb.bench.history.model.FamilyRequest.ListTasks;
+import io.kindb.bench.history.model.FamilyRequest.Lookup;
 import io.kindb.bench.history.model.FamilyRequest.Read;
 import io.kindb.bench.history.model.FamilyRequest.Reparent;
 import io.kindb.bench.history.model.FamilyRequest.Transfer;
@@ -140,6 +141,72 @@ class HistoryCheckerTest {
     assertViolations();
     recordRead(ORPHANED);
     assertViolations(Guarantee.CASCADE_COMPLETES);
+  }
+
+  @Test
+  void rejectsADescendantAfterAnAcknowledgementWithoutNotice() {
+    recordCompleteDelete(new Delete(PROJECT_0));
+    recordRead(ORPHANED);
+    assertViolations(Guarantee.ACKNOWLEDGED_CASCADE);
+  }
+
+  @Test
+  void rejectsAReferenceThatIsNotNulledAfterACommitWithoutNotice() {
+    recordWrite(new Insert(NOTE_0, PROJECT_0));
+    recordCompleteDelete(new Block(new Delete(PROJECT_0), new Transfer(0), false));
+    recordRead(attachGroup(CASCADED, NOTE_0, PROJECT_0));
+    assertViolations(Guarantee.ACKNOWLEDGED_CASCADE);
+  }
+
+  @Test
+  void rejectsAWriteToADescendantAfterAnAcknowledgementWithoutNotice() {
+    recordCompleteDelete(new Delete(WORKSPACE));
+    recordWrite(new Delete(TASK_0));
+    assertViolations(Guarantee.ACKNOWLEDGED_CASCADE);
+  }
+
+  @Test
+  void rejectsADescendantOfAnOverlappingCascadeAfterAnAcknowledgementWithoutNotice() {
+    recordWrite(new Insert(COMMENT_0, TASK_0));
+    recordWrite(new Delete(TASK_0));
+    recordCompleteDelete(new Delete(PROJECT_0));
+    recordLookup(COMMENT_0, attachGroup(RowStates.ALL_ABSENT, COMMENT_0, TASK_0));
+    assertViolations(Guarantee.ACKNOWLEDGED_CASCADE);
+  }
+
+  @Test
+  void acceptsADescendantInAReadThatStartedBeforeTheAcknowledgement() {
+    var snapshot = new Response.Snapshot(ORPHANED, 0, 0, 0, 0);
+    var delete =
+        new Response(
+            "host", clockMicros + 1, clockMicros + 3, Response.SUCCESS, 1, true, null, null);
+    var read =
+        new Response(
+            "host", clockMicros + 2, clockMicros + 4, Response.SUCCESS, 0, false, snapshot, null);
+    clockMicros += 4;
+    checker.checkEntry(
+        new HistoryEntry.Round(
+            FAMILY,
+            List.of(
+                new Exchange(new Delete(PROJECT_0), delete), new Exchange(new Read(false), read))));
+    recordRead(CASCADED);
+    assertViolations();
+  }
+
+  @Test
+  void rejectsAStaleLookup() {
+    recordLookup(TASK_0, INITIAL);
+    recordWrite(new Reparent(TASK_0, PROJECT_1));
+    assertViolations();
+    recordLookup(TASK_0, INITIAL);
+    assertViolations(Guarantee.SAVED_WRITES);
+  }
+
+  @Test
+  void rejectsALookupThatMissesATransfer() {
+    recordWrite(new Transfer(2));
+    recordLookup(ACCOUNT_1, INITIAL);
+    assertViolations(Guarantee.SAVED_WRITES);
   }
 
   @Test
@@ -353,6 +420,18 @@ class HistoryCheckerTest {
     recordExchange(request, createResponse(Response.SUCCESS, null));
   }
 
+  private void recordCompleteDelete(FamilyRequest delete) {
+    recordExchange(
+        delete,
+        new Response("host", ++clockMicros, ++clockMicros, Response.SUCCESS, 1, true, null, null));
+  }
+
+  private void recordLookup(RowGroup group, RowStates rows) {
+    recordExchange(
+        new Lookup(group),
+        createResponse(Response.SUCCESS, new Response.Snapshot(rows, 0, 0, 0, 0)));
+  }
+
   private void recordError(FamilyRequest request, String sqlState) {
     recordExchange(request, createResponse(sqlState, null));
   }
@@ -371,7 +450,8 @@ class HistoryCheckerTest {
 
   private Response createResponse(String sqlState, Response.Snapshot snapshot) {
     int rowCount = sqlState.equals(Response.SUCCESS) ? 1 : 0;
-    return new Response("host", ++clockMicros, ++clockMicros, sqlState, rowCount, snapshot, null);
+    return new Response(
+        "host", ++clockMicros, ++clockMicros, sqlState, rowCount, false, snapshot, null);
   }
 
   private static RowStates attachGroup(RowStates rows, RowGroup group, RowGroup parent) {

@@ -69,6 +69,7 @@ class MutexCheckerTest {
             section.commitSentMicros() + 1,
             sqlState,
             0,
+            false,
             null,
             null));
   }
