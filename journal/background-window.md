@@ -89,6 +89,11 @@ answer, sending a late call again, would duplicate every long poll. It is the fi
 **Not built, only bounded.** The scan is 0.6 s of a worker thread, and overlaps the sending. Three scanners would save at most 0.4 s of 2.3 to 3.8 s, and the entries would then cross
 the network to the root, which is the busiest machine. The gain needs followers that also send the steps and report their progress, which is a second driver protocol.
 
+## Ten million children
+
+On three nodes of 12 GB they took 17 s, against 1.8 s for one million. On nodes of 2 GB they took 54 and 59 s, with 46 µs of CPU for each row instead of 10. Gets are then 39% of the profile and
+compaction 20%. A batch that misses the caches reads each row three times: without the disk, on a worker, and again on the loop. Its rows are locked, so the worker's values could be used. I did not build that.
+
 ## Controls that remain
 
 | Control | Could the window or the memory budget replace it? |
