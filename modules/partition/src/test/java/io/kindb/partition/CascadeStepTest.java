@@ -44,6 +44,21 @@ class CascadeStepTest extends PartitionTestBase {
   }
 
   @Test
+  void rootThatWaitsForOtherCascadesIsListedWithItsProgress() {
+    commit(deleteRow(getParentKey(1)));
+    TombstoneHandle root = partition.tombstones.getFirst();
+    root.finishSteps(List.of());
+
+    var listing =
+        (PartitionResponse.Tombstones) partition.call(new PartitionRequest.ListTombstones());
+
+    assertThat(listing.roots()).hasSize(1);
+    assertThat(listing.progress())
+        .extracting(PartitionResponse.CascadeProgress::cascadeId)
+        .containsExactly(root.getTombstone().cascadeId());
+  }
+
+  @Test
   void closedVersionAcceptsStepsUntilItHasDrained() {
     commit(deleteRow(getParentKey(1)));
     partition.installCatalog(2, "renamed");

@@ -151,7 +151,7 @@ final class TombstoneTracker {
   Promise<PartitionResponse> listRunningRoots() {
     var progressByCascadeId = new TreeMap<TransactionId, PartitionResponse.CascadeProgress>();
     for (ActiveTombstone active : tombstonesByRowKey.values()) {
-      if (!active.stepsDone.isDone()) {
+      if (!active.stepsDone.isDone() || runningRoots.contains(active)) {
         PartitionResponse.CascadeProgress progress = active.getProgress();
         progressByCascadeId.merge(
             progress.cascadeId(), progress, PartitionResponse.CascadeProgress::merge);
