@@ -89,6 +89,16 @@ answer, sending a late call again, would duplicate every long poll. It is the fi
 **Not built, only bounded.** The scan is 0.6 s of a worker thread, and overlaps the sending. Three scanners would save at most 0.4 s of 2.3 to 3.8 s, and the entries would then cross
 the network to the root, which is the busiest machine. The gain needs followers that also send the steps and report their progress, which is a second driver protocol.
 
+## Three nodes
+
+A tree at 20,000 requests/s on 12 vCPUs, with earlier parameters, alternating in the same processes on a host that withheld CPU time: 4.7 and 3.6 s with one window, at a p50 of 6 ms for other
+requests; 6.8 and 9.2 s with the old ones, at 4 ms. So part of the gain is that a cascade takes a larger share.
+
+Followers used to apply all their deferred entries in one turn, which in a tree are thousands of deletions. They now apply a replica at a time. **I could not show a gain.** The second tree
+of a process had a p99 of 47 and 38 ms before, and 39, 37 and 42 ms after. Three of the six runs without the change failed, on an unrelated defect of `kindb.cascades` that is now fixed.
+
+The slowest type misses 50 ms by far. In two of three second trees, which share a seed, one delete of a workspace took about a second. I suspect a workspace that is wide enough to share the giant's window, and did not trace it.
+
 ## Ten million children
 
 On three nodes of 12 GB they took 17 s, against 1.8 s for one million. On nodes of 2 GB they took 54 and 59 s, with 46 µs of CPU for each row instead of 10. Gets are then 39% of the profile and
