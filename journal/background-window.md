@@ -95,7 +95,7 @@ A tree at 20,000 requests/s on 12 vCPUs, with earlier parameters, alternating in
 requests; 6.8 and 9.2 s with the old ones, at 4 ms. So part of the gain is that a cascade takes a larger share.
 
 Followers used to apply all their deferred entries in one turn, which in a tree are thousands of deletions. They now apply a replica at a time. **I could not show a gain.** The second tree
-of a process had a p99 of 47 and 38 ms before, and 39, 37 and 42 ms after. Three of the six runs without the change failed, on an unrelated defect of `kindb.cascades` that is now fixed.
+of a process had a p99 of 47 and 38 ms before, and 39, 37 and 42 ms after. Three of the six runs without the change failed, and I had discarded their error output. A local repetition failed on an unrelated defect of `kindb.cascades`, which is now fixed.
 
 The slowest type misses 50 ms by far. In two of three second trees, which share a seed, one delete of a workspace took about a second. I suspect a workspace that is wide enough to share the giant's window, and did not trace it.
 
