@@ -63,7 +63,11 @@ accepts that only if the proposed row has a parent that is not live.
 ## A fault of the replay
 
 One of 8,000 seeds ended with a row whose column the replay had nulled and the database had not. A cascade had nulled the reference, its foreign key was dropped, and a patch then assigned the old value again.
-The replay's patch kept the column's stamp, so the next write looked like one that had raced with the cascade. The database was right. A patch now gives its columns new stamps.
+The replay's patch kept the column's stamp, so the next write looked like one that had raced with the cascade. The database was right. My first repair gave a patch's columns new stamps.
+
+That was wrong in the other direction, as seed 2001373 showed. A patch set a column, a foreign key was added on it, and a block's update carried the reference past a SET NULL cascade, with its real stamp.
+Against the invented stamp this looked like a new reference, which the replay then attached to an unrelated doomed row of an earlier cascade. The database had kept the row and nulled the column, which is right.
+A patch now keeps the stamps, as the database's does, and makes the replay forget the nulled references of its columns.
 
 ## What the large sweep found
 

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record RowPatch(List<RowProjection.Condition> conditions, List<Assignment> assignments) {
   /** The change of one column. */
-  public sealed interface Assignment {}
+  public sealed interface Assignment {
+    int columnId();
+  }
 
   /** Stores {@code value}, which is in {@link ValueCodec#writeValue} form, or NULL. */
   @Tag(1)

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.kindb.catalog.DeleteBehavior;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.ReferentialAction;
+import io.kindb.catalog.RowPatch;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.TableSchema;
 import io.kindb.partition.protocol.Write;
@@ -139,6 +140,9 @@ final class ReplayedDatabase {
         if (row == null) {
           throw new AssertionError(this + " patches an absent row");
         }
+        List<Integer> columnIds =
+            patch.patch().assignments().stream().map(RowPatch.Assignment::columnId).toList();
+        rows.forgetClearedReferences(row.getUid(), ReplayedRow.findIndexes(table, columnIds));
         putRow(table, row.applyPatch(table, patch.patch()));
       } else if (write instanceof Write.PutRow || write instanceof Write.RemoveRow) {
         ReplayedRow removed = rows.removeRow(key);

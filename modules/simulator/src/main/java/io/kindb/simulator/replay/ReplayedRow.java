@@ -77,18 +77,14 @@ record ReplayedRow(ByteBuffer key, List<@Nullable Object> values, List<Long> sta
     return new ReplayedRow(key, newValues, stamps);
   }
 
-  /**
-   * An assigned column gets a new stamp, since it may once have held a reference with that value.
-   */
+  /** A patch changes no stamp, since it assigns no indexed column. */
   ReplayedRow applyPatch(TableSchema table, RowPatch patch) {
     var newValues = new ArrayList<>(values);
-    var newStamps = new ArrayList<>(stamps);
     for (RowPatch.Assignment assignment : patch.assignments()) {
       switch (assignment) {
         case RowPatch.SetValue(int columnId, byte[] value) -> {
           Column column = table.getTable().columns().get(columnId);
           if (COLUMNS.contains(column.name())) {
-            advanceStamp(newStamps, COLUMNS.indexOf(column.name()));
             newValues.set(
                 COLUMNS.indexOf(column.name()),
                 value == null
@@ -99,16 +95,10 @@ record ReplayedRow(ByteBuffer key, List<@Nullable Object> values, List<Long> sta
         case RowPatch.AddInteger(int columnId, long amount) -> {
           int index = findIndexes(table, List.of(columnId)).getFirst();
           newValues.set(index, values.get(index) instanceof Long value ? value + amount : null);
-          advanceStamp(newStamps, index);
         }
       }
     }
-    return new ReplayedRow(key, newValues, newStamps);
-  }
-
-  /** Real stamps are odd, so the next even number is one that the column has never had. */
-  private static void advanceStamp(List<Long> stamps, int index) {
-    stamps.set(index, (stamps.get(index) + 2) & ~1L);
+    return new ReplayedRow(key, newValues, stamps);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.kindb.simulator.replay;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +66,15 @@ final class ReplayedTable {
       }
     }
     liveRowsByKey.put(row.key(), stored);
+  }
+
+  /**
+   * A patch assigns only columns of no foreign key, so the cascades that nulled them have ended.
+   */
+  void forgetClearedReferences(long uid, List<Integer> patchedIndexes) {
+    clearedReferencesByUid
+        .getOrDefault(uid, new ArrayList<>())
+        .removeIf(cleared -> !Collections.disjoint(cleared.edge.childColumns(), patchedIndexes));
   }
 
   @Nullable ReplayedRow removeRow(ByteBuffer key) {

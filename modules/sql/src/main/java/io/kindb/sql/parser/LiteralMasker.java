@@ -16,6 +16,7 @@ public final class LiteralMasker {
     var tokenizer = new Tokenizer(new SourceCursor(sql));
     var masked = new StringBuilder();
     int previousEnd = 0;
+    boolean followsPassword = false;
     try {
       for (SqlToken token = tokenizer.scanToken();
           token.getType() != Token.EOF;
@@ -23,7 +24,11 @@ public final class LiteralMasker {
         if (token.getStartIndex() > previousEnd && !masked.isEmpty()) {
           masked.append(' ');
         }
-        masked.append(isLiteral(token) ? "?" : token.getSourceText(token));
+        masked.append(
+            isLiteral(token) || (followsPassword && isIdentifier(token))
+                ? "?"
+                : token.getSourceText(token));
+        followsPassword = token.getType() == SQLParser.PASSWORD;
         previousEnd = token.getStopIndex() + 1;
       }
     } catch (SqlException _) {
@@ -31,6 +36,11 @@ public final class LiteralMasker {
     }
     // A quoted identifier may hold a line break.
     return masked.toString().replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", " ");
+  }
+
+  /** A password in the wrong quotes, or in none, is a syntax error but still a secret. */
+  private static boolean isIdentifier(SqlToken token) {
+    return token.getType() == SQLParser.Identifier || token.getType() == SQLParser.QuotedIdentifier;
   }
 
   private static boolean isLiteral(SqlToken token) {

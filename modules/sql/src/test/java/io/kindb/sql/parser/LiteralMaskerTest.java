@@ -14,6 +14,12 @@ class LiteralMaskerTest {
   }
 
   @Test
+  void masksAPasswordThatIsNotAString() {
+    assertThat(LiteralMasker.maskLiterals("ALTER ROLE a PASSWORD \"x\"; ALTER ROLE b PASSWORD y"))
+        .isEqualTo("ALTER ROLE a PASSWORD ?; ALTER ROLE b PASSWORD ?");
+  }
+
+  @Test
   void omitsATruncatedString() {
     assertThat(LiteralMasker.maskLiterals("SELECT 7, 'secr")).isEqualTo("SELECT ?, ...");
   }
