@@ -45,5 +45,9 @@ two thirds of its full rate within 4 s, and stays there.
 L, and the compiler may use the loops' CPUs while it is busy for two thirds of the time. `SCHED_IDLE` would protect the loops better, but a
 compiler that starves under overload keeps the node slow, and so overloaded.
 
+In one run of the second series' kind, on a later commit and another host, this served 5, 19, 27, 46 and 53 thousand requests in the first five seconds, and the backlog
+ended after 8 s. That is no better than L alone, so **a gain from the additional CPUs is not shown**. The load before it ran at 114,000 rows/s, against 133,000 to 180,000 in that
+series; I did not find out whether the host, the memory tier or the compiler's CPUs caused that.
+
 A built-in workload against scratch state was not built. It would spend the same CPU on every start, including those of tests and of
 large local clusters, and a faithful one needs three replicas, sockets and RocksDB, or it trains the wrong profile.
