@@ -32,6 +32,7 @@ import io.kindb.storage.StorageSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** One partition whose log the test controls: proposals are applied only by {@link #applyLog}. */
@@ -49,6 +50,10 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   final PartitionHost host;
 
   boolean leadershipConfirmed = true;
+
+  /** Applies from the next leader on. */
+  UnaryOperator<StorageSession> storageDecorator = UnaryOperator.identity();
+
   private final SimulatedProcess process = startProcess(simulation);
   private final ArrayDeque<byte[]> unappliedCommands = new ArrayDeque<>();
   private final List<Integer> childKeyColumnIds;
@@ -185,7 +190,7 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
 
   @Override
   public StorageSession getStorage() {
-    return process.getStorage().getSession(getEventLoop());
+    return storageDecorator.apply(process.getStorage().getSession(getEventLoop()));
   }
 
   @Override

@@ -107,7 +107,7 @@ final class ReadWindow {
                       : Math.max(expectedRowBytes, rows.length == 1 ? 0 : 2 * rowBytes);
               return rowCount == 0
                   ? readFirstRows(keys)
-                  : Promise.of(Arrays.asList(rows).subList(0, rowCount));
+                  : Promise.of(Arrays.asList(Arrays.copyOf(rows, rowCount)));
             });
   }
 

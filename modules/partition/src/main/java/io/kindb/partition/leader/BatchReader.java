@@ -72,11 +72,12 @@ public final class BatchReader {
     for (ReadBatch.RowRead read : batch.rowReads()) {
       reader.answerRowRead(read, leaders.apply(Keys.getPartitionId(read.key())));
     }
-    if (reader.storage != null && reader.storage.hasMisses()) {
-      return reader
-          .storage
+    NonBlockingReader usedStorage = reader.storage;
+    if (usedStorage != null && usedStorage.hasMisses()) {
+      // The continuation must not capture reader, whose discarded results no reservation counts.
+      return usedStorage
           .loadMisses()
-          .then(_ -> answerBatch(sourceNodeId, batch, loopCount, leaders, reader.storage));
+          .then(_ -> answerBatch(sourceNodeId, batch, loopCount, leaders, usedStorage));
     }
     reader.confirmResults();
     return reader.result;

@@ -2,6 +2,7 @@ package io.kindb.partition.protocol;
 
 import io.kindb.catalog.RowProjection;
 import io.kindb.runtime.Tag;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,10 +75,17 @@ public sealed interface PartitionResponse {
       return byteCount;
     }
 
-    /** Returns the first {@code keyCount} items, which must not be all. */
+    /**
+     * Returns the first {@code keyCount} items, which must not be all. They are copied, since a
+     * view would retain the other rows, which no reservation counts.
+     */
     public Page getPrefix(int keyCount) {
       return new Page(
-          timestamp, observedClock, keys.subList(0, keyCount), values.subList(0, keyCount), true);
+          timestamp,
+          observedClock,
+          new ArrayList<>(keys.subList(0, keyCount)),
+          new ArrayList<>(values.subList(0, keyCount)),
+          true);
     }
 
     /** Returns a page of at most one item: the last key, with the result for all the rows. */
