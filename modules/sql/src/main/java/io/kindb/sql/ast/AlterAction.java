@@ -24,7 +24,9 @@ public sealed interface AlterAction {
   record AddIdentity(String columnName, ColumnDefinition.Identity identity)
       implements AlterAction {}
 
-  record AddConstraint(TableConstraint constraint) implements AlterAction {}
+  record DropIdentity(String columnName, boolean ifExists) implements AlterAction {}
+
+record AddConstraint(TableConstraint constraint) implements AlterAction {}
 
   record DropConstraint(String name, boolean ifExists, boolean cascade) implements AlterAction {}
 

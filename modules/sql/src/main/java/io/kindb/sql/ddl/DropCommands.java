@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.sql.ast.AlterAction.DropIdentity;
 import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 
 import io.kindb.catalog.Column;
@@ -92,6 +93,27 @@ final class DropCommands {
         });
     dropOwnedSequence(column);
     reportDependents(description);
+  }
+
+  void dropIdentity(int tableId, DropIdentity action) {
+    Table table = draft.getTable(tableId);
+    Column column = ColumnCommands.resolveColumn(table, action.columnName());
+    if (column.identity() == Column.Identity.NONE) {
+      String message = TableColumn.describeColumn(table, column.name()) + " is not an identity column";
+      if (!action.ifExists()) {
+        throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+      }
+      draft.addNotice(new SqlException(SqlState.SUCCESSFUL_COMPLETION, message + ", skipping"));
+      return;
+    }
+    Sequence sequence = draft.getSequence(column.sequenceId());
+    draft.editColumn(tableId, column.id(), builder -> {
+      builder.identity = Column.Identity.NONE;
+      builder.sequenceId = 0;
+      builder.defaultExpression = null;
+    });
+    dropSequence(sequence);
+    reportDependents(describeSequence(sequence));
   }
 
   void dropConstraint(int tableId, DropConstraint action) {

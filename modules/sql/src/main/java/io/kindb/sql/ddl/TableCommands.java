@@ -1,5 +1,6 @@
 package io.kindb.sql.ddl;
 
+import io.kindb.sql.ast.AlterAction.DropIdentity;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Table;
@@ -125,7 +126,7 @@ final class TableCommands {
       case SetDefault change -> columns.setDefault(change);
       case SetType change ->
           new TypeChangeCommand(draft, expressions, conversion).changeType(change);
-      case AddIdentity add -> columns.addIdentity(add);
+      case AddIdentity add -> columns.addIdentity(add); case DropIdentity drop -> new DropCommands(draft, false).dropIdentity(tableId, drop);
       case AddConstraint add ->
           new ConstraintCommands(draft, expressions, tableId).addConstraint(add.constraint());
       case DropConstraint drop ->
@@ -166,7 +167,7 @@ final class TableCommands {
 
   private static Pass getPass(AlterAction action) {
     return switch (action) {
-      case DropColumn _, DropConstraint _ -> Pass.DROP;
+      case DropColumn _, DropConstraint _, DropIdentity _ -> Pass.DROP;
       case SetNotNull change -> change.notNull() ? Pass.SET_NOT_NULL : Pass.DROP;
       case SetDefault change -> change.expression() == null ? Pass.DROP : Pass.OTHER;
       case SetType _ -> Pass.ALTER_TYPE;

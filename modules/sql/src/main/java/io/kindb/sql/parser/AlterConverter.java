@@ -1,5 +1,7 @@
 package io.kindb.sql.parser;
 
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IDENTITY;
+import io.kindb.sql.ast.AlterAction.DropIdentity;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ADD;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALTER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
@@ -269,7 +271,8 @@ final class AlterConverter {
     if (node.acceptTokens(DROP, NOT, NULL)) {
       return new SetNotNull(columnName, false);
     }
-    if (node.acceptRule(RULE_drop_def)) {
+    if (node.acceptTokens(DROP, IDENTITY)) { return new DropIdentity(columnName, node.acceptRule(RULE_if_exists)); }
+if (node.acceptRule(RULE_drop_def)) {
       return new SetDefault(columnName, null);
     }
     if (node.acceptTokens(ADD)) {
