@@ -48,8 +48,12 @@ class FrameworkTest {
   }
 
   @AfterAll
-  static void stopCluster() {
-    cluster.stop();
+  static void auditAndStopCluster() {
+    try {
+      cluster.assertClean();
+    } finally {
+      cluster.stop();
+    }
   }
 
   @ParameterizedTest(name = "{0}")
@@ -78,7 +82,6 @@ class FrameworkTest {
             IntStream.range(0, 3).mapToObj(index -> cluster.getAddress(index).toString()).toList());
 
     assertThat(actualSchema).containsIgnoringCase("receipt").isEqualTo(expectedSchema);
-    cluster.assertClean();
   }
 
   /** Runs a fresh copy of the program on the database {@code framework}, and returns its stdout. */

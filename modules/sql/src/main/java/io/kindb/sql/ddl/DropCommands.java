@@ -1,6 +1,5 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.sql.ast.AlterAction.DropIdentity;
 import static io.kindb.sql.parser.Identifiers.quoteIdentifier;
 
 import io.kindb.catalog.Column;
@@ -11,6 +10,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import io.kindb.sql.ast.AlterAction.DropColumn;
 import io.kindb.sql.ast.AlterAction.DropConstraint;
+import io.kindb.sql.ast.AlterAction.DropIdentity;
 import io.kindb.sql.ast.DdlCommand.Drop;
 import io.kindb.sql.ast.DdlCommand.RelationKind;
 import io.kindb.sql.ast.QualifiedName;
@@ -99,7 +99,8 @@ final class DropCommands {
     Table table = draft.getTable(tableId);
     Column column = ColumnCommands.resolveColumn(table, action.columnName());
     if (column.identity() == Column.Identity.NONE) {
-      String message = TableColumn.describeColumn(table, column.name()) + " is not an identity column";
+      String message =
+          TableColumn.describeColumn(table, column.name()) + " is not an identity column";
       if (!action.ifExists()) {
         throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
       }
@@ -107,11 +108,14 @@ final class DropCommands {
       return;
     }
     Sequence sequence = draft.getSequence(column.sequenceId());
-    draft.editColumn(tableId, column.id(), builder -> {
-      builder.identity = Column.Identity.NONE;
-      builder.sequenceId = 0;
-      builder.defaultExpression = null;
-    });
+    draft.editColumn(
+        tableId,
+        column.id(),
+        builder -> {
+          builder.identity = Column.Identity.NONE;
+          builder.sequenceId = 0;
+          builder.defaultExpression = null;
+        });
     dropSequence(sequence);
     reportDependents(describeSequence(sequence));
   }

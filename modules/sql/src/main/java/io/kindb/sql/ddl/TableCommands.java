@@ -1,6 +1,5 @@
 package io.kindb.sql.ddl;
 
-import io.kindb.sql.ast.AlterAction.DropIdentity;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.NamespaceKey;
 import io.kindb.catalog.Table;
@@ -10,6 +9,7 @@ import io.kindb.sql.ast.AlterAction.AddConstraint;
 import io.kindb.sql.ast.AlterAction.AddIdentity;
 import io.kindb.sql.ast.AlterAction.DropColumn;
 import io.kindb.sql.ast.AlterAction.DropConstraint;
+import io.kindb.sql.ast.AlterAction.DropIdentity;
 import io.kindb.sql.ast.AlterAction.RenameColumn;
 import io.kindb.sql.ast.AlterAction.RenameConstraint;
 import io.kindb.sql.ast.AlterAction.SetDefault;
@@ -126,7 +126,8 @@ final class TableCommands {
       case SetDefault change -> columns.setDefault(change);
       case SetType change ->
           new TypeChangeCommand(draft, expressions, conversion).changeType(change);
-      case AddIdentity add -> columns.addIdentity(add); case DropIdentity drop -> new DropCommands(draft, false).dropIdentity(tableId, drop);
+      case AddIdentity add -> columns.addIdentity(add);
+      case DropIdentity drop -> new DropCommands(draft, false).dropIdentity(tableId, drop);
       case AddConstraint add ->
           new ConstraintCommands(draft, expressions, tableId).addConstraint(add.constraint());
       case DropConstraint drop ->

@@ -1,7 +1,5 @@
 package io.kindb.sql.parser;
 
-import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IDENTITY;
-import io.kindb.sql.ast.AlterAction.DropIdentity;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ADD;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.ALTER;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.AS;
@@ -14,6 +12,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.CURRENT
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DATA;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DEFAULT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.DROP;
+import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.IDENTITY;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.INDEX;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NOT;
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.NULL;
@@ -54,6 +53,7 @@ import io.kindb.sql.ast.AlterAction.AddConstraint;
 import io.kindb.sql.ast.AlterAction.AddIdentity;
 import io.kindb.sql.ast.AlterAction.DropColumn;
 import io.kindb.sql.ast.AlterAction.DropConstraint;
+import io.kindb.sql.ast.AlterAction.DropIdentity;
 import io.kindb.sql.ast.AlterAction.RenameColumn;
 import io.kindb.sql.ast.AlterAction.RenameConstraint;
 import io.kindb.sql.ast.AlterAction.SetDefault;
@@ -271,8 +271,10 @@ final class AlterConverter {
     if (node.acceptTokens(DROP, NOT, NULL)) {
       return new SetNotNull(columnName, false);
     }
-    if (node.acceptTokens(DROP, IDENTITY)) { return new DropIdentity(columnName, node.acceptRule(RULE_if_exists)); }
-if (node.acceptRule(RULE_drop_def)) {
+    if (node.acceptTokens(DROP, IDENTITY)) {
+      return new DropIdentity(columnName, node.acceptRule(RULE_if_exists));
+    }
+    if (node.acceptRule(RULE_drop_def)) {
       return new SetDefault(columnName, null);
     }
     if (node.acceptTokens(ADD)) {
