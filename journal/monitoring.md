@@ -33,3 +33,18 @@ A local cluster numbers its processes from 0, by port, and the cluster assigns i
 
 Parsing the statements locally would miss those that only the binder refuses. Since DDL is transactional, `kindb restore` runs the dump's definitions in a block, with a savepoint each, and rolls it back.
 The same pass finds a truncated file before any row is written.
+
+## Timings
+
+Median milliseconds through psycopg, on three KinDB nodes with 16 partitions and on one PostgreSQL 15 server without standbys. One run, on a machine at a load average of 44.
+
+| Statement | KinDB | PostgreSQL |
+|---|--:|--:|
+| `SELECT * FROM pg_stat_activity`, one session | 1.86 | 0.11 |
+| The same, 501 sessions | 5.04 | 1.92 |
+| `EXPLAIN ANALYZE` of a read by key | 0.52 | 0.08 |
+| `EXPLAIN ANALYZE` of an aggregate over 100,000 rows | 17.4 | 24.4 |
+| `CREATE USER` | 10.6 | 8.3 |
+| A read by key as a role; as an administrator | 0.13; 0.11 | 0.06; 0.06 |
+
+The first row is the worst ratio. It is two serial calls to every node, which an operator does not notice, so I left it.
