@@ -47,7 +47,7 @@ public final class MemoryRefusals {
     return switch (memoryClass) {
       case SORTS -> "sorted, hashed and buffered rows";
       case WRITE_BUFFERS -> "uncommitted writes";
-      case SCANS, READS -> "rows that are read or computed together";
+      case SCANS, READS, DISK_QUEUE -> "rows that are read or computed together";
       case CLIENT_INPUT -> "large messages";
       case CLIENT_OUTPUT, PEER_OUTPUT -> "unsent output";
       case COMMITS, PREPARED, CASCADES -> "replicated writes";

@@ -45,6 +45,9 @@ public final class PartitionRouter {
   private static final long SWEEP_INTERVAL_MILLIS = 10;
   private static final int MAX_UNANSWERED_REQUESTS_PER_PARTITION = 1_024;
 
+  private static final long MIN_OVERLOAD_BACKOFF_MILLIS = 25;
+  private static final long MAX_OVERLOAD_BACKOFF_MILLIS = 800;
+
   private static final long CASCADE_TARGET_DELAY_MILLIS = 2;
   private static final long BACKFILL_TARGET_DELAY_MILLIS = 5;
 
@@ -90,8 +93,9 @@ public final class PartitionRouter {
   }
 
   /**
-   * Yields the leader's response, which is never {@code NotLeader}. Fails with {@link
-   * UnreachableException} at {@code deadlineMillis}, a value of the loop's monotonic clock.
+   * Yields the leader's response, which is never {@code NotLeader} or {@code Overloaded}. Fails
+   * with {@link UnreachableException} at {@code deadlineMillis}, a value of the loop's monotonic
+   * clock.
    */
   public Promise<PartitionResponse> send(
       int partitionId, PartitionRequest request, long deadlineMillis) {
@@ -161,13 +165,52 @@ public final class PartitionRouter {
   private Promise<PartitionResponse> sendOnRoute(
       int partitionId, PartitionRequest request, long deadlineMillis, WorkClass workClass) {
     requestCount++;
+    return request instanceof PartitionRequest.Read
+        ? repeatWhileOverloaded(
+            partitionId,
+            () -> activateRoute(partitionId).send(request, deadlineMillis, workClass),
+            deadlineMillis,
+            MIN_OVERLOAD_BACKOFF_MILLIS)
+        : activateRoute(partitionId).send(request, deadlineMillis, workClass);
+  }
+
+  /** Returns the partition's route, which is swept until it has no requests. */
+  private PartitionRoute activateRoute(int partitionId) {
     PartitionRoute route = getRoute(partitionId);
     if (!route.active) {
       route.active = true;
       activeRoutes.add(route);
       scheduleSweep();
     }
-    return route.send(request, deadlineMillis, workClass);
+    return route;
+  }
+
+  /** Calls {@code sender} again after each {@code Overloaded}, with exponential backoff. */
+  private Promise<PartitionResponse> repeatWhileOverloaded(
+      int partitionId,
+      Supplier<Promise<PartitionResponse>> sender,
+      long deadlineMillis,
+      long backoffMillis) {
+    return sender
+        .get()
+        .then(
+            response -> {
+              if (!(response instanceof PartitionResponse.Overloaded)) {
+                return Promise.of(response);
+              }
+              if (loop.getMonotonicMillis() + backoffMillis >= deadlineMillis) {
+                return Promise.failed(
+                    new UnreachableException(
+                        "partition %d has too many reads waiting for its disk"
+                            .formatted(partitionId)));
+              }
+              long nextBackoffMillis = Math.min(2 * backoffMillis, MAX_OVERLOAD_BACKOFF_MILLIS);
+              return loop.sleep(backoffMillis)
+                  .then(
+                      _ ->
+                          repeatWhileOverloaded(
+                              partitionId, sender, deadlineMillis, nextBackoffMillis));
+            });
   }
 
   /** Sends a request that changes no data. An unreachable partition gives SQLSTATE 40001. */
@@ -255,12 +298,17 @@ public final class PartitionRouter {
         String.valueOf(failure.getMessage()));
   }
 
-  /** Sends {@code request} once, to one node. */
+  /** Sends {@code request} to one node, and repeats it only after {@code Overloaded}. */
   public Promise<PartitionResponse> sendToNode(
       int nodeId, int partitionId, PartitionRequest request, long timeoutMillis) {
     var envelope = new PartitionRequest.Envelope(partitionId, request);
-    return loop.getMessenger()
-        .call(PartitionRequest.SERVICE, nodeId, partitionId, envelope, timeoutMillis);
+    return repeatWhileOverloaded(
+        partitionId,
+        () ->
+            loop.getMessenger()
+                .call(PartitionRequest.SERVICE, nodeId, partitionId, envelope, timeoutMillis),
+        loop.getMonotonicMillis() + timeoutMillis,
+        MIN_OVERLOAD_BACKOFF_MILLIS);
   }
 
   /**

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.ScriptedCluster.Received;
+import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.Test;
 
 class PartitionRouterTest {
   private static final PartitionRequest REQUEST = new PartitionRequest.Unpin(1);
+  private static final PartitionRequest READ =
+      new PartitionRequest.GetRows(FenceTag.forTransaction(1), ReadTime.LATEST, List.of());
 
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final PartitionRouter router = cluster.gateway.router();
@@ -29,6 +33,36 @@ class PartitionRouterTest {
     cluster.simulation.await(router.send(1, REQUEST));
     cluster.simulation.await(router.send(1, REQUEST));
     assertThat(cluster.received).extracting(Received::nodeId).containsExactly(1, 3, 3);
+  }
+
+  @Test
+  void overloadedReadIsRepeatedUntilItIsAnswered() {
+    cluster.leaderScript =
+        _ ->
+            Promise.of(
+                cluster.received.size() % 4 == 0
+                    ? PartitionResponse.DONE
+                    : new PartitionResponse.Overloaded());
+
+    assertThat(cluster.simulation.await(router.send(1, READ))).isEqualTo(PartitionResponse.DONE);
+    assertThat(cluster.simulation.await(router.sendToNode(1, 1, READ, 1_000)))
+        .isEqualTo(PartitionResponse.DONE);
+    assertThat(cluster.received).hasSize(8);
+  }
+
+  @Test
+  void overloadedReadBacksOffAndIsRefusedAtItsDeadline() {
+    cluster.leaderScript = _ -> Promise.of(new PartitionResponse.Overloaded());
+
+    Promise<SqlState> sqlState =
+        router
+            .sendOrRefuse(1, READ)
+            .handle(
+                _ -> Promise.of(SqlState.INTERNAL_ERROR),
+                failure -> Promise.of(((SqlException) failure).getSqlState()));
+
+    assertThat(cluster.simulation.await(sqlState)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(cluster.received).hasSizeBetween(15, 18);
   }
 
   @Test

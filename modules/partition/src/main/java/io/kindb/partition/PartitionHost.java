@@ -22,6 +22,7 @@ import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
+import io.kindb.partition.read.ReadAdmission;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionState;
 import io.kindb.replication.Replica;
@@ -83,6 +84,7 @@ public final class PartitionHost implements StateMachine.Factory {
       CascadeThresholds thresholds) {
     int loopCount = runtime.getEventLoops().size();
     long historyBytes = runtime.getMemoryBudget().getCacheBytes() / loopCount;
+    var readAdmission = new ReadAdmission(runtime.getMemoryBudget());
     context =
         new LoopContext(
             loop,
@@ -94,7 +96,8 @@ public final class PartitionHost implements StateMachine.Factory {
             thresholds,
             new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
             new PreparedBudget(runtime.getMemoryBudget(), loopCount),
-            new PinRegistry(loop),
+            new PinRegistry(loop, readAdmission),
+            readAdmission,
             new ClockHistory(loop, runtime.getClock()),
             new CascadeAdmission(loop::getMonotonicMillis),
             new StaleEntryCollector(
@@ -231,9 +234,8 @@ public final class PartitionHost implements StateMachine.Factory {
 
   private Promise<ReadBatch.Answers> handleBatch(int sourceNodeId, ReadBatch batch) {
     context.loop().getScheduler().recordForegroundRequest();
-    int loopCount = context.runtime().getEventLoops().size();
     return Promise.start(
-        () -> BatchReader.answerBatch(sourceNodeId, batch, loopCount, this::findLeader));
+        () -> BatchReader.answerBatch(sourceNodeId, batch, context, this::findLeader));
   }
 
   private Promise<MergedScan.Answer> handleMergedScan(int sourceNodeId, MergedScan request) {

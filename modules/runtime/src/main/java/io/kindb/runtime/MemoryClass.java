@@ -17,6 +17,8 @@ public enum MemoryClass {
   WRITE_BUFFERS(0.375, false),
   /** The responses to the reads that this node has sent. */
   READS(0.125, true),
+  /** The reads that this node has received, while they wait for its disk. */
+  DISK_QUEUE(0.0625, false),
   /** The commits and patches of one partition, from their evaluation until they are applied. */
   COMMITS(0.0625, true),
   /** The prepared transactions of all replicas. */

@@ -6,9 +6,11 @@ import io.kindb.partition.protocol.ReadBatch;
 import io.kindb.partition.protocol.StoredRow;
 import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.runtime.Witnessed;
 import io.kindb.storage.NonBlockingReader;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -50,20 +52,22 @@ public final class BatchReader {
   public static Promise<ReadBatch.Answers> answerBatch(
       int sourceNodeId,
       ReadBatch batch,
-      int loopCount,
+      LoopContext context,
       IntFunction<@Nullable PartitionLeader> leaders) {
-    return answerBatch(sourceNodeId, batch, loopCount, leaders, null);
+    return answerBatch(sourceNodeId, batch, context, leaders, null);
   }
 
   /**
-   * If a read needs the disk, all are repeated after its load, through the same {@code storage}.
+   * If a read needs the disk, all are repeated after its load, through the same {@code storage}. If
+   * the load is not admitted, none is answered.
    */
   private static Promise<ReadBatch.Answers> answerBatch(
       int sourceNodeId,
       ReadBatch batch,
-      int loopCount,
+      LoopContext context,
       IntFunction<@Nullable PartitionLeader> leaders,
       @Nullable NonBlockingReader storage) {
+    int loopCount = context.runtime().getEventLoops().size();
     var reader = new BatchReader(sourceNodeId, loopCount, batch);
     reader.storage = storage;
     for (ReadBatch.Item item : batch.items()) {
@@ -74,10 +78,14 @@ public final class BatchReader {
     }
     NonBlockingReader usedStorage = reader.storage;
     if (usedStorage != null && usedStorage.hasMisses()) {
+      Promise<Unit> load = context.readAdmission().tryStartWait(batch, usedStorage::loadMisses);
+      if (load == null) {
+        Collections.fill(reader.answers.responses(), null);
+        Collections.fill(reader.answers.rows(), null);
+        return Promise.of(reader.answers);
+      }
       // The continuation must not capture reader, whose discarded results no reservation counts.
-      return usedStorage
-          .loadMisses()
-          .then(_ -> answerBatch(sourceNodeId, batch, loopCount, leaders, usedStorage));
+      return load.then(_ -> answerBatch(sourceNodeId, batch, context, leaders, usedStorage));
     }
     reader.confirmResults();
     return reader.result;

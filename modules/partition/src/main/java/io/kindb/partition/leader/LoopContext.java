@@ -3,6 +3,7 @@ package io.kindb.partition.leader;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.partition.read.HistoryBudget;
 import io.kindb.partition.read.PinRegistry;
+import io.kindb.partition.read.ReadAdmission;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.NodeRuntime;
 import java.util.concurrent.atomic.LongAdder;
@@ -24,6 +25,7 @@ public record LoopContext(
     HistoryBudget historyBudget,
     PreparedBudget preparedBudget,
     PinRegistry pins,
+    ReadAdmission readAdmission,
     ClockHistory clockHistory,
     CascadeAdmission cascadeAdmission,
     StaleEntryCollector staleEntryCollector,
@@ -41,6 +43,7 @@ public record LoopContext(
         historyBudget,
         preparedBudget,
         pins,
+        readAdmission,
         clockHistory,
         cascadeAdmission,
         staleEntryCollector,

@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.StoredRow;
 import io.kindb.partition.read.PinnedState;
 import io.kindb.partition.read.SnapshotView;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.storage.NonBlockingReader;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -36,7 +37,7 @@ final class ReadHandler {
     ReadTime.Snapshot time = startRead(request);
     return attemptRead(
         leadership.storage.openReader(),
-        request.tag(),
+        request,
         time.timestamp(),
         time.observedClock(),
         request.time() instanceof ReadTime.Latest,
@@ -126,10 +127,13 @@ final class ReadHandler {
         : new PartitionResponse.SnapshotUnavailable();
   }
 
-  /** With {@code mayAdvance}, the read moves to a later timestamp instead of failing. */
+  /**
+   * With {@code mayAdvance}, the read moves to a later timestamp instead of failing. {@code
+   * request} is null for a pin.
+   */
   private Promise<PartitionResponse> attemptRead(
       NonBlockingReader storage,
-      @Nullable FenceTag tag,
+      PartitionRequest.@Nullable Read request,
       long timestamp,
       long observedClock,
       boolean mayAdvance,
@@ -137,7 +141,7 @@ final class ReadHandler {
     if (!leadership.isActive()) {
       return Promise.of(leadership.createNotLeader());
     }
-    PartitionResponse refusal = tag == null ? null : fence.findRefusal(tag);
+    PartitionResponse refusal = request == null ? null : fence.findRefusal(request.tag());
     if (refusal != null) {
       return Promise.of(refusal);
     }
@@ -145,24 +149,32 @@ final class ReadHandler {
     SnapshotView view = createView(storage, timestamp, observedClock);
     PartitionResponse response = reader.apply(view);
     if (storage.hasMisses()) {
-      return storage
-          .loadMisses()
-          .then(_ -> attemptRead(storage, tag, timestamp, observedClock, mayAdvance, reader));
+      Promise<Unit> load =
+          request == null
+              ? storage.loadMisses()
+              : leadership.context.readAdmission().tryStartWait(request, storage::loadMisses);
+      return load == null
+          ? Promise.of(new PartitionResponse.Overloaded())
+          : load.then(
+              _ -> attemptRead(storage, request, timestamp, observedClock, mayAdvance, reader));
     }
     return switch (view.getOutcome()) {
       case VALID -> leadership.confirmResponse(response);
       case UNAVAILABLE ->
           mayAdvance
-              ? attemptRead(storage, tag, leadership.nextTimestamp(), observedClock, true, reader)
+              ? attemptRead(
+                  storage, request, leadership.nextTimestamp(), observedClock, true, reader)
               : Promise.of(new PartitionResponse.SnapshotUnavailable());
       case BLOCKED ->
           Leadership.awaitReleases(view.getBlockers())
-              .then(_ -> attemptRead(storage, tag, timestamp, observedClock, mayAdvance, reader));
+              .then(
+                  _ -> attemptRead(storage, request, timestamp, observedClock, mayAdvance, reader));
       // The reader keeps the observed clock, and a deposed leader's may precede acknowledged
       // commits.
       case UNCERTAIN ->
           mayAdvance
-              ? attemptRead(storage, tag, view.getRestartTimestamp(), observedClock, true, reader)
+              ? attemptRead(
+                  storage, request, view.getRestartTimestamp(), observedClock, true, reader)
               : leadership.confirmResponse(
                   new PartitionResponse.Uncertain(view.getRestartTimestamp(), observedClock));
     };

@@ -14,7 +14,8 @@ import java.util.List;
 /**
  * A request to a partition. Besides the responses named here, any request may get {@code
  * NotLeader}, and a tagged request other than {@code Prepare} may get {@code PartitionBehind} or
- * {@code SenderBehind}. A read may also get {@code Uncertain} or {@code SnapshotUnavailable}.
+ * {@code SenderBehind}. A read may also get {@code Uncertain}, {@code SnapshotUnavailable} or
+ * {@code Overloaded}.
  */
 public sealed interface PartitionRequest {
   /** The service that carries requests. Its shard is the partition id. */

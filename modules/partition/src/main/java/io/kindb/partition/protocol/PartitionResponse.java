@@ -46,6 +46,10 @@ public sealed interface PartitionResponse {
       long timestamp, long observedClock, List<byte @Nullable []> values, int[] tombstoneIndexes)
       implements PartitionResponse {}
 
+  /** The read needs the disk, and too many others wait for it. The router sends it again. */
+  @Tag(71)
+  record Overloaded() implements PartitionResponse {}
+
   /** The first result of a read needs a {@code maxBytes} of at least {@code requiredBytes}. */
   @Tag(70)
   record TooLarge(int requiredBytes) implements PartitionResponse {}

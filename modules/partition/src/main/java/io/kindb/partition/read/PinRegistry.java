@@ -24,13 +24,15 @@ public final class PinRegistry {
   }
 
   private final EventLoop loop;
+  private final ReadAdmission admission;
   private final Map<Long, Pin> pinsById = new HashMap<>();
 
   /** Completes, without a failure, when all reads so far have ended. */
   private Promise<Unit> readsEnded = Promise.done();
 
-  public PinRegistry(EventLoop loop) {
+  public PinRegistry(EventLoop loop, ReadAdmission admission) {
     this.loop = loop;
+    this.admission = admission;
   }
 
   /**
@@ -75,6 +77,12 @@ public final class PinRegistry {
       return Promise.of(new PartitionResponse.SnapshotUnavailable());
     }
     pin.lastUseMillis = loop.getMonotonicMillis();
+    Promise<PartitionResponse> response =
+        admission.tryStartWait(request, () -> enqueueRead(state, request));
+    return response != null ? response : Promise.of(new PartitionResponse.Overloaded());
+  }
+
+  private Promise<PartitionResponse> enqueueRead(PinnedState state, PartitionRequest.Read request) {
     Promise<Unit> earlierReadsEnded = readsEnded;
     var ended = new Promise<Unit>();
     readsEnded = ended;
