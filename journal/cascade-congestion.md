@@ -25,7 +25,7 @@ the worst second. Each row includes the rows above, except the window. Changes w
 | A sparse backlog may take 8 s; a quarter of the probes | 1,000 simulated | **Unfinished after 70 s** | Some clients blocked |
 | A dense backlog may take 5 s; slower cleanup of wide transactions; background pings every 3 s (b84f586) | 1,000 simulated | 17 s, 15 frames a row | p99 30 ms |
 
-The last version has not run on real machines. A cluster was started for it, but its time budget ran out before the test began.
+The last version has not run on real machines.
 
 ## What I learned
 

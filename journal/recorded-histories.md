@@ -103,7 +103,7 @@ Each machine ran consecutive seeds from its own first seed until a deadline. A s
 
 The seven seeds of 910f039 pass on 60b4205. That is weaker evidence than the scripted tests, because a change of the code can change a
 seed's trace. The fault of 60b4205 did not appear in the 123,546 seeds before it, so a clean sweep of 15,000 seeds says little about
-faults of that frequency. The sweep of 05804d7 ended with the machine budget.
+faults of that frequency. The sweep of 05804d7 was stopped before its end.
 
 ## Three key layouts
 
