@@ -20,6 +20,11 @@ public final class Edge {
     deleteBehavior = hasActingTwin() ? DeleteBehavior.IGNORE : computeDeleteBehavior();
     child.parentEdges.add(this);
     parent.childEdges.add(this);
+    for (IndexSchema index : child.getIndexes()) {
+      if (foreignKey.mayEnlargeEntries(index.getIndex())) {
+        index.setNullEdges.add(this);
+      }
+    }
   }
 
   public ForeignKey getForeignKey() {

@@ -2,6 +2,7 @@ package io.kindb.catalog;
 
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,13 @@ public record ForeignKey(
   /** Returns whether the action is ON DELETE SET NULL with a list of columns. */
   public boolean setsPartOfKeyNull() {
     return onDelete == ReferentialAction.SET_NULL && !nulledColumnIds.equals(childColumnIds);
+  }
+
+  /** Returns whether SET NULL can give a row a larger entry in {@code index} of the child table. */
+  public boolean mayEnlargeEntries(Index index) {
+    return onDelete == ReferentialAction.SET_NULL
+        && !index.isPlain()
+        && !Collections.disjoint(nulledColumnIds, index.columnIds());
   }
 
   public boolean isDeferrable() {

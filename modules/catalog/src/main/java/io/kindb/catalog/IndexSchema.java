@@ -3,6 +3,7 @@ package io.kindb.catalog;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,9 @@ public final class IndexSchema {
   private final Index index;
   private final KeyCodec keyCodec;
   private final List<Column> keyColumns;
+
+  /** The edges, in every state, that may enlarge an entry. Filled in like a table's edges. */
+  final List<Edge> setNullEdges = new ArrayList<>();
 
   IndexSchema(Table table, Index index, int partitionCount, IndexExpressions.Compiler compiler) {
     this.index = index;
@@ -54,9 +58,49 @@ public final class IndexSchema {
     return keyColumns;
   }
 
-  /** Throws if an expression fails for {@code rowValues}, or if their entry would be too large. */
+  /**
+   * Throws if an expression fails for {@code rowValues}, or if their entry would be too large, now
+   * or after SET NULL.
+   */
   public void checkValues(@Nullable Object[] rowValues) {
     keyCodec.encodeRow(rowValues);
+    checkSizeAfterSetNull(rowValues);
+  }
+
+  /**
+   * Throws SQLSTATE 54000 if any combination of SET NULL steps would give {@code rowValues} an
+   * entry that is too large. The steps themselves cannot fail (I9).
+   */
+  public void checkSizeAfterSetNull(@Nullable Object[] rowValues) {
+    checkSizeAfterSetNull(rowValues, 0);
+  }
+
+  private void checkSizeAfterSetNull(@Nullable Object[] rowValues, int firstEdgeIndex) {
+    for (int edgeIndex = firstEdgeIndex; edgeIndex < setNullEdges.size(); edgeIndex++) {
+      Edge edge = setNullEdges.get(edgeIndex);
+      @Nullable Object[] clearedValues = edge.clearReference(rowValues);
+      if (Arrays.equals(clearedValues, rowValues)) {
+        continue;
+      }
+      byte[] prefix = encodeEntryPrefix(clearedValues);
+      int length = prefix == null ? 0 : prefix.length - Keys.HEADER_LENGTH;
+      if (length > Keys.MAX_COLUMNS_LENGTH) {
+        throw new SqlException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "index row size %d exceeds maximum %d for index \"%s\""
+                    .formatted(length, Keys.MAX_COLUMNS_LENGTH, index.name()))
+            .withField(
+                SqlException.Field.DETAIL,
+                "The row would have that entry after ON DELETE SET NULL of constraint \"%s\"."
+                    .formatted(edge.getForeignKey().name()));
+      }
+      checkSizeAfterSetNull(clearedValues, edgeIndex + 1);
+    }
+  }
+
+  private byte @Nullable [] encodeEntryPrefix(@Nullable Object[] rowValues) {
+    @Nullable Object[] keyValues = keyCodec.findValues(rowValues);
+    return keyValues == null ? null : keyCodec.encodePrefix(keyValues);
   }
 
   public Index getIndex() {
@@ -73,8 +117,7 @@ public final class IndexSchema {
 
   /** Returns the entry that {@code row} has in this index, or null if it has none. */
   public byte @Nullable [] computeEntryKey(Row row) {
-    @Nullable Object[] keyValues = keyCodec.findValues(row.values());
-    byte[] prefix = keyValues == null ? null : keyCodec.encodePrefix(keyValues);
+    byte[] prefix = encodeEntryPrefix(row.values());
     if (prefix == null) {
       return null;
     }

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ final class CatalogTransition {
   private final NavigableMap<Integer, ForeignKeyTransition> alteredKeys = new TreeMap<>();
   private final List<ForeignKey> keysOfCreatedTables = new ArrayList<>();
   private final List<ForeignKey> keysOfDroppedTables = new ArrayList<>();
+
+  /** The tables with an added SET NULL key that may enlarge the entries of existing rows. */
+  private final Set<Integer> tableIdsWithNewSetNull = new TreeSet<>();
 
   CatalogTransition(Catalog base, Catalog target) {
     this.base = base;
@@ -130,12 +134,23 @@ final class CatalogTransition {
       return;
     }
     ForeignKey twin = baseKey == null ? findTwin(base, key) : null;
-    if (twin != null && key.matchFull() && !twin.matchFull()) {
+    if (baseKey == null && needsEntrySizeValidation(key, twin)) {
+      tableIdsWithNewSetNull.add(child.id());
+      twin = null; // Writers must check entry sizes while existing rows are validated.
+    } else if (twin != null && key.matchFull() && !twin.matchFull()) {
       twin = null; // Writers must enforce the stricter rule while existing rows are validated.
     }
     alteredTables.putIfAbsent(child.id(), new TableTransition(child, child));
     alteredKeys.put(
         key.id(), new ForeignKeyTransition(baseKey, key, twin, lacksParentIndex(baseTables, key)));
+  }
+
+  private boolean needsEntrySizeValidation(ForeignKey key, @Nullable ForeignKey twin) {
+    boolean isEnforced =
+        twin != null
+            && twin.onDelete() == key.onDelete()
+            && twin.nulledColumnIds().equals(key.nulledColumnIds());
+    return !isEnforced && Elements.mayEnlargeEntries(target, key);
   }
 
   private void addDroppedKey(ForeignKey key) {
@@ -197,7 +212,10 @@ final class CatalogTransition {
       List<ForeignKey> matchFullKeys = listMatchFullKeys(table, false);
       List<Integer> columnIds = table.listColumnIdsToValidate();
       List<CheckConstraint> checks = table.listChecksToValidate();
-      if (!columnIds.isEmpty() || !checks.isEmpty() || !matchFullKeys.isEmpty()) {
+      if (!columnIds.isEmpty()
+          || !checks.isEmpty()
+          || !matchFullKeys.isEmpty()
+          || tableIdsWithNewSetNull.contains(table.base().id())) {
         works.add(new Work.ValidateRows(table.base().id(), columnIds, checks, matchFullKeys));
       }
     }

@@ -6,6 +6,7 @@ import io.kindb.catalog.Column;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
+import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.Table;
 import java.util.Collection;
 import java.util.List;
@@ -144,5 +145,17 @@ final class Elements {
         key.timing(),
         key.validated(),
         key.state());
+  }
+
+  /**
+   * Returns whether {@code key} may enlarge entries in any index that its child has in {@code
+   * catalog}.
+   */
+  static boolean mayEnlargeEntries(Catalog catalog, ForeignKey key) {
+    return key.onDelete() == ReferentialAction.SET_NULL
+        && catalog.tables().stream()
+            .filter(table -> table.id() == key.childTableId())
+            .flatMap(table -> table.indexes().stream())
+            .anyMatch(key::mayEnlargeEntries);
   }
 }

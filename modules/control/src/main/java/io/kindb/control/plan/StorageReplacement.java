@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The catalog in each {@link Phase} of a change that may truncate or rewrite tables. Such a table
@@ -42,6 +44,14 @@ final class StorageReplacement {
   /** The keys of the target that are validated on a copy, by the id of their shadow key. */
   private final NavigableMap<Integer, ForeignKey> keysToValidate = new TreeMap<>();
 
+  /**
+   * The keys that have a shadow key, by its id: those above, and those whose entries are checked.
+   */
+  private final NavigableMap<Integer, ForeignKey> shadowedKeys = new TreeMap<>();
+
+  /** The tables, by their new ids, whose entries are checked for their size after SET NULL. */
+  private final Set<Integer> sizeCheckedTableIds = new TreeSet<>();
+
   private int nextId;
 
   /** {@code target} is that of {@code change}, completed with its reverse indexes. */
@@ -57,8 +67,8 @@ final class StorageReplacement {
       }
     }
     for (ForeignKey key : target.foreignKeys()) {
-      if (isReplaced(key) && needsValidation(key)) {
-        keysToValidate.put(nextId++, key);
+      if (isReplaced(key)) {
+        addKey(key, baseTables.containsKey(key.childTableId()));
       }
     }
     transition = new CatalogTransition(base, createUnreplacedTarget(baseTables));
@@ -99,6 +109,8 @@ final class StorageReplacement {
       List<ForeignKey> keys = List.copyOf(keysToValidate.values());
       rewrites.values().forEach(rewrite -> works.addAll(rewrite.listWorks(this::getNewId, keys)));
     } else if (phase == Phase.ADD_GUARDED) {
+      sizeCheckedTableIds.forEach(
+          id -> works.add(new Work.ValidateRows(id, List.of(), List.of(), List.of())));
       keysToValidate.forEach((id, key) -> works.add(new Work.ValidateReferences(id, key.name())));
     }
     return works;
@@ -120,6 +132,23 @@ final class StorageReplacement {
           Objects.requireNonNullElse(declaredConversion, RowConversion.createIdentity(baseTable));
       int scratchId = conversion.isRepeatable(table.primaryKeyColumnIds()) ? 0 : nextId++;
       rewrites.put(table.id(), new TableRewrite(baseTable, table, conversion, scratchId));
+    }
+  }
+
+  private void addKey(ForeignKey key, boolean childExists) {
+    boolean hasUncheckedRows =
+        replacedTables.containsKey(key.childTableId())
+            ? rewrites.containsKey(key.childTableId())
+            : childExists && base.foreignKeys().stream().noneMatch(old -> old.id() == key.id());
+    boolean checksSizes = hasUncheckedRows && Elements.mayEnlargeEntries(target, key);
+    if (checksSizes) {
+      sizeCheckedTableIds.add(newIds.getOrDefault(key.childTableId(), key.childTableId()));
+    }
+    if (needsValidation(key)) {
+      keysToValidate.put(nextId, key);
+    }
+    if (checksSizes || needsValidation(key)) {
+      shadowedKeys.put(nextId++, key);
     }
   }
 
@@ -162,7 +191,7 @@ final class StorageReplacement {
       tables.put(copy.id(), copy);
     }
     if (phase == Phase.ADD_GUARDED) {
-      keysToValidate.forEach((id, key) -> keys.put(id, createShadowKey(id, key)));
+      shadowedKeys.forEach((id, key) -> keys.put(id, createShadowKey(id, key)));
     }
   }
 

@@ -16,7 +16,10 @@ public sealed interface Work {
   @Tag(1)
   record Backfill(int tableId, List<Integer> indexIds) implements Work {}
 
-  /** Checks the conditions that depend on one row alone. */
+  /**
+   * Checks the conditions that depend on one row alone: those listed, and always the size of its
+   * entries after SET NULL.
+   */
   @Tag(2)
   record ValidateRows(
       int tableId,

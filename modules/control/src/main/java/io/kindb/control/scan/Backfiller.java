@@ -89,6 +89,7 @@ final class Backfiller implements PageProcessor {
         byte[] entryKey = index.computeEntryKey(row);
         if (entryKey != null) {
           checkEntrySize(index, entryKey);
+          index.checkSizeAfterSetNull(row.values());
           entryKeys.add(entryKey);
         } else if (!index.getIndex().isPlain()) {
           index.checkValues(row.values()); // An expression that fails gives no entry either.

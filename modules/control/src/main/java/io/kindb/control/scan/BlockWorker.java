@@ -63,7 +63,7 @@ public record BlockWorker(
   private Promise<Unit> validateRows(RowAccess rows, TableSchema table, Work.ValidateRows work) {
     return forEachRow(
         rows.scanRows(ScanRange.forTable(table)),
-        RowValidator.createRowCheck(table.getTable(), work, evaluator));
+        RowValidator.createRowCheck(table, work, evaluator));
   }
 
   /** Equal keys are adjacent in the order of the index. */

@@ -3,6 +3,7 @@ package io.kindb.control.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.IndexSchema;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.Table;
 import io.kindb.catalog.TableSchema;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Checks NOT NULL, CHECK and MATCH FULL on existing rows. */
+/** Checks NOT NULL, CHECK, MATCH FULL and the size of entries after SET NULL on existing rows. */
 final class RowValidator implements PageProcessor {
   private final PartitionAccess access;
   private final TableSchema table;
@@ -26,11 +27,13 @@ final class RowValidator implements PageProcessor {
       PartitionAccess access, TableSchema table, Work.ValidateRows work, RowEvaluator evaluator) {
     this.access = access;
     this.table = table;
-    rowCheck = createRowCheck(table.getTable(), work, evaluator);
+    rowCheck = createRowCheck(table, work, evaluator);
   }
 
-  /** Returns a function that throws if a row of {@code table} violates {@code work}. */
-  static Consumer<Row> createRowCheck(Table table, Work.ValidateRows work, RowEvaluator evaluator) {
+  /** Returns a function that throws if a row of {@code schema} violates {@code work}. */
+  static Consumer<Row> createRowCheck(
+      TableSchema schema, Work.ValidateRows work, RowEvaluator evaluator) {
+    Table table = schema.getTable();
     var violations = new Violations(table, evaluator);
     List<Predicate<@Nullable Object[]>> checkPredicates =
         work.checks().stream().map(check -> evaluator.compileCheck(table, check)).toList();
@@ -50,6 +53,11 @@ final class RowValidator implements PageProcessor {
             key.childColumnIds().stream().filter(id -> row.values()[id] == null).count();
         if (nullCount > 0 && nullCount < key.childColumnIds().size()) {
           throw violations.createPartialNullError(key.name(), row);
+        }
+      }
+      for (IndexSchema index : schema.getIndexes()) {
+        if (index.getIndex().state().isWritable()) {
+          index.checkSizeAfterSetNull(row.values());
         }
       }
     };

@@ -3,8 +3,10 @@ package io.kindb.sql.ddl;
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.CheckConstraint;
 import io.kindb.catalog.ForeignKey;
+import io.kindb.catalog.Index;
 import io.kindb.catalog.ReferentialAction;
 import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * rules apply to the union of the two catalogs.
  */
 final class SetNullRules {
+  /** Every write evaluates the index once for each combination of these keys. */
+  private static final int MAX_KEYS_PER_INDEX = 8;
+
   private final Catalog base;
   private final Catalog target;
 
@@ -38,6 +43,24 @@ final class SetNullRules {
         rules.checkIndexes(nulling);
       }
     }
+    target.tables().forEach(rules::checkKeyCounts);
+  }
+
+  private void checkKeyCounts(Table table) {
+    for (Index index : table.indexes()) {
+      if (!index.isPlain() && countEnlargingKeys(table, index) > MAX_KEYS_PER_INDEX) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "index \"%s\" reads the columns of more than %d foreign keys with ON DELETE SET NULL"
+                .formatted(index.name(), MAX_KEYS_PER_INDEX));
+      }
+    }
+  }
+
+  private long countEnlargingKeys(Table table, Index index) {
+    return target.foreignKeys().stream()
+        .filter(key -> key.childTableId() == table.id() && key.mayEnlargeEntries(index))
+        .count();
   }
 
   private void checkIndexes(CatalogConstraint.OfForeignKey nulling) {
