@@ -118,7 +118,8 @@ public interface RowAccess {
   /**
    * Fails the attempt so that the body runs again at a new snapshot, unless it cannot be run again.
    * A statement that finds its row by a UNIQUE key calls it if that row has lost the key, since
-   * another row may have taken it in the same commit.
+   * another row may have taken it in the same commit. So does one that has locked a row's
+   * replacement and cannot use it.
    */
   void restartIfPossible();
 

@@ -23,6 +23,7 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
   private static final int MAX_RACE_COUNT = 300;
 
   private static final String SERIALIZATION_FAILURE = "40001";
+  private static final String LOCK_NOT_AVAILABLE = "55P03";
 
   Optional<WaitExplanation> findExplanation() throws SQLException {
     if (isEarlyDeadlock()) {
@@ -33,6 +34,9 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
     }
     if (ignoresWaitPolicy()) {
       return Optional.of(WaitExplanation.IGNORED_WAIT_POLICY);
+    }
+    if (isLockedOldVersion()) {
+      return Optional.of(WaitExplanation.LOCKED_OLD_VERSION);
     }
     if (isOvertakingWaiter() || isReorderedByKeyShareLock()) {
       return Optional.of(WaitExplanation.OVERTAKING_WAITER);
@@ -142,7 +146,40 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
         && last.reference()
             .findDelayedSession(last.subject())
             .equals(OptionalInt.of(step.session()))
-        && isReproduced(trace.replaceStep(step, stronger));
+        && (isReproduced(trace.replaceStep(step, stronger))
+            || (trace.isRepeatableRead(step.session()) && isReproducedAtNewSnapshot(stronger)));
+  }
+
+  private boolean isReproducedAtNewSnapshot(Step step) throws SQLException {
+    Outcome actual = trace.entries().getLast().subject().responses().get(step.session());
+    SessionGroup sessions = reference.sessions();
+    return runBeforeLastStep(
+        () -> {
+          sessions.getSession(step.session()).endTransaction();
+          reference.waitUntilSettled();
+          sessions.startStatement(step.session(), step.sql());
+          reference.waitUntilSettled();
+          Outcome outcome = sessions.getResponses().get(step.session());
+          return outcome != null && actual != null && outcome.matchesOutcome(actual);
+        });
+  }
+
+  private boolean isLockedOldVersion() throws SQLException {
+    Trace.Entry last = trace.entries().getLast();
+    int session = last.step().session();
+    Outcome expected = last.reference().responses().get(session);
+    if (!last.step().sql().matches("SELECT .* (NOWAIT|SKIP LOCKED)")
+        || !last.subject().getStatus(session).equals(SERIALIZATION_FAILURE)
+        || !(expected instanceof Outcome.Rows
+            || last.reference().getStatus(session).equals(LOCK_NOT_AVAILABLE))) {
+      return false;
+    }
+    return runBeforeLastStep(
+        () -> {
+          reference.sessions().finishAlone(session);
+          return isConflict(
+              reference.sessions().getSession(session).runStatement(last.step().sql()));
+        });
   }
 
   private boolean isCheckOfNewestRows() throws SQLException {
@@ -311,6 +348,15 @@ record WaitClassifier(ReferenceSystem reference, Trace trace) {
       }
     }
     return false;
+  }
+
+  private boolean runBeforeLastStep(Experiment experiment) throws SQLException {
+    List<Trace.Entry> entries = trace.entries().subList(0, trace.entries().size() - 1);
+    var prefix = new Trace(trace.tables(), trace.keys(), entries, null);
+    try (var _ = new CaseRows(reference.sessions(), trace.tables(), trace.keys())) {
+      return new TraceReplay(reference, prefix, Map.of()).replaySteps() == entries.size()
+          && experiment.confirmsRule();
+    }
   }
 
   private Trace.Entry getLastEntry(int session) {

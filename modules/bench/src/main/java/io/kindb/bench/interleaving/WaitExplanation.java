@@ -43,9 +43,17 @@ public enum WaitExplanation {
 
   /**
    * PostgreSQL waits in FOR KEY SHARE despite NOWAIT or SKIP LOCKED. It gives exactly the subject's
-   * trace with FOR SHARE, which obeys them.
+   * trace with FOR SHARE, which obeys them. Under REPEATABLE READ, where that fails on an updated
+   * row, the statement may get a new snapshot.
    */
   IGNORED_WAIT_POLICY,
+
+  /**
+   * Under REPEATABLE READ, the subject gives 40001 for a changed row whoever holds it. PostgreSQL
+   * applies NOWAIT or SKIP LOCKED if the snapshot's version has a holder, and gives 40001 for the
+   * same statement once the other sessions have rolled back.
+   */
+  LOCKED_OLD_VERSION,
 
   /**
    * The subject's autocommit statement holds no lock while it waits, and then starts again.

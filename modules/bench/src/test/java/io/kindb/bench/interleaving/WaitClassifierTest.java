@@ -200,6 +200,33 @@ class WaitClassifierTest {
     assertThat(classifyLastStep(steps, Map.of(2, WRITTEN))).isEmpty();
   }
 
+  @Test
+  void lockedRowMayGiveAConflictOnlyIfItHasChanged() throws Exception {
+    Step holder = createLock(0, 0, "KEY SHARE");
+    Map<Integer, Outcome> conflict = Map.of(2, new Outcome.Failure("40001", "", "", "", ""));
+
+    for (String policy : List.of("NOWAIT", "SKIP LOCKED")) {
+      Step request = createLock(2, 0, "UPDATE " + policy);
+      assertThat(classifyLastStep(List.of(SNAPSHOT, holder, createUpdate(3, 0), request), conflict))
+          .contains(WaitExplanation.LOCKED_OLD_VERSION);
+      assertThat(classifyLastStep(List.of(SNAPSHOT, holder, request), conflict)).isEmpty();
+    }
+  }
+
+  @Test
+  void keyShareLockMaySkipButNotReturnARowWhoseNewerVersionIsLocked() throws Exception {
+    var steps =
+        List.of(
+            SNAPSHOT,
+            createUpdate(3, 0),
+            createLock(0, 0, "UPDATE"),
+            createLock(2, 0, "KEY SHARE SKIP LOCKED"));
+
+    assertThat(classifyLastStep(steps, Map.of(2, new Outcome.Rows(List.of("BIGINT"), List.of()))))
+        .contains(WaitExplanation.IGNORED_WAIT_POLICY);
+    assertThat(classifyLastStep(steps, Map.of(2, LOCKED))).isEmpty();
+  }
+
   private static Step createLock(int session, int key, String strength) {
     return new Step(
         session,

@@ -270,6 +270,7 @@ final class Participant {
     Mutation mutation = attempt.pending.getMutation();
     if (request.participantIds().length == 1) {
       attempt.pending.publish(timestamp);
+      attempt.pending.recordExclusiveWrites(timestamp);
       markDecided(attempt);
       leadership.propose(
           new Effect.Commit(attempt.id, timestamp, mutation),
@@ -348,6 +349,9 @@ final class Participant {
   private void proposeOutcome(Attempt attempt, long commitTimestamp) {
     markDecided(attempt);
     leadership.context.runtime().getClock().observeTimestamp(commitTimestamp);
+    if (commitTimestamp != PartitionRequest.Resolve.ABORT) {
+      attempt.pending.recordExclusiveWrites(commitTimestamp);
+    }
     leadership.proposeLazily(
         new Effect.Resolve(attempt.id, commitTimestamp),
         () -> finishAttempt(attempt, commitTimestamp));

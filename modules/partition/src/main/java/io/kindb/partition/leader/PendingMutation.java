@@ -17,6 +17,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Unit;
 import io.kindb.storage.NonBlockingReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class PendingMutation {
   private final LockOwner owner;
   private final NonBlockingReader reader;
   private final Map<byte[], byte @Nullable []> rowsByKey = KeyMap.createLookupMap();
+  private final List<byte[]> exclusivelyWrittenKeys = new ArrayList<>(0);
   private final MemoryClass memoryClass;
   private @Nullable MemoryReservation reservation;
   private long rowBytes;
@@ -105,6 +107,18 @@ final class PendingMutation {
     conditionsChecked = true;
     if (value != null && condition.mode() != LockMode.KEY_SHARE) {
       setBeforeImage(condition.key(), value);
+    }
+  }
+
+  /** Notes that the mutation updates the row {@code key} under a lock that excludes key sharing. */
+  void addExclusiveWrite(byte[] key) {
+    exclusivelyWrittenKeys.add(key);
+  }
+
+  /** Tells later key-share locks of the exclusive writes, once the mutation is known to commit. */
+  void recordExclusiveWrites(long commitTimestamp) {
+    for (byte[] key : exclusivelyWrittenKeys) {
+      leadership.exclusiveWrites.addKey(key, commitTimestamp, leadership.getMonotonicMillis());
     }
   }
 

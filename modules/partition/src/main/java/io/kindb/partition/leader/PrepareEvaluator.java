@@ -165,8 +165,7 @@ final class PrepareEvaluator {
     if (live.rowLockMode() == RowLockMode.KEY_UPDATE
         || (live.rowLockMode() == RowLockMode.UPDATE
             && leadership.rowLocks.isBlocked(live.key(), RowLockMode.KEY_SHARE, null))) {
-      leadership.exclusiveWrites.addKey(
-          live.key(), leadership.nextTimestamp(), leadership.getMonotonicMillis());
+      pending.addExclusiveWrite(live.key());
     }
     boolean unchanged =
         (live.version() == Condition.ANY || live.version() == RowCodec.getVersion(storedValue))

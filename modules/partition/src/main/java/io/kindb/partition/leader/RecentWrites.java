@@ -6,8 +6,8 @@ import java.util.Iterator;
 import java.util.Map;
 
 /**
- * The rows that commits have recently tried to write in one way, such as with a new primary key. A
- * statement that locks such a row after it has read it must know of that write.
+ * The rows that commits have recently written, or tried to, in one way, such as with a new primary
+ * key. A statement that locks such a row after it has read it must know of that write.
  */
 final class RecentWrites {
   private static final long RETENTION_MILLIS = 5_000;
@@ -32,7 +32,7 @@ final class RecentWrites {
     writesByKey.put(key, new Write(timestamp, nowMillis + RETENTION_MILLIS));
   }
 
-  /** Returns when the last remembered write of {@code key} was evaluated, or 0. */
+  /** Returns the timestamp of the last remembered write of {@code key}, or 0. */
   long getLastWrite(byte[] key) {
     Write write = writesByKey.get(key);
     return write == null ? 0 : write.timestamp;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *     key. A row that was read before then may still exist under another key. For a key-share lock
  *     that is granted, the timestamp from which on {@code lastExclusiveWrite} is complete.
  * @param lastExclusiveWrite for a key-share lock that is granted, when a commit that excluded such
- *     locks last tried to write the row, or 0
+ *     locks last wrote the row, or 0
  */
 public record LockResult(
     Status status, byte @Nullable [] value, long lastPossibleMove, long lastExclusiveWrite) {

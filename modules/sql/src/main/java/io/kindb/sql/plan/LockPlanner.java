@@ -47,7 +47,8 @@ final class LockPlanner {
                 .toList(),
             outerJoins,
             BoundAnd.combine(conditions),
-            isUniqueKeyLookup(source));
+            isUniqueKeyLookup(source),
+            tree instanceof JoinTree.Joined);
   }
 
   RowLocker getLocker() {

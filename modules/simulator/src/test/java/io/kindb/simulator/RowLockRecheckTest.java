@@ -1,0 +1,71 @@
+package io.kindb.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * What a lock concludes from the writes that followed its statement's snapshot. The expected values
+ * are PostgreSQL's.
+ */
+class RowLockRecheckTest extends RowLockTestBase {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT FROM projects WHERE id = 3 FOR KEY SHARE",
+        "INSERT INTO tasks VALUES (31, 3)"
+      })
+  void failedKeyUpdateDoesNotConflictWithALaterKeyShareLock(String statement) {
+    assertThat(format(otherClient.awaitResult("UPDATE projects SET code = 10 WHERE id = 3")))
+        .isEqualTo("23505");
+    client.query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM tasks");
+    otherClient.query("UPDATE projects SET counter = 5 WHERE id = 3");
+
+    assertThat(runUnblocked(client, statement).error()).isNull();
+    client.query("COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN; "})
+  void joinDoesNotPairAReplacedParentWithItsDeletedChild(String prefix) {
+    client.query(
+        "BEGIN; DELETE FROM projects WHERE id = 1; INSERT INTO projects VALUES (1, 10, 5)");
+    var join =
+        startBlocked(
+            otherClient,
+            prefix
+                + "SELECT t.id, p.counter FROM tasks t JOIN projects p ON p.id = t.project_id"
+                + " WHERE t.id = 11 FOR SHARE OF p");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(join))).isEqualTo("SELECT 0");
+  }
+
+  @Test
+  void subqueryDoesNotMissTheChildOfAReplacedParent() {
+    client.query("BEGIN; DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (3)");
+    client.query("INSERT INTO tasks VALUES (31, 3)");
+    var delete =
+        startBlocked(
+            otherClient,
+            "BEGIN; DELETE FROM projects p WHERE id = 3"
+                + " AND NOT EXISTS (SELECT FROM tasks WHERE project_id = p.id)");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 0");
+  }
+
+  @Test
+  void replacementThatFailsTheConditionIsNotLocked() {
+    client.query("BEGIN; DELETE FROM tasks WHERE id = 11; INSERT INTO tasks VALUES (11, 2, 0)");
+    var delete =
+        startBlocked(otherClient, "BEGIN; DELETE FROM tasks WHERE id = 11 AND project_id = 1");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 0");
+    assertThat(format(runUnblocked(client, "SELECT id FROM tasks WHERE id = 11 FOR UPDATE NOWAIT")))
+        .isEqualTo("[[11]]");
+  }
+}
