@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** A table of one catalog version: its encodings and its place in the constraint graph. */
+/** A table of one catalog version: its encodings and its position in the constraint graph. */
 public final class TableSchema {
   private final Table table;
   private final RowCodec rowCodec;
@@ -24,6 +24,7 @@ public final class TableSchema {
   private final BitSet exactColumnIds = new BitSet();
 
   private final boolean hasComputedKey;
+  private final boolean hasUnpublishedColumn;
 
   // Filled in while the Schema is constructed, and constant afterwards.
   final List<Edge> childEdges = new ArrayList<>();
@@ -55,6 +56,8 @@ public final class TableSchema {
             .map(index -> new IndexSchema(table, index, partitionCount, compiler))
             .toList();
     hasComputedKey = !table.indexes().stream().allMatch(Index::isPlain);
+    hasUnpublishedColumn =
+        table.columns().stream().anyMatch(column -> column.state() == ElementState.WRITE_ONLY);
     for (Index index : table.indexes()) {
       if (!index.isPlain()) {
         index.columnIds().forEach(exactColumnIds::set);
@@ -128,6 +131,11 @@ public final class TableSchema {
    */
   public boolean checksNetEffect() {
     return checksNetEffect;
+  }
+
+  /** Returns whether a column is being added: it is written, but not yet visible. */
+  public boolean hasUnpublishedColumn() {
+    return hasUnpublishedColumn;
   }
 
   /** Returns whether the column is in the primary key or in any index, whatever its state. */

@@ -3,32 +3,25 @@ package io.kindb.kvclient.read;
 import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
 import static java.util.Objects.requireNonNull;
 
-import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.KeyBatch;
 import io.kindb.kvclient.Parallel;
-import io.kindb.kvclient.PartitionRouter;
 import io.kindb.kvclient.RetryException;
-import io.kindb.kvclient.RetryException.Reason;
 import io.kindb.partition.protocol.FenceTag;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.StoredRow;
-import io.kindb.runtime.EventLoop;
-import io.kindb.runtime.Network;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,18 +34,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyReader {
   private static final int MAX_KEYS_PER_REQUEST = 512;
-  private static final int CONFIRMATION_CANDIDATE_COUNT = 8;
-  private static final long CONFIRMATION_TIMEOUT_MILLIS = 500;
 
   private final Gateway gateway;
   private final FenceTag tag;
   private final int partitionCount;
   private final @Nullable Snapshot snapshot;
-  private final Runnable cancellationCheck;
+  private final ReadSender sender;
+  private final SnapshotReader snapshotReader;
   private @Nullable List<Integer> scannedPartitionIds;
   private @Nullable ReadWindow window;
-  private boolean versionConfirmed;
-  private boolean restarted;
   private boolean uncertainScansAllowed;
 
   /** {@code cancellationCheck} runs before each request, and throws to prevent it. */
@@ -62,115 +52,33 @@ public final class KeyReader {
     this.tag = FenceTag.forTransaction(schema.getVersion());
     this.partitionCount = schema.getPartitionCount();
     this.snapshot = snapshot;
-    this.cancellationCheck = cancellationCheck;
+    sender = new ReadSender(gateway, tag, partitionCount, cancellationCheck);
+    snapshotReader = new SnapshotReader(sender, snapshot);
   }
 
   /** Returns whether a partition has accepted the catalog version (I13). */
   public boolean isVersionConfirmed() {
-    return versionConfirmed
-        || (snapshot != null && snapshot.retainsCatalog() && snapshot.isCertain());
+    return snapshotReader.isVersionConfirmed();
   }
 
   /** Records that a partition has accepted the catalog version on a request for locks. */
   public void recordConfirmation() {
-    versionConfirmed = true;
+    sender.recordConfirmation();
   }
 
   /** Throws what the next request would throw if the attempt has been cancelled. */
   public void throwIfCancelled() {
-    cancellationCheck.run();
+    sender.throwIfCancelled();
   }
 
   /** Has one partition, any that is available, confirm the catalog version. */
   public Promise<Unit> confirmVersion() {
-    EventLoop loop = gateway.loop();
-    long deadlineMillis = loop.getMonotonicMillis() + PartitionRouter.REQUEST_TIMEOUT_MILLIS;
-    var request = new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of());
-    return Promise.repeatWhile(
-        () ->
-            gateway
-                .router()
-                .send(
-                    selectNearPartition(),
-                    request,
-                    loop.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS)
-                .handle(
-                    response -> {
-                      checkFence(response);
-                      return Promise.of(false);
-                    },
-                    failure ->
-                        loop.getMonotonicMillis() < deadlineMillis
-                            ? Promise.of(true)
-                            : Promise.failed(PartitionRouter.createRefusal(failure))));
+    return sender.confirmVersion();
   }
 
   /** Makes the snapshot certain, so that no read restarts. Restarts the attempt if it has read. */
   public Promise<Unit> requireCertainty() {
-    if (snapshot == null || snapshot.isCertain()) {
-      return Promise.done();
-    }
-    Promise<?> pending = snapshot.getPendingTimestamp();
-    if (pending != null) {
-      return pending.then(_ -> requireCertainty());
-    }
-    if (restarted || snapshot.hasTimestamp()) {
-      return Promise.failed(restart(snapshot::restartWithCertainty));
-    }
-    // Some partition accepted the catalog version at the highest timestamp, so the version can read
-    // it.
-    Promise<Unit> observation =
-        observePartitions(ReadTime.LATEST)
-            .then(
-                timestamp ->
-                    snapshot.retainsCatalog()
-                        ? excludeLaterVersions(timestamp)
-                        : Promise.of(timestamp))
-            .map(
-                timestamp -> {
-                  snapshot.becomeCertain(timestamp, partitionCount);
-                  return Unit.VALUE;
-                });
-    snapshot.setPendingTimestamp(observation);
-    return observation;
-  }
-
-  /**
-   * Has every partition confirm the catalog version at {@code time}. Yields the highest timestamp.
-   */
-  private Promise<Long> observePartitions(ReadTime time) {
-    cancellationCheck.run();
-    byte[] key = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, 0);
-    var emptyScan = new KeyRange(key, key, false, 0).createScan(tag, time, 1, UNRESERVED_BYTES);
-    return gateway
-        .router()
-        .sendMergedScan(emptyScan, 1, null, partitionCount)
-        .then(
-            page -> {
-              versionConfirmed |= page.isPresent();
-              return page.isPresent()
-                  ? Promise.of(page.get().timestamp())
-                  : observeEachPartition(time);
-            });
-  }
-
-  private Promise<Long> observeEachPartition(ReadTime time) {
-    var request = new PartitionRequest.GetRows(tag, time, List.of());
-    return Parallel.map(
-            IntStream.rangeClosed(1, partitionCount).boxed().toList(),
-            id ->
-                send(id, request)
-                    .map(response -> ((PartitionResponse.Rows) checkFence(response)).timestamp()))
-        .map(Collections::max);
-  }
-
-  /**
-   * A partition that still accepts this version has accepted no later one, and the request raises
-   * its clock. So every write of a later version follows {@code timestamp}, which is the result.
-   */
-  private Promise<Long> excludeLaterVersions(long timestamp) {
-    return observePartitions(new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN))
-        .map(_ -> timestamp);
+    return snapshotReader.requireCertainty();
   }
 
   /** Lets short scans of all partitions save a round, at the risk of a restart. */
@@ -186,7 +94,7 @@ public final class KeyReader {
         || snapshot.isCertaintyRequired()) {
       return false;
     }
-    if (snapshot.isTimestampOpen() && !restarted) {
+    if (snapshot.isTimestampOpen() && !sender.isRestarted()) {
       snapshot.useLocalClock();
     }
     return true;
@@ -236,7 +144,7 @@ public final class KeyReader {
 
   /** Reads {@code keys} into {@code rows}, and leaves null where they exceed {@code maxBytes}. */
   Promise<?> fillRows(List<byte[]> keys, @Nullable StoredRow[] rows, int maxBytes) {
-    if (snapshot == null || restarted) {
+    if (snapshot == null || sender.isRestarted()) {
       return fillRowsByPartition(keys, rows, maxBytes);
     }
     if (snapshot.isTimestampOpen() && spansPartitions(keys)) {
@@ -245,7 +153,7 @@ public final class KeyReader {
     if (!snapshot.hasTimestamp()) {
       return fillRowsByPartition(keys, rows, maxBytes);
     }
-    cancellationCheck.run();
+    sender.throwIfCancelled();
     return gateway
         .router()
         .readUnchangedRows(tag.version(), snapshot.getTimestamp(), keys, maxBytes / keys.size())
@@ -278,7 +186,9 @@ public final class KeyReader {
         remainingBytes -= row.getSizeBytes();
       }
     }
-    versionConfirmed |= missingKeys.size() < keys.size();
+    if (missingKeys.size() < keys.size()) {
+      sender.recordConfirmation();
+    }
     if (missingKeys.isEmpty()) {
       return Promise.done();
     }
@@ -304,7 +214,8 @@ public final class KeyReader {
   private Promise<Unit> fillBatchRows(
       KeyBatch batch, boolean alone, int rowBytes, @Nullable StoredRow[] rows) {
     int maxBytes = rowBytes * batch.keys().size();
-    return read(
+    return snapshotReader
+        .read(
             batch.partitionId(),
             alone,
             time -> new PartitionRequest.GetRows(tag, time, batch.keys(), maxBytes))
@@ -321,7 +232,7 @@ public final class KeyReader {
 
   /** Yields a {@code Page} or, if {@code range} has a projection, possibly {@code TooLarge}. */
   Promise<PartitionResponse> readPage(KeyRange range, int limit, int maxBytes) {
-    return read(
+    return snapshotReader.read(
         range.getPartitionId(), true, time -> range.createRequest(tag, time, limit, maxBytes));
   }
 
@@ -331,7 +242,7 @@ public final class KeyReader {
    * nothing if it needs a restart, a long wait or a pin.
    */
   Promise<Optional<PartitionResponse.Page>> readFirstKeys(KeyRange range, int limit) {
-    if (scannedPartitionIds != null || snapshot == null || restarted) {
+    if (scannedPartitionIds != null || snapshot == null || sender.isRestarted()) {
       return Promise.of(Optional.empty());
     }
     if (beginUncertainScan()) {
@@ -353,20 +264,8 @@ public final class KeyReader {
 
   private Promise<Optional<PartitionResponse.Page>> sendMergedScan(
       KeyRange range, int limit, ReadTime time) {
-    cancellationCheck.run();
-    int pageSize = MergingCursor.computePageSize(limit, partitionCount);
-    return gateway
-        .router()
-        .sendMergedScan(
-            range.createScan(tag, time, pageSize, UNRESERVED_BYTES),
-            limit,
-            range.projection(),
-            partitionCount)
-        .map(
-            page -> {
-              versionConfirmed |= page.isPresent();
-              return page;
-            });
+    return sender.sendMergedScan(
+        range, time, MergingCursor.computePageSize(limit, partitionCount), limit);
   }
 
   /** Makes later scans of all partitions read only {@code partitionIds}. */
@@ -393,136 +292,5 @@ public final class KeyReader {
       rows[batch.positions().get(index)] = new StoredRow(null, true);
     }
     return Unit.VALUE;
-  }
-
-  /** {@code alone} lets the partition choose the timestamp, since no other request is waiting. */
-  private Promise<PartitionResponse> read(
-      int partitionId, boolean alone, Function<ReadTime, PartitionRequest.Read> requestFactory) {
-    if (snapshot == null) {
-      return send(partitionId, requestFactory.apply(ReadTime.LATEST)).map(this::checkFence);
-    }
-    if (!snapshot.hasTimestamp() && !restarted) {
-      Promise<?> pending = snapshot.getPendingTimestamp();
-      if (pending != null || snapshot.isCertaintyRequired()) {
-        return (pending != null ? pending : requireCertainty())
-            .then(_ -> read(partitionId, alone, requestFactory));
-      }
-      if (alone) {
-        var first = readAt(snapshot, partitionId, requestFactory.apply(ReadTime.LATEST));
-        snapshot.setPendingTimestamp(first);
-        return first;
-      }
-      snapshot.useLocalClock();
-    }
-    SnapshotPin pin = snapshot.getPin();
-    if (pin != null && pin.getNodeId(partitionId) != Network.NO_NODE && !restarted) {
-      return readPinned(pin, partitionId, requestFactory);
-    }
-    Promise<PartitionResponse> response =
-        readAt(snapshot, partitionId, requestFactory.apply(snapshot.getReadTime(partitionId)));
-    return pin == null
-        ? response
-        : response.recover(
-            failure -> outliveCatalogVersion(pin, partitionId, requestFactory, failure));
-  }
-
-  /** Continues a scan at its pin, so that frequent schema changes cannot restart it for ever. */
-  private Promise<PartitionResponse> outliveCatalogVersion(
-      SnapshotPin pin,
-      int partitionId,
-      Function<ReadTime, PartitionRequest.Read> requestFactory,
-      RuntimeException failure) {
-    if (!isVersionConfirmed()
-        || !(failure instanceof RetryException retry)
-        || retry.getReason() != Reason.STALE_CATALOG) {
-      return Promise.failed(failure);
-    }
-    return pin.acquire()
-        .then(
-            _ ->
-                pin.getNodeId(partitionId) == Network.NO_NODE || restarted
-                    ? Promise.failed(failure)
-                    : readPinned(pin, partitionId, requestFactory));
-  }
-
-  /** If the pin is lost, the leader may still have the timestamp. */
-  private Promise<PartitionResponse> readPinned(
-      SnapshotPin pin, int partitionId, Function<ReadTime, PartitionRequest.Read> requestFactory) {
-    cancellationCheck.run();
-    PartitionRequest request = requestFactory.apply(pin.getReadTime());
-    return gateway
-        .router()
-        .sendToNode(
-            pin.getNodeId(partitionId),
-            partitionId,
-            request,
-            PartitionRouter.REQUEST_TIMEOUT_MILLIS)
-        .recover(_ -> Promise.of(new PartitionResponse.SnapshotUnavailable()))
-        .then(
-            response -> {
-              if (response instanceof PartitionResponse.SnapshotUnavailable
-                  || response instanceof PartitionResponse.NotLeader) {
-                pin.recordLoss(partitionId);
-                return read(partitionId, false, requestFactory);
-              }
-              return Promise.of(response);
-            });
-  }
-
-  private Promise<PartitionResponse> readAt(
-      Snapshot target, int partitionId, PartitionRequest.Read request) {
-    return send(partitionId, request)
-        .map(
-            response -> {
-              switch (checkFence(response)) {
-                case PartitionResponse.Rows rows ->
-                    target.recordResponse(partitionId, rows.timestamp(), rows.observedClock());
-                case PartitionResponse.Page page ->
-                    target.recordResponse(partitionId, page.timestamp(), page.observedClock());
-                case PartitionResponse.Uncertain(long restartTimestamp, long observedClock) -> {
-                  target.recordResponse(partitionId, restartTimestamp, observedClock);
-                  throw restart(() -> target.restartAbove(restartTimestamp));
-                }
-                case PartitionResponse.SnapshotUnavailable _ ->
-                    throw restart(target::restartWithCertainty);
-                default -> {}
-              }
-              return response;
-            });
-  }
-
-  /** Only the first restart of an attempt changes the snapshot, which the next attempt may use. */
-  private RetryException restart(Runnable snapshotChange) {
-    if (!restarted) {
-      restarted = true;
-      snapshotChange.run();
-    }
-    return new RetryException(Reason.READ_RESTART);
-  }
-
-  private Promise<PartitionResponse> send(int partitionId, PartitionRequest.Read request) {
-    cancellationCheck.run();
-    if (restarted) {
-      return Promise.failed(new RetryException(Reason.READ_RESTART));
-    }
-    return gateway.router().sendRead(partitionId, request);
-  }
-
-  private PartitionResponse checkFence(PartitionResponse response) {
-    RetryException.throwIfFenced(response);
-    versionConfirmed = true;
-    return response;
-  }
-
-  /** Prefers a partition that this node leads. */
-  private int selectNearPartition() {
-    int partitionId = 1;
-    for (int count = 0; count < CONFIRMATION_CANDIDATE_COUNT; count++) {
-      partitionId = 1 + gateway.loop().getRandom().nextInt(partitionCount);
-      if (gateway.router().getLeaderNodeId(partitionId) == gateway.network().getLocalNodeId()) {
-        break;
-      }
-    }
-    return partitionId;
   }
 }

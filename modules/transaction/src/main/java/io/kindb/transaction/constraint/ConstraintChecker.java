@@ -3,7 +3,6 @@ package io.kindb.transaction.constraint;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.ElementState;
 import io.kindb.catalog.Row;
-import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.kvclient.RetryException;
 import io.kindb.runtime.Promise;
@@ -114,23 +113,19 @@ public final class ConstraintChecker {
     return plan.createRequest(scope, deltas);
   }
 
-  /** A delete never crosses an edge while two actions are in force on it (I16). */
+  /**
+   * A delete never crosses an edge while two actions are in force on it (I16). A primary key does
+   * not change while a block may be filling a column, since the block would take the row for
+   * deleted.
+   */
   private static void checkTableState(RowDelta delta) {
     boolean readOnly = delta.table().getTable().state() != ElementState.PUBLIC;
     boolean deletes = delta.getNewRow() == null && !delta.change().rekeyed();
     if (readOnly
         || (deletes && delta.table().reachesChangingEdge())
-        || (delta.change().rekeyed() && hasUnpublishedColumn(delta.table()))) {
+        || (delta.change().rekeyed() && delta.table().hasUnpublishedColumn())) {
       throw new RetryException(RetryException.Reason.SCHEMA_CHANGING);
     }
-  }
-
-  /**
-   * A block may be filling such a column, and would take a row with a new key for a deleted one.
-   */
-  private static boolean hasUnpublishedColumn(TableSchema table) {
-    return table.getTable().columns().stream()
-        .anyMatch(column -> column.state() == ElementState.WRITE_ONLY);
   }
 
   private boolean hasProbeRoot() {

@@ -1,0 +1,148 @@
+package io.kindb.kvclient.read;
+
+import static io.kindb.runtime.MemoryReservation.UNRESERVED_BYTES;
+
+import io.kindb.kvclient.Gateway;
+import io.kindb.kvclient.PartitionRouter;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.EventLoop;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Sends the read requests of one attempt. It records whether a partition has accepted the catalog
+ * version, and refuses requests once the attempt is cancelled or must restart.
+ */
+final class ReadSender {
+  private static final int CONFIRMATION_CANDIDATE_COUNT = 8;
+  private static final long CONFIRMATION_TIMEOUT_MILLIS = 500;
+
+  private final Gateway gateway;
+  private final FenceTag tag;
+  private final int partitionCount;
+  private final Runnable cancellationCheck;
+  private boolean versionConfirmed;
+  private boolean restarted;
+
+  ReadSender(Gateway gateway, FenceTag tag, int partitionCount, Runnable cancellationCheck) {
+    this.gateway = gateway;
+    this.tag = tag;
+    this.partitionCount = partitionCount;
+    this.cancellationCheck = cancellationCheck;
+  }
+
+  FenceTag getTag() {
+    return tag;
+  }
+
+  int getPartitionCount() {
+    return partitionCount;
+  }
+
+  boolean isVersionConfirmed() {
+    return versionConfirmed;
+  }
+
+  void recordConfirmation() {
+    versionConfirmed = true;
+  }
+
+  boolean isRestarted() {
+    return restarted;
+  }
+
+  void throwIfCancelled() {
+    cancellationCheck.run();
+  }
+
+  Promise<Unit> confirmVersion() {
+    EventLoop loop = gateway.loop();
+    long deadlineMillis = loop.getMonotonicMillis() + PartitionRouter.REQUEST_TIMEOUT_MILLIS;
+    var request = new PartitionRequest.GetRows(tag, ReadTime.LATEST, List.of());
+    return Promise.repeatWhile(
+        () ->
+            gateway
+                .router()
+                .send(
+                    selectNearPartition(),
+                    request,
+                    loop.getMonotonicMillis() + CONFIRMATION_TIMEOUT_MILLIS)
+                .handle(
+                    response -> {
+                      checkFence(response);
+                      return Promise.of(false);
+                    },
+                    failure ->
+                        loop.getMonotonicMillis() < deadlineMillis
+                            ? Promise.of(true)
+                            : Promise.failed(PartitionRouter.createRefusal(failure))));
+  }
+
+  /** Yields the first {@code limit} keys of all partitions, or nothing if one of them refuses. */
+  Promise<Optional<PartitionResponse.Page>> sendMergedScan(
+      KeyRange range, ReadTime time, int pageSize, int limit) {
+    cancellationCheck.run();
+    return gateway
+        .router()
+        .sendMergedScan(
+            range.createScan(tag, time, pageSize, UNRESERVED_BYTES),
+            limit,
+            range.projection(),
+            partitionCount)
+        .map(
+            page -> {
+              versionConfirmed |= page.isPresent();
+              return page;
+            });
+  }
+
+  /** Sends {@code request} to the replica on {@code nodeId}, which need not be the leader. */
+  Promise<PartitionResponse> sendToNode(int nodeId, int partitionId, PartitionRequest request) {
+    cancellationCheck.run();
+    return gateway
+        .router()
+        .sendToNode(nodeId, partitionId, request, PartitionRouter.REQUEST_TIMEOUT_MILLIS);
+  }
+
+  /** Only the first restart of an attempt changes the snapshot, which the next attempt may use. */
+  RetryException restart(Runnable snapshotChange) {
+    if (!restarted) {
+      restarted = true;
+      snapshotChange.run();
+    }
+    return new RetryException(Reason.READ_RESTART);
+  }
+
+  Promise<PartitionResponse> send(int partitionId, PartitionRequest.Read request) {
+    cancellationCheck.run();
+    if (restarted) {
+      return Promise.failed(new RetryException(Reason.READ_RESTART));
+    }
+    return gateway.router().sendRead(partitionId, request);
+  }
+
+  PartitionResponse checkFence(PartitionResponse response) {
+    RetryException.throwIfFenced(response);
+    versionConfirmed = true;
+    return response;
+  }
+
+  /** Prefers a partition that this node leads. */
+  private int selectNearPartition() {
+    int partitionId = 1;
+    for (int count = 0; count < CONFIRMATION_CANDIDATE_COUNT; count++) {
+      partitionId = 1 + gateway.loop().getRandom().nextInt(partitionCount);
+      if (gateway.router().getLeaderNodeId(partitionId) == gateway.network().getLocalNodeId()) {
+        break;
+      }
+    }
+    return partitionId;
+  }
+}

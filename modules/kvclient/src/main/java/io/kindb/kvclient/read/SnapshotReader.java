@@ -1,0 +1,193 @@
+package io.kindb.kvclient.read;
+
+import io.kindb.catalog.KeyCodec;
+import io.kindb.catalog.Keys;
+import io.kindb.kvclient.Parallel;
+import io.kindb.kvclient.RetryException;
+import io.kindb.kvclient.RetryException.Reason;
+import io.kindb.partition.protocol.PartitionRequest;
+import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.ReadTime;
+import io.kindb.runtime.Network;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the time and the replica of each read of one attempt, so that all reads see its {@link
+ * Snapshot}. Without a snapshot, each read sees the newest state of its partition.
+ */
+final class SnapshotReader {
+  private final ReadSender sender;
+  private final @Nullable Snapshot snapshot;
+
+  SnapshotReader(ReadSender sender, @Nullable Snapshot snapshot) {
+    this.sender = sender;
+    this.snapshot = snapshot;
+  }
+
+  boolean isVersionConfirmed() {
+    return sender.isVersionConfirmed()
+        || (snapshot != null && snapshot.retainsCatalog() && snapshot.isCertain());
+  }
+
+  Promise<Unit> requireCertainty() {
+    if (snapshot == null || snapshot.isCertain()) {
+      return Promise.done();
+    }
+    Promise<?> pending = snapshot.getPendingTimestamp();
+    if (pending != null) {
+      return pending.then(_ -> requireCertainty());
+    }
+    if (sender.isRestarted() || snapshot.hasTimestamp()) {
+      return Promise.failed(sender.restart(snapshot::restartWithCertainty));
+    }
+    // Some partition accepted the catalog version at the highest timestamp, so the version can read
+    // it.
+    Promise<Unit> observation =
+        observePartitions(ReadTime.LATEST)
+            .then(
+                timestamp ->
+                    snapshot.retainsCatalog()
+                        ? excludeLaterVersions(timestamp)
+                        : Promise.of(timestamp))
+            .map(
+                timestamp -> {
+                  snapshot.becomeCertain(timestamp, sender.getPartitionCount());
+                  return Unit.VALUE;
+                });
+    snapshot.setPendingTimestamp(observation);
+    return observation;
+  }
+
+  /**
+   * Has every partition confirm the catalog version at {@code time}. Yields the highest timestamp.
+   */
+  private Promise<Long> observePartitions(ReadTime time) {
+    byte[] key = Keys.createRelationPrefix(KeyCodec.ANY_PARTITION, 0);
+    return sender
+        .sendMergedScan(new KeyRange(key, key, false, 0), time, 1, 1)
+        .then(
+            page ->
+                page.isPresent() ? Promise.of(page.get().timestamp()) : observeEachPartition(time));
+  }
+
+  private Promise<Long> observeEachPartition(ReadTime time) {
+    var request = new PartitionRequest.GetRows(sender.getTag(), time, List.of());
+    return Parallel.map(
+            IntStream.rangeClosed(1, sender.getPartitionCount()).boxed().toList(),
+            id ->
+                sender
+                    .send(id, request)
+                    .map(
+                        response ->
+                            ((PartitionResponse.Rows) sender.checkFence(response)).timestamp()))
+        .map(Collections::max);
+  }
+
+  /**
+   * A partition that still accepts this version has accepted no later one, and the request raises
+   * its clock. So every write of a later version follows {@code timestamp}, which is the result.
+   */
+  private Promise<Long> excludeLaterVersions(long timestamp) {
+    return observePartitions(new ReadTime.Snapshot(timestamp, ReadTime.Snapshot.CERTAIN))
+        .map(_ -> timestamp);
+  }
+
+  /** {@code alone} lets the partition choose the timestamp, since no other request is waiting. */
+  Promise<PartitionResponse> read(
+      int partitionId, boolean alone, Function<ReadTime, PartitionRequest.Read> requestFactory) {
+    if (snapshot == null) {
+      return sender
+          .send(partitionId, requestFactory.apply(ReadTime.LATEST))
+          .map(sender::checkFence);
+    }
+    if (!snapshot.hasTimestamp() && !sender.isRestarted()) {
+      Promise<?> pending = snapshot.getPendingTimestamp();
+      if (pending != null || snapshot.isCertaintyRequired()) {
+        return (pending != null ? pending : requireCertainty())
+            .then(_ -> read(partitionId, alone, requestFactory));
+      }
+      if (alone) {
+        var first = readAt(snapshot, partitionId, requestFactory.apply(ReadTime.LATEST));
+        snapshot.setPendingTimestamp(first);
+        return first;
+      }
+      snapshot.useLocalClock();
+    }
+    SnapshotPin pin = snapshot.getPin();
+    if (pin != null && pin.getNodeId(partitionId) != Network.NO_NODE && !sender.isRestarted()) {
+      return readPinned(pin, partitionId, requestFactory);
+    }
+    Promise<PartitionResponse> response =
+        readAt(snapshot, partitionId, requestFactory.apply(snapshot.getReadTime(partitionId)));
+    return pin == null
+        ? response
+        : response.recover(
+            failure -> outliveCatalogVersion(pin, partitionId, requestFactory, failure));
+  }
+
+  /** Continues a scan at its pin, so that frequent schema changes cannot restart it for ever. */
+  private Promise<PartitionResponse> outliveCatalogVersion(
+      SnapshotPin pin,
+      int partitionId,
+      Function<ReadTime, PartitionRequest.Read> requestFactory,
+      RuntimeException failure) {
+    if (!isVersionConfirmed()
+        || !(failure instanceof RetryException retry)
+        || retry.getReason() != Reason.STALE_CATALOG) {
+      return Promise.failed(failure);
+    }
+    return pin.acquire()
+        .then(
+            _ ->
+                pin.getNodeId(partitionId) == Network.NO_NODE || sender.isRestarted()
+                    ? Promise.failed(failure)
+                    : readPinned(pin, partitionId, requestFactory));
+  }
+
+  /** If the pin is lost, the leader may still have the timestamp. */
+  private Promise<PartitionResponse> readPinned(
+      SnapshotPin pin, int partitionId, Function<ReadTime, PartitionRequest.Read> requestFactory) {
+    return sender
+        .sendToNode(
+            pin.getNodeId(partitionId), partitionId, requestFactory.apply(pin.getReadTime()))
+        .recover(_ -> Promise.of(new PartitionResponse.SnapshotUnavailable()))
+        .then(
+            response -> {
+              if (response instanceof PartitionResponse.SnapshotUnavailable
+                  || response instanceof PartitionResponse.NotLeader) {
+                pin.recordLoss(partitionId);
+                return read(partitionId, false, requestFactory);
+              }
+              return Promise.of(response);
+            });
+  }
+
+  private Promise<PartitionResponse> readAt(
+      Snapshot target, int partitionId, PartitionRequest.Read request) {
+    return sender
+        .send(partitionId, request)
+        .map(
+            response -> {
+              switch (sender.checkFence(response)) {
+                case PartitionResponse.Rows rows ->
+                    target.recordResponse(partitionId, rows.timestamp(), rows.observedClock());
+                case PartitionResponse.Page page ->
+                    target.recordResponse(partitionId, page.timestamp(), page.observedClock());
+                case PartitionResponse.Uncertain(long restartTimestamp, long observedClock) -> {
+                  target.recordResponse(partitionId, restartTimestamp, observedClock);
+                  throw sender.restart(() -> target.restartAbove(restartTimestamp));
+                }
+                case PartitionResponse.SnapshotUnavailable _ ->
+                    throw sender.restart(target::restartWithCertainty);
+                default -> {}
+              }
+              return response;
+            });
+  }
+}
