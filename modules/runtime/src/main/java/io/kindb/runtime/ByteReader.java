@@ -66,6 +66,7 @@ public final class ByteReader {
     return Bytes.getLong(buffer, skip(Long.BYTES));
   }
 
+  /** Called only by generated codecs, which refer to it by name. */
   public double readDouble() {
     return Double.longBitsToDouble(readLong());
   }

@@ -77,6 +77,7 @@ public final class ByteWriter {
     size += Long.BYTES;
   }
 
+  /** Called only by generated codecs, which refer to it by name. */
   public void writeDouble(double value) {
     writeLong(Double.doubleToRawLongBits(value));
   }

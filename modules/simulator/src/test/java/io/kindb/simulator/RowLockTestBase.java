@@ -9,6 +9,8 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** Three sessions on different nodes, and a small tracker whose rows they lock. */
 abstract class RowLockTestBase extends TwoClientTestBase {
+  static final String LOCK_PROJECT = "SELECT id FROM projects WHERE id = 1 FOR ";
+
   final SimulatedConnection thirdClient = cluster.connect(2);
 
   @BeforeEach

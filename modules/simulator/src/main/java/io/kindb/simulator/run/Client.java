@@ -61,6 +61,16 @@ final class Client {
                 result.error() == null ? Promise.of(result) : execute("ROLLBACK").map(_ -> result));
   }
 
+  /** As {@link #changeSchema}, for DDL that must succeed. Counts it in {@code statistics}. */
+  Promise<Unit> applySchemaChange(String sql, RunStatistics statistics) {
+    return changeSchema(sql)
+        .map(
+            result -> {
+              statistics.countSchemaChange(sql, result.requireSuccess());
+              return Unit.VALUE;
+            });
+  }
+
   /** Stages DDL in a block that never commits, so no other client may see any effect of it. */
   Promise<SqlResult> stageAndRollBack(String sql) {
     return execute("BEGIN; " + sql)

@@ -204,26 +204,17 @@ final class DocumentWorkload implements Workload {
   private Promise<Unit> changeSchema(Client client) {
     String label = "l%03d".formatted(choices.drawIndex(999));
     if (choices.drawChance(50) || acknowledgedLabels.contains(label)) {
-      return runChange(client, choices.drawElement(SCHEMA_CHANGES));
+      return client.applySchemaChange(choices.drawElement(SCHEMA_CHANGES), statistics);
     }
     newestLabel = label;
     String sql =
         "ALTER TYPE document_state ADD VALUE IF NOT EXISTS '%s' BEFORE '%s'"
             .formatted(label, acknowledgedLabels.higher(label));
-    return runChange(client, sql)
+    return client
+        .applySchemaChange(sql, statistics)
         .map(
             _ -> {
               acknowledgedLabels.add(label);
-              return Unit.VALUE;
-            });
-  }
-
-  private Promise<Unit> runChange(Client client, String sql) {
-    return client
-        .changeSchema(sql)
-        .map(
-            result -> {
-              statistics.countSchemaChange(sql, result.requireSuccess());
               return Unit.VALUE;
             });
   }

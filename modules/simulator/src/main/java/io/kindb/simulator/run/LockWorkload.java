@@ -209,13 +209,7 @@ final class LockWorkload implements Workload {
             "ALTER TABLE mutexes ALTER value TYPE bigint USING value + 0",
             "ALTER TABLE mutexes ADD COLUMN IF NOT EXISTS note text",
             "ALTER TABLE mutexes DROP COLUMN IF EXISTS note");
-    return client
-        .changeSchema(sql)
-        .map(
-            result -> {
-              statistics.countSchemaChange(sql, result.requireSuccess());
-              return Unit.VALUE;
-            });
+    return client.applySchemaChange(sql, statistics);
   }
 
   private Unit recordOutcome(List<Grant> grants, long commitNanos, SqlResult result) {
