@@ -4,7 +4,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.ByteReader;
 import io.kindb.sql.session.CancelKey;
-import io.kindb.sql.type.Utf8;
+import io.kindb.sql.text.Utf8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;

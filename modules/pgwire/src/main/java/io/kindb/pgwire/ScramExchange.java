@@ -5,7 +5,7 @@ import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.sql.type.Utf8;
+import io.kindb.sql.text.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;

@@ -1,7 +1,7 @@
 package io.kindb.sql.copy;
 
 import io.kindb.runtime.ByteWriter;
-import io.kindb.sql.type.Utf8;
+import io.kindb.sql.text.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.kindb.sql.ast.ColumnNames;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.SelectItem;
 import io.kindb.sql.parser.Identifiers;
-import io.kindb.sql.type.Utf8;
+import io.kindb.sql.text.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.List;

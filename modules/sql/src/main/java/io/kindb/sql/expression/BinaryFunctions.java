@@ -6,10 +6,10 @@ import static io.kindb.sql.type.SqlType.NAME;
 import static io.kindb.sql.type.SqlType.TEXT;
 
 import io.kindb.catalog.SqlException;
+import io.kindb.sql.text.Utf8;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import io.kindb.sql.type.TypeErrors;
-import io.kindb.sql.type.Utf8;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;

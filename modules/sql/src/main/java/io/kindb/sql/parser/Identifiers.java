@@ -3,7 +3,7 @@ package io.kindb.sql.parser;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.ast.QualifiedName;
-import io.kindb.sql.type.Utf8;
+import io.kindb.sql.text.Utf8;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -2,7 +2,7 @@ package io.kindb.sql.parser;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
-import io.kindb.sql.type.Utf8;
+import io.kindb.sql.text.Utf8;
 import java.io.ByteArrayOutputStream;
 
 /** Scans string constants and quoted identifiers. Each method starts at the opening delimiter. */

@@ -29,7 +29,7 @@ import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.RIGHT_P
 import static org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser.SEMI_COLON;
 
 import io.kindb.catalog.SqlException;
-import io.kindb.sql.type.Utf8;
+import io.kindb.sql.text.Utf8;
 import org.antlr.v4.runtime.Token;
 import org.pgcodekeeper.core.parsers.antlr.pg.generated.SQLParser;
 

@@ -8,6 +8,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
+import io.kindb.sql.text.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;

@@ -1,5 +1,6 @@
 package io.kindb.sql.type;
 
+import io.kindb.sql.text.Utf8;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.kindb.sql.type;
 
 import io.kindb.runtime.ByteReader;
 import io.kindb.runtime.ByteWriter;
+import io.kindb.sql.text.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 

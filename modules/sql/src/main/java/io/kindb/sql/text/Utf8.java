@@ -1,4 +1,4 @@
-package io.kindb.sql.type;
+package io.kindb.sql.text;
 
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -7,7 +7,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
-/** Decodes text from clients. */
+/** Decodes, measures and truncates UTF-8 text. */
 public final class Utf8 {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
@@ -55,7 +55,7 @@ public final class Utf8 {
   }
 
   /** Returns the length of {@code text} in UTF-8. */
-  static int countBytes(String text) {
+  public static int countBytes(String text) {
     int byteCount = text.length();
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);

@@ -1,0 +1,2 @@
+/** The encoding of text, on which both the parser and the types depend. */
+package io.kindb.sql.text;
