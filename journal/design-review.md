@@ -7,7 +7,7 @@ twice, and dead code.
 
 | Extent | Main source |
 |---|---|
-| In full | `partition`, `txn`, `integrity`, `replication`, `control`, `server`, `cli`, `catalog`, `pgwire`, `runtime`, `storage.rocksdb`, and `sql` except `sql.ast` |
+| In full | `partition`, `kvclient`, `transaction`, `replication`, `control`, `server`, `cli`, `catalog`, `pgwire`, `runtime`, `storage.rocksdb`, and `sql` except `sql.ast` |
 | As diffs | The later changes to those modules, from commit b298187 on. Among them are local cascade steps, range deletion, patches in blocks, `InsertPlan`, cached ranges and the followers' deferred commands |
 | Not read | `sql.ast`, the interfaces in `storage`, `simulator`, most of `bench`, and the tests other than those changed below |
 
@@ -54,10 +54,31 @@ root, another client could add a RESTRICT child to the row between the probe and
 | `RemovedKeyCheck` compares a reference's start with a key's removal in two ways | They use different statements: the one that left the key without any row, and the one that took it from the stored row. Both call `findReferenceStart` |
 | Short repeats: releasing in `IntentSet` and `RowLeases`, waiting for a lock grant in `Participant` and `StepBatch`, the scan order in `KeyRange` and `MergedScan`, decoding a page in `control.scan`, and listing partition ids | A few lines each. A shared form would be no shorter |
 | `InsertPlan` repeats the optimistic conditions of `ConstraintChecker` | It exists to avoid the write buffer. After a failed condition the checker decides |
-| `replication`, `runtime` and `txn` each import a subpackage that imports them, and `NodeLauncher` names `Main` | One class that assembles or fronts the others is the cause each time. Between modules, `ArchitectureTest` enforces one direction |
-| `KeyReader` both reads keys and establishes the snapshot | The two share the restart state. It should be the next file to split |
+| `replication`, `runtime` and `kvclient` each import a subpackage that imports them, and `NodeLauncher` names `Main` | One class that assembles or fronts the others is the cause each time. Between modules, `ArchitectureTest` enforces one direction |
 | `Participant` and `RaftGroup` have over 350 lines each | Each is one protocol, whose transitions are easier to check side by side |
 | Service ids are literals in the files that declare the services | A collision stops the node at start, so any test finds it |
 | `Leadership`, `StoreIdentity` and `TransactionBlock` each name classes in two modules | Renaming them would touch many files, and the package tells them apart |
 | Only tests call `Auditor.audit` and `ReplicaHost.getStatus` | They let tests audit on one loop and inspect a replica |
 | Many methods have a one-word name, such as `propose` or `confirm` | Most are on a type that supplies the noun. They still depart from the rule of a verb and a noun |
+
+## The review before release 0.2.0
+
+A model that had written none of the code reviewed the changes since c05cbfea, about 32,000 added lines. It searched all of them for repeated lines, unused
+declarations, package cycles and vocabulary, but read only a few of the largest classes. So it says little about logic that is written twice in different words.
+
+| Finding | Change |
+|---|---|
+| `KeyReader` had 528 lines, and sent requests, chose read times and assembled rows | `ReadSender` holds the restart state, which had kept the file together. `SnapshotReader` chooses the time and the replica |
+| Each change of a primary key scanned the table's columns for an unpublished one | `TableSchema.hasUnpublishedColumn` |
+| `sql.parser` and `sql.type` imported each other | `Utf8` is in `sql.text` |
+| Two workloads ran and counted a schema change alike | `Client.applySchemaChange` |
+| `RowLockTest` had 717 lines | `RepeatableReadLockTest` and `RowLockReleaseTest` have a topic each |
+
+I deleted `ByteWriter.writeDouble` and `ByteReader.readDouble`, which no source file calls. Everything compiled, and the simulator then failed with `NoSuchMethodError`, because
+generated codecs call them by name. They are back, with a comment.
+
+| Left as it is | Why |
+|---|---|
+| The tests of `control` and `transaction` repeat three stubs of `RowEvaluator` | Sharing them needs a test jar or a new module |
+| `TransactionLocks` contains `Acquisition`, and `BodyAttempt` implements all of `RowAccess`; each has over 400 lines | `Acquisition` shares the lock numbers and the current wait with its owner. It should be the next to split |
+| `kvclient` and `kvclient.lock` import each other, as do `cli` and `cli.cluster` | The cycles are inside one module |
