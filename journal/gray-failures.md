@@ -43,6 +43,21 @@ A stall of seconds or a step of the wall clock still blocked the loops. Holding 
 Instead the clock stops following the wall clock 100 ms below its bound, and only counts, which leaves 100 million timestamps. An *incoming* frame with a higher clock
 waits in its connection until the bound is extended.
 
+## Load that looked like a lossy link
+
+A bulk load on three nodes sometimes made one report slow links and give up all its leaderships. I had assumed that a busy node blames itself. A trace of the ticks showed the opposite.
+A stalled loop stretches its own ticks, so its echoes look young to it, while its *peers* count late ones. During a load, each node's ticks came 60 to 130 ms late
+four to six times in 13 s. So the node to blame itself is the one whose timer is punctual while both peers stall. The claim above, that overload degrades all nodes alike, was wrong too: they cross the threshold at different times.
+
+| Option | Verdict |
+|---|---|
+| A higher threshold | Delays every detection, and a longer stall still crosses it |
+| Ignore links while this node is busy | Excuses the wrong end, and hides packet loss under load |
+| Each heartbeat says whether its sender has just stalled, or has late echoes from most of its other peers | Chosen. A late tick counts only when the peer's next heartbeat offers no such explanation |
+
+In `BusyClusterHealthTest`, the old rule degrades a node under alternating stalls, concurrent stalls and a delay on all links. The new one does not, and still finds a lossy node between its peers' stalls.
+It cannot find one while a loop stalls at least twice a second. Three local loads with the old rule did not cross the threshold, so only the simulator shows the gain, and the false report is not shown to explain slow loads.
+
 ## Result
 
 Five two-core servers on a tunnelled network, 256 partitions, 0.5 million rows, the mix at 3,000 requests/s through three healthy nodes, and a schema change

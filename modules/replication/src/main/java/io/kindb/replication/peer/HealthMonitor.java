@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Detects that this node works, but badly. A slow link has two ends, so a node blames itself only
- * if most of its links are slow. See journal/gray-failures.md.
+ * if most of its links are slow, and load does not explain that: neither end has stalled, and the
+ * peer's other links are fast. See journal/gray-failures.md.
  */
 final class HealthMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
@@ -25,6 +26,10 @@ final class HealthMonitor {
 
   private final int localNodeId;
   private final WriteAheadLog wal;
+  private final long intervalMillis;
+  private int stalledTickBits;
+  private int linkCount;
+  private int lateLinkCount;
   private long syncingPosition = WriteAheadLog.NOT_SYNCING;
   private int blockedTickBits;
   private long diskRecoveryTick;
@@ -32,9 +37,10 @@ final class HealthMonitor {
   private NodeHealth reportedHealth = NodeHealth.INITIAL;
   private volatile HealthView view;
 
-  HealthMonitor(int localNodeId, WriteAheadLog wal) {
+  HealthMonitor(int localNodeId, WriteAheadLog wal, long intervalMillis) {
     this.localNodeId = localNodeId;
     this.wal = wal;
+    this.intervalMillis = intervalMillis;
     view = new HealthView(localNodeId, NodeHealth.INITIAL, new TreeMap<>(), List.of());
   }
 
@@ -48,14 +54,23 @@ final class HealthMonitor {
     return reportedHealth;
   }
 
-  void countTick(long tick, SortedMap<Integer, PeerState> peers) {
+  /** Returns {@link Heartbeat#isCongested} for the peer of {@code link}. */
+  boolean isCongested(LinkHealth link) {
+    int otherLateCount = lateLinkCount - (link.isRecentlyLate() ? 1 : 0);
+    return hasRecentStall() || 2 * otherLateCount > Math.max(1, linkCount - 1);
+  }
+
+  /** {@code timerDelayMillis} is the time by which the event loop ran this tick late. */
+  void countTick(long tick, long timerDelayMillis, SortedMap<Integer, PeerState> peers) {
+    stalledTickBits = (stalledTickBits << 1) | (2 * timerDelayMillis >= intervalMillis ? 1 : 0);
+    lateLinkCount = 0;
     var steadyNodeIds = new ArrayList<Integer>();
     var linkedNodeIds = new ArrayList<Integer>();
     var healthByNodeId = new TreeMap<Integer, NodeHealth>();
     int slowLinkCount = 0;
     for (var entry : peers.entrySet()) {
       LinkHealth link = entry.getValue().linkHealth;
-      link.countTick(tick, entry.getValue().getLiveBoot() != null);
+      link.countTick(tick, entry.getValue().getLiveBoot() != null, hasRecentStall());
       healthByNodeId.put(entry.getKey(), link.getPeerHealth());
       if (link.isSteadilyUp()) {
         steadyNodeIds.add(entry.getKey());
@@ -63,9 +78,11 @@ final class HealthMonitor {
       if (!link.isSteadilyDown()) {
         linkedNodeIds.add(entry.getKey());
         slowLinkCount += link.isSlow() ? 1 : 0;
+        lateLinkCount += link.isRecentlyLate() ? 1 : 0;
       }
     }
-    if (2 * slowLinkCount > linkedNodeIds.size()) {
+    linkCount = linkedNodeIds.size();
+    if (2 * slowLinkCount > linkCount) {
       linkRecoveryTick = tick + RECOVERY_TICKS;
     }
     if (sampleDisk()) {
@@ -80,6 +97,10 @@ final class HealthMonitor {
             new NodeHealth(hasSlowDisk, hasSlowLinks, linkedNodeIds),
             healthByNodeId,
             listMissingNodeIds(peers)));
+  }
+
+  private boolean hasRecentStall() {
+    return (stalledTickBits & LinkHealth.RECENT_TICKS_MASK) != 0;
   }
 
   /** Returns whether the disk is slow. */

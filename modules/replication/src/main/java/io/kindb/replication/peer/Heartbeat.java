@@ -17,6 +17,8 @@ import io.kindb.runtime.Topic;
  * @param isNeeded whether the sender has a group with the recipient
  * @param tick counts the sender's heartbeat intervals
  * @param echoedTick the latest {@code tick} that the sender has received from the recipient
+ * @param isCongested whether the sender has recently stalled, or had late echoes from most of its
+ *     other peers. Its late echoes are then no evidence against the recipient
  * @param isDeferrable whether this is a periodic heartbeat on a link that is up
  */
 record Heartbeat(
@@ -30,6 +32,7 @@ record Heartbeat(
     long tick,
     long echoedTick,
     NodeHealth health,
+    boolean isCongested,
     boolean isDeferrable)
     implements Deferrable {
   static final Topic<Heartbeat> TOPIC = new Topic<>(1, RecordCodec.create(Heartbeat.class));

@@ -13,10 +13,20 @@ final class LinkHealth {
   /** Exceeds the difference between the times at which two nodes notice a third one's change. */
   private static final int SETTLING_TICKS = 15;
 
+  /** Selects the ticks during which a stall or a late echo can still delay other echoes. */
+  static final int RECENT_TICKS_MASK = 0b11111;
+
   private NodeHealth peerHealth = NodeHealth.INITIAL;
   private long receivedTick;
   private long echoedTick;
   private int lateTickBits;
+
+  /** The late ticks that congestion of neither end explains. */
+  private int unexplainedTickBits;
+
+  /** The late ticks that the peer's next heartbeat may still explain. */
+  private int pendingTickBits;
+
   private boolean isUp;
   private int unchangedTicks;
 
@@ -24,12 +34,16 @@ final class LinkHealth {
     peerHealth = heartbeat.health();
     receivedTick = heartbeat.tick();
     echoedTick = heartbeat.echoedTick();
+    unexplainedTickBits |= heartbeat.isCongested() ? 0 : pendingTickBits;
+    pendingTickBits = 0;
   }
 
-  void countTick(long tick, boolean isNowUp) {
+  void countTick(long tick, boolean isNowUp, boolean hasLocalStall) {
     unchangedTicks = isNowUp == isUp ? Math.min(unchangedTicks + 1, SETTLING_TICKS) : 0;
     boolean isLate = isUp && isNowUp && tick - echoedTick >= LATE_ECHO_TICKS;
     lateTickBits = (lateTickBits << 1) | (isLate ? 1 : 0);
+    pendingTickBits = isNowUp ? (pendingTickBits << 1) | (isLate && !hasLocalStall ? 1 : 0) : 0;
+    unexplainedTickBits <<= 1;
     isUp = isNowUp;
   }
 
@@ -43,7 +57,11 @@ final class LinkHealth {
   }
 
   boolean isSlow() {
-    return Integer.bitCount(lateTickBits) >= SLOW_LINK_LATE_TICKS;
+    return Integer.bitCount(unexplainedTickBits) >= SLOW_LINK_LATE_TICKS;
+  }
+
+  boolean isRecentlyLate() {
+    return (lateTickBits & RECENT_TICKS_MASK) != 0;
   }
 
   boolean isSteadilyUp() {

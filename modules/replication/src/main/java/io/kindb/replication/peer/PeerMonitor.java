@@ -45,6 +45,7 @@ public final class PeerMonitor {
   private final SortedMap<Integer, PeerState> peers = new TreeMap<>();
   private long heartbeatSequence;
   private long tickCount;
+  private long nextTickMillis;
   private boolean isRunning;
   private boolean hasStalledLoop;
 
@@ -60,7 +61,7 @@ public final class PeerMonitor {
     timeoutTicks = (int) Math.ceilDiv(options.failureTimeoutMillis(), intervalMillis);
     watchdog = new LoopWatchdog(runtime.getEventLoops(), 2 * timeoutTicks);
     wal = store.wal();
-    healthMonitor = new HealthMonitor(runtime.getNetwork().getLocalNodeId(), wal);
+    healthMonitor = new HealthMonitor(runtime.getNetwork().getLocalNodeId(), wal, intervalMillis);
     identity = store.identity();
     this.invalidStoreListener = invalidStoreListener;
     markFile = new PeerMarkFile(runtime.getDisk());
@@ -79,6 +80,7 @@ public final class PeerMonitor {
     isRunning = true;
     loop.getMessenger().subscribe(Heartbeat.TOPIC, this::handleHeartbeat);
     loop.getMessenger().addDisconnectListener(this::handleDisconnect);
+    nextTickMillis = loop.getMonotonicMillis();
     tick();
   }
 
@@ -153,7 +155,7 @@ public final class PeerMonitor {
       return;
     }
     checkLoops();
-    healthMonitor.countTick(++tickCount, peers);
+    healthMonitor.countTick(++tickCount, loop.getMonotonicMillis() - nextTickMillis, peers);
     for (int nodeId : List.copyOf(peers.keySet())) {
       tickPeer(nodeId, requireNonNull(peers.get(nodeId)));
     }
@@ -162,6 +164,7 @@ public final class PeerMonitor {
       peers.forEach((nodeId, peer) -> marks.put(nodeId, peer.getRecordedMark()));
       markFile.saveMarks(loop, marks);
     }
+    nextTickMillis = loop.getMonotonicMillis() + intervalMillis;
     loop.schedule(intervalMillis, this::tick);
   }
 
@@ -217,6 +220,7 @@ public final class PeerMonitor {
             tickCount,
             peer.linkHealth.getReceivedTick(),
             healthMonitor.getReportedHealth(),
+            healthMonitor.isCongested(peer.linkHealth),
             isDeferrable);
     loop.getMessenger().send(Heartbeat.TOPIC, nodeId, 0, heartbeat);
   }
