@@ -81,6 +81,7 @@ final class CascadeLevel {
   private long parentWidth;
   private long parentCount;
   private long stepCount;
+  private long tombstoneStepCount;
 
   CascadeLevel(Gateway gateway, CascadeOverlaps overlaps, Id id, Runnable onIdle) {
     this.gateway = gateway;
@@ -105,6 +106,7 @@ final class CascadeLevel {
   void queueSteps(RangeProgress.Page page, List<byte[]> entryKeys) {
     unfinishedWeight += page.stepWeight * entryKeys.size();
     stepCount += entryKeys.size();
+    tombstoneStepCount += page.range.createsTombstones ? entryKeys.size() : 0;
     int foreignKeyId = page.range.childRange.foreignKeyId();
     for (byte[] entryKey : entryKeys) {
       int partitionId = Keys.getRowPartitionId(entryKey);
@@ -180,10 +182,10 @@ final class CascadeLevel {
     return scannedTask;
   }
 
-  /** Assumes that the parents on other loops have the same fan-out as those on this one. */
-  private int estimateWidth() {
+  /** Scales a count of this loop's steps, assuming the same fan-out on the other loops. */
+  private int estimateWidth(long localCount) {
     return Math.clamp(
-        Math.max(stepCount, parentWidth * stepCount / parentCount), 1, Integer.MAX_VALUE);
+        Math.max(localCount, parentWidth * localCount / parentCount), 1, Integer.MAX_VALUE);
   }
 
   private void queueStep(int partitionId, Step step, RangeProgress.Page page) {
@@ -217,7 +219,7 @@ final class CascadeLevel {
     List<StepOutbox> outboxes = unsubmittedOutboxes;
     unsubmittedOutboxes = new ArrayList<>();
     WorkPriority priority =
-        outboxes.getFirst().pages.getFirst().range.task.handle.computePriority(estimateWidth());
+        outboxes.getFirst().pages.getFirst().range.task.handle.computePriority(estimateWidth(stepCount));
     for (StepOutbox outbox : outboxes) {
       if (priority.workClass() == WorkClass.FOREGROUND) {
         sendRequest(outbox, WorkClass.FOREGROUND, /* longPoll= */ true);
@@ -254,7 +256,7 @@ final class CascadeLevel {
     StepList steps = outbox.steps.build();
     var request =
         new PartitionRequest.ApplySteps(
-            catalogVersion, id.cascade, id.depth, steps, estimateWidth(), longPoll);
+            catalogVersion, id.cascade, id.depth, steps, estimateWidth(stepCount), estimateWidth(tombstoneStepCount), longPoll);
     Promise<PartitionResponse> result =
         gateway.router().send(outbox.partitionId, request, workClass);
     result

@@ -69,9 +69,9 @@ final class RangeProgress {
   final TombstoneTask task;
   final Tombstone.ChildRange childRange;
   final int stepCost;
+  final boolean createsTombstones;
 
   private final boolean local;
-  private final boolean createsTombstones;
   private final ArrayDeque<Page> pages = new ArrayDeque<>(1);
   private @Nullable Promise<EntryPage> nextPage;
   private byte @Nullable [] resumeKey;

@@ -113,6 +113,7 @@ class CascadeStepTest extends PartitionTestBase {
             1,
             steps.build(),
             /* width= */ 1,
+            /* tombstoneWidth= */ 1,
             /* longPoll= */ true));
   }
 }

@@ -224,6 +224,7 @@ class CascadeRaceTest extends IntegrityTestBase {
             request.depth(),
             steps.build(),
             request.width(),
+            request.tombstoneWidth(),
             request.longPoll());
     var results =
         (PartitionResponse.StepResults)

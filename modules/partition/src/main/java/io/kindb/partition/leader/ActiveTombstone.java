@@ -57,7 +57,7 @@ final class ActiveTombstone implements TombstoneHandle {
       firstPages = step.firstPages;
       step.firstPages = List.of();
     }
-    width = step.run.request.width();
+    width = step.run.request.tombstoneWidth();
     rowCount += step.getChangedRowCount();
     if (!stepsDone.isDone()) {
       step.markWaiting();

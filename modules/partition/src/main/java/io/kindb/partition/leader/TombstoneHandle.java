@@ -12,7 +12,7 @@ public interface TombstoneHandle {
 
   CascadeThresholds getThresholds();
 
-  /** Returns the estimated number of rows at the tombstone's depth, in the whole cluster. */
+  /** Returns the estimated number of tombstones at this one's depth, in the whole cluster. */
   int getWidth();
 
   /** Returns the priority of the cascade's steps at a level of {@code width} steps. */

@@ -12,8 +12,10 @@ public final class CascadePriority {
   /** A narrower level is foreground work. */
   public static final int MIN_LARGE_WIDTH = 1_024;
 
-  private static final long DEADLINE_MILLIS_PER_STEP = 5;
   private static final long MAX_DEADLINE_MILLIS = 60_000;
+
+  /** A level of this width has half of {@link #MAX_DEADLINE_MILLIS}. */
+  private static final long HALF_DEADLINE_WIDTH = 12_000;
 
   private CascadePriority() {}
 
@@ -21,9 +23,12 @@ public final class CascadePriority {
     return width >= MIN_LARGE_WIDTH;
   }
 
-  /** {@code startMillis} is the monotonic time of the delete. */
+  /**
+   * {@code startMillis} is the monotonic time of the delete. The deadline approaches its maximum
+   * without reaching it, since levels at the maximum would run in the order of their arrival.
+   */
   public static WorkPriority computeLargePriority(int width, long startMillis) {
-    long durationMillis = Math.min(MAX_DEADLINE_MILLIS, DEADLINE_MILLIS_PER_STEP * width);
+    long durationMillis = MAX_DEADLINE_MILLIS * width / (width + HALF_DEADLINE_WIDTH);
     return new WorkPriority(WorkClass.CASCADE, startMillis, startMillis + durationMillis);
   }
 }

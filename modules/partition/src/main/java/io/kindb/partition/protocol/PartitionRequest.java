@@ -308,6 +308,7 @@ public sealed interface PartitionRequest {
    * Deletes or nulls each row that still holds its entry (I8). Yields {@code StepResults}.
    *
    * @param width the estimated number of steps at {@code depth}, in the whole cluster
+   * @param tombstoneWidth the estimated number of those steps that can create a tombstone
    * @param longPoll whether the response waits for the steps that are {@code WAITING}
    */
   @Tag(12)
@@ -317,6 +318,7 @@ public sealed interface PartitionRequest {
       int depth,
       StepList steps,
       int width,
+      int tombstoneWidth,
       boolean longPoll)
       implements PartitionRequest {
     private static final long WAIT_MILLIS_PER_DEPTH = 4;
