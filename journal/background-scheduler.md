@@ -15,7 +15,7 @@ The windows of single peers, and the limit of two peers, have since been [replac
 ## Design
 
 **Size.** No node knows the size of a cascade. A level multiplies the width of its parents by the fan-out that it sees (Knuth's estimate of a
-search tree), and sends the result along. Levels below 1,024 steps are foreground work. Wider ones get a deadline of 5 ms per step, at most 60 s.
+search tree), and sends the result along. Levels below 1,024 steps are foreground work. Wider ones got a deadline of 5 ms per step, at most 60 s. [Both rules were corrected later](background-window.md#smaller-cascades-behind-a-giant-one).
 Age had served for this, but a giant is young too: its first 250 ms were what the old congestion test exempted.
 
 **Window.** [An earlier attempt](cascade-congestion.md) concluded that "a window cannot go low enough". That window was released by a probe, so it did not

@@ -97,7 +97,26 @@ requests; 6.8 and 9.2 s with the old ones, at 4 ms. So part of the gain is that 
 Followers used to apply all their deferred entries in one turn, which in a tree are thousands of deletions. They now apply a replica at a time. **I could not show a gain.** The second tree
 of a process had a p99 of 47 and 38 ms before, and 39, 37 and 42 ms after. Three of the six runs without the change failed, and I had discarded their error output. A local repetition failed on an unrelated defect of `kindb.cascades`, which is now fixed.
 
-The slowest type misses 50 ms by far. In two of three second trees, which share a seed, one delete of a workspace took about a second. I suspect a workspace that is wide enough to share the giant's window, and did not trace it.
+The slowest type misses 50 ms by far. In two of three second trees, which share a seed, one delete of a workspace took about a second. The next section has the probable cause.
+
+## Smaller cascades behind a giant one
+
+I logged each slow level's estimated width, its time in the window's queue, and its round trips, on three loaded local nodes and in the simulator. There were two faults, and they multiplied.
+
+- **Widths were too high.** A level inherited the number of all steps above it, but most of those set a user's references to NULL and have no descendants. A level of 3,750 steps was estimated at 25,000.
+  On the real nodes, deletes with 31 and 43 direct children crossed the threshold of 1,024, and such levels waited 40 to 270 ms for the giant's window. Tombstones now inherit only the steps that can create one.
+- **Deadlines saturated.** At 5 ms a step, every level of 12,000 steps had 60 s, and so came after all of an older giant. With the first fault, 2,500 rows were enough. The deadline now approaches 60 s without reaching it.
+
+| `CascadeIsolationTest`: 5,000 rows during 50,000, simulated, one seed | Smaller delete, ms | Giant, ms |
+|---|--:|--:|
+| Alone | 55 to 59 | |
+| Before | 273 | 572 |
+| With the new deadline | 149 | 567 |
+| With the new width too | 107 | 570 |
+
+I had suspected the admission of deletes too, but it refused none in six trees. They deleted no workspace of thousands of rows, so I did not see that wait on real nodes.
+A cascade with a level of 1,024 steps still shares the window, where it only goes first. Release 0.1.0 also hid such waits, since it acknowledged every delete after 100 ms.
+The rest of the gap is rounds: in the four runs that were not saturated, a workspace's p50 was four to six times that of all requests, since it waits [eight times in series](delete-rounds.md).
 
 ## Ten million children
 

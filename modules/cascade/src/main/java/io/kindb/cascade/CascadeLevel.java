@@ -219,7 +219,14 @@ final class CascadeLevel {
     List<StepOutbox> outboxes = unsubmittedOutboxes;
     unsubmittedOutboxes = new ArrayList<>();
     WorkPriority priority =
-        outboxes.getFirst().pages.getFirst().range.task.handle.computePriority(estimateWidth(stepCount));
+        outboxes
+            .getFirst()
+            .pages
+            .getFirst()
+            .range
+            .task
+            .handle
+            .computePriority(estimateWidth(stepCount));
     for (StepOutbox outbox : outboxes) {
       if (priority.workClass() == WorkClass.FOREGROUND) {
         sendRequest(outbox, WorkClass.FOREGROUND, /* longPoll= */ true);
@@ -256,7 +263,13 @@ final class CascadeLevel {
     StepList steps = outbox.steps.build();
     var request =
         new PartitionRequest.ApplySteps(
-            catalogVersion, id.cascade, id.depth, steps, estimateWidth(stepCount), estimateWidth(tombstoneStepCount), longPoll);
+            catalogVersion,
+            id.cascade,
+            id.depth,
+            steps,
+            estimateWidth(stepCount),
+            estimateWidth(tombstoneStepCount),
+            longPoll);
     Promise<PartitionResponse> result =
         gateway.router().send(outbox.partitionId, request, workClass);
     result
