@@ -30,7 +30,18 @@ final class Linearizer {
    *     without a NOTICE
    */
   record Invocation(
-      int id, Exchange exchange, Set<DeleteAction> linkActions, boolean isCascadeCompletion) {}
+      int id, Exchange exchange, Set<DeleteAction> linkActions, boolean isCascadeCompletion) {
+    /** The id is unique in a family, and the search hashes an invocation for each candidate. */
+    @Override
+    public int hashCode() {
+      return Long.hashCode(id * 0x9E37_79B9_7F4A_7C15L);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Invocation invocation && invocation.id == id;
+    }
+  }
 
   /** A state, and the open invocations that have taken effect in it. */
   private record Candidate(FamilyState state, Set<Invocation> applied) {}
