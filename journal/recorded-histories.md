@@ -200,3 +200,41 @@ Two faults were planted in the server, each for 45 s on three local nodes. The u
 |---|--:|
 | No NOTICE after an expired wait | 57 of 1,071, and 9 under other rules |
 | A step ignores the tombstone of another cascade | 2 of 1,068 |
+
+## Release 0.2.0
+
+### Seeds
+
+On c438efdd, all 100,035 seeds from 3,000,001 passed, in 44 core-hours. They covered 7.5 million simulated seconds, 103 million operations, 1.5 million moves,
+3.1 million cascade steps during a move, 46 million fence refusals, 470,000 commit recoveries, and 61,000 emptied or restored disks.
+
+### Histories on c438efdd
+
+Witnesses need a gateway without a replica, so four nodes suffice. Relays need a node that is not a replication peer, and a loop that paces: 1,000 messages a second to nine
+peers. No earlier history had that. So one cluster had 28, then 30, two-core servers and 512 partitions, with two recorders in two databases and the mix at 6,000 requests a second.
+JFR's method timing on one server counted 79,306 responses through a witness, 365,412 choices of an overlay route and 224 detours in 150 s, and on another 56,248, 332,671 and 264 in 120 s.
+Neither refused a claim, so only the simulator is known to reach that path. A second cluster had 5, then 6, three-core servers with two loops and `--memory 1G`, 128 partitions, one recorder and the mix at 500.
+
+| Kind | In 400 s, on each cluster |
+|---|---|
+| Power loss | 2 of one node, 1 of all |
+| Kills | 3 nodes at once, or 1 of the small cluster |
+| Partitions | 2 two-way, 2 one-way and 1 that third nodes bridged, of 10 to 12 s |
+| Pauses | 2, of 3 to 10 s |
+| Network and disk | 3% loss, or 10% in the small cluster, with reordering and duplicates; 25% loss on one node, or a disk at 100 operations a second |
+| Clock steps | +300 s, or -3,600 s; undone after 15 s |
+| Membership | Joins and an emptied disk, at 60 or 40 moves a minute |
+
+| Recorder | Families | Deletes without a NOTICE | Small cascades: p99, maximum | Large cascades: p50, maximum | Not confirmed in 60 s |
+|---|--:|--:|---|---|--:|
+| Large cluster, first | 14,532 | 13,855 | 3.8 s, 19.7 s | 2.5 s, 192 s | 11 |
+| Large cluster, second | 14,467 | 13,624 | 4.0 s, 16.8 s | 2.7 s, 132 s | 8 |
+| Small cluster | 13,927 | 13,417 | 1.9 s, 16.5 s | 1.0 s, 22.4 s | 0 |
+
+There was no violation and no logged error, both mixes agreed with their models, and `kindb check` was clean in all three databases.
+
+The 19 unconfirmed cascades were in wide families that are not co-located, and were acknowledged from 182 s on. For 18 of them the first read that succeeded had no orphan, and 11 had been
+acknowledged as complete. Such a read names about 12,000 keys, in every partition, and restarts when one of its tables changes. Its failures were mostly the client's timeout, and otherwise an old
+catalog or no consistent snapshot. The shares of outages, schema changes and load in that were not separated. The same starvation appeared on 5adbe1d.
+
+The check of the smallest history took about two minutes, with the samples of its stack in the hash of an exchange. With invocations hashed by id it takes 39 s, on another machine.
