@@ -70,6 +70,33 @@ So a scan that returns most of a table's bytes is up to half slower on such a sm
   that one gateway may reserve, and each waited for its timeout. With a larger limit, 200 clients finished 1,900 statements in a run of 40 s
   instead of 1,100 in one of 60 s, refusals included.
 
+## Exits under stress
+
+With 200 clients on 512 MB nodes, a node exited in seed 18 after seven seeds had passed. I suspected a leak across seeds, but seed 18 also stopped a node of a
+new cluster, and the live heap returns to about 30 MB between seeds. Dominator trees of three heap dumps showed the queue of loads from the disk instead:
+
+| Dump | Retained by the queue | Cause |
+|---|---|---|
+| Seed 18 | 75 of 190 MiB | 73 batches held 66 MiB of results that they had discarded after a miss, because the continuation captured the `BatchReader`. A page was a `subList`, which retained the row beyond its limit: one batch counted 20 kB and held 7.5 MiB |
+| Seed 18 again | 84 of 162 MiB | Only the total was examined |
+| Seed 32, with those two fixed | 65 of 189 MiB, and 33 MiB of pinned reads | 31,105 queued loads, with only 31 MiB reserved on the node |
+
+So the first fix was not enough, although six runs passed with it. I had assumed that the gateways' reservations bound the reads on a leader. But a read stays
+queued after its call has timed out, and is sent again after 100 ms if it was in a batch, and again after 3 s.
+
+| Option | Verdict |
+|---|---|
+| Drop a queued read after the call's timeout | Bounds the age, not the bytes. Not built |
+| Drop a read silently when the queue is full | Each refusal costs a timeout of 3 s. Not built |
+| **Count waiting reads in the budget, and answer `Overloaded`** | Chosen. The router repeats the read with backoff, so the excess waits at its sender and ends with its deadline |
+
+Afterwards no node exited in 36 runs (seeds 18 to 29, 31 to 43 and 51 to 61), on three clusters with 4 CPUs each on a shared machine. In 36 samples after a full
+collection, the live heap was 26 to 102 MiB of 206. The nodes of one cluster refused 300,000 to 760,000 waits each in six runs. The effect on throughput was not measured.
+
+Seed 35 failed its final check: two clients had the expected number of rows, with other values. Exactly two of its SET NULL deletes had reached `cascade_wait`, on the node
+of those clients, and the check does not wait for a cascade. That explains it, but the rows were gone before I could compare them. Of the SET NULL deletes that took a second or longer, 24 of 783 took more
+than 30 s, and 3 reached 60 s. Before the change, 18 of 209 took more than 30 s, and the slowest 59.5 s. Why they are so slow is not known.
+
 ## Counts
 
 | | Removed | Added |

@@ -53,3 +53,4 @@ The log on standard error was the last write from a loop. It now goes through a 
 
 One stress run with 200 clients then exhausted the heap of a 512 MB node, whose live heap is otherwise 70 to 90 MB. I suspected the records that wait for the log: 32 MiB, beside a frame of
 the same size that is being written, none of it in the budget. The limit is now an eighth of the budget. But a planted stall of 6 s did not reproduce the exit without that change, so the cause is not proven.
+The exit returned, and heap dumps showed [other causes](memory-budget.md#exits-under-stress).
