@@ -43,6 +43,23 @@ class RowLockRecheckTest extends RowLockTestBase {
     assertThat(format(awaitUnblocked(join))).isEqualTo("SELECT 0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CASCADE", "SET NULL"})
+  void cascadeKeepsTheLockOfAChildThatHasMovedAway(String action) {
+    client.query(
+        "CREATE TABLE links (id int PRIMARY KEY, code int REFERENCES projects (code) ON DELETE %s)"
+            .formatted(action));
+    client.query("INSERT INTO links SELECT generate_series(1, 8), 30");
+    client.query("UPDATE links SET code = 20");
+    client.query("BEGIN; SELECT FROM links FOR UPDATE");
+    var delete = otherClient.execute("DELETE FROM projects WHERE id = 3");
+    simulation.runFor(7_000);
+
+    assertThat(format(delete.getValue())).isEqualTo("DELETE 1");
+    assertThat(format(client.awaitResult("COMMIT"))).isEqualTo("COMMIT");
+    assertThat(countRows("links WHERE code = 20")).isEqualTo(8);
+  }
+
   @Test
   void subqueryDoesNotMissTheChildOfAReplacedParent() {
     client.query("BEGIN; DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (3)");

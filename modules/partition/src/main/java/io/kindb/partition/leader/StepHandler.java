@@ -2,9 +2,12 @@ package io.kindb.partition.leader;
 
 import io.kindb.catalog.Schema;
 import io.kindb.partition.protocol.FenceTag;
+import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -143,13 +146,24 @@ final class StepHandler {
 
   /** A step on a row that a transaction has locked waits by itself, and delays no other step. */
   private boolean deferIfLocked(RowStep step) {
-    if (!leadership.rowLocks.isBlocked(step.rowKey, step.getLockMode(), null)) {
+    if (!leadership.rowLocks.isBlocked(step.rowKey, step.getLockMode(), null) || isStale(step)) {
       return false;
     }
     step.markWaiting();
     rowLocks.runUnderLock(
         step.rowKey, step.getLockMode(), () -> createBatch(new ArrayList<>(List.of(step))).start());
     return true;
+  }
+
+  /**
+   * Returns whether the row has lost the step's reference, and no commit in progress can restore
+   * it. The step's batch takes the commit lock in the same task, so it will change nothing.
+   */
+  private boolean isStale(RowStep step) {
+    return leadership.locks.findConflicts(new RowLock(step.rowKey, LockMode.EXCLUSIVE)).isEmpty()
+        && Step.findTargetRow(
+                step.edge, step.rowKey, leadership.storage.get(step.rowKey), step.referenceId)
+            == null;
   }
 
   private List<RowStep> takeSteps(ArrayDeque<StepRun> queue) {
