@@ -128,3 +128,30 @@ The four unseen runs left 9 of 80,000 unexplained, so another run may well show 
 
 `AUTOCOMMIT_WITHOUT_EFFECT` stays by design: waiting would add a lock request to every autocommit upsert that finds a conflict. One form of `ORDER_OF_CHECKS`, a deadlock or 40001 where
 PostgreSQL reports a violation, still has no experiment.
+
+## Two more runs
+
+Both have 20,000 unseen seeds, on three nodes with 16 partitions. The first, from 1300001, left **five** unexplained:
+
+| Seed | Root cause | Outcome |
+|---|---|---|
+| 1315829 | The leader remembered a key update when it evaluated it. One that failed with 23505 gave a key-share lock 40001 after the next ordinary update | Fixed: it is recorded at the commit |
+| 1300039, 1309109 | A waiter took a row that was deleted and inserted again for a new version of its row. A join paired it with a deleted child, and a `DELETE` whose condition it failed kept its lock | Fixed: the creation stamp shows the replacement, and the statement runs again |
+| 1302500 | PostgreSQL locks versions, and KinDB rows. `SKIP LOCKED` skips a changed row if the snapshot's version has a holder, and gives 40001 if only the new one has | Rule `LOCKED_OLD_VERSION`, with an experiment. Matching it needs the version in every lock |
+| 1311281 | PostgreSQL waits despite `SKIP LOCKED`. The rule's experiment with `FOR SHARE` gave 40001 under REPEATABLE READ | `IGNORED_WAIT_POLICY` repeats the statement at a new snapshot |
+
+The join suggested a worse case that no seed draws, and a scripted test confirmed it: `DELETE ... WHERE id = 3 AND NOT EXISTS (child)` deleted a replacement
+together with its new child, since the subquery read the old snapshot. A subquery now causes the restart too.
+
+`ROW_IDENTITY` stays. Skipping a replacement, as PostgreSQL does, is not linearizable ([row locks](row-locks.md)). Restarting for every replacement would send each
+waiter of a hot delete-and-insert row to the end of the queue, so a statement on one table still acts on a replacement that satisfies its condition.
+
+Seeds 1300001 to 1310000 then left none unexplained, but they had shaped the fixes. The second run, from 1400001, was made once: 535,267 statements, 24,940 waits and **two** unexplained.
+
+| Seed | Root cause | Outcome |
+|---|---|---|
+| 1406145 | A child had moved to another parent, and its old reverse-index entry was still stored. The old parent's cascade waited for the child's lock, although it had nothing to change, and broke it after 5 s: 40001 | Fixed after the run: a step that is stale does not wait. It still does if it arrives during a commit on that row |
+| 1405007 | A `COMMIT` under REPEATABLE READ checks two deferred references. PostgreSQL gives 40001 for the first, and KinDB first waits for the second one's parent | Open. It resembles `ORDER_OF_CHECKS`, whose experiment does not confirm it |
+
+It explained 583: `WAKEUP_RACE` 189, `AUTOCOMMIT_WITHOUT_EFFECT` 153, `ORDER_OF_CHECKS` 105, `ROW_IDENTITY` 49, `AUTOCOMMIT_RESTART` 39, `WAKEUP_ORDER` 34, `OVERTAKING_WAITER` 9,
+`EARLY_DEADLOCK` 2, `CHECK_OF_NEWEST_ROWS` 2 and `QUEUED_SHARED_LOCK` 1. No run followed the last fix.
