@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.util.List;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,7 +19,7 @@ class ReleasedDataTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "format-2"})
+  @ValueSource(strings = {"0.1.0", "format-2", "0.2.0"})
   void opensDataOfRelease(String version) throws Exception {
     var cluster = new TestCluster(directory);
     extractFixture(version, cluster.getAddress(0).port());
@@ -36,12 +37,26 @@ class ReleasedDataTest {
           .isEqualTo("t");
       assertThatThrownBy(() -> cluster.execute("INSERT INTO projects (name) VALUES ('kept')"))
           .hasMessageContaining("projects_name_key");
+      if (version.equals("0.2.0")) {
+        checkAdditionsOfVersion3(cluster);
+      }
       cluster.assertClean();
       cluster.execute("SET cascade_wait = '60s'; DELETE FROM projects WHERE name = 'kept'");
       assertThat(runQuery(cluster, "SELECT count(*) FROM tasks")).isEqualTo("0");
     } finally {
       cluster.stop();
     }
+  }
+
+  private static void checkAdditionsOfVersion3(TestCluster cluster) throws Exception {
+    assertThat(runQuery(cluster, "TABLE archive.notes"))
+        .isEqualTo("First|high|{a,NULL}|{\"a\":  1}|07:30:00|1 mon 2 days 00:00:03");
+    assertThatThrownBy(() -> cluster.execute("INSERT INTO archive.notes VALUES ('FIRST', 'high')"))
+        .hasMessageContaining("notes_title");
+    String url = "jdbc:postgresql://" + cluster.getAddress(0) + "/other";
+    DriverManager.getConnection(url, "analyst", "reads").close();
+    assertThatThrownBy(() -> DriverManager.getConnection(url, "analyst", "wrong"))
+        .hasMessageContaining("password authentication failed");
   }
 
   private void extractFixture(String version, int port) throws Exception {
