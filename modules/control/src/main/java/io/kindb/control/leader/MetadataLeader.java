@@ -19,13 +19,16 @@ import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.ExpectedFailure;
 import io.kindb.runtime.Messenger;
 import io.kindb.runtime.Promise;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Runs the metadata leader's duties for one {@link Leadership}, and answers its requests. */
 public final class MetadataLeader {
   private static final long PROBE_TIMEOUT_MILLIS = 2_000;
+  private static final long MIN_WATCH_TIMEOUT_MILLIS = 1_000;
 
   private final Messenger messenger;
+  private final RandomGenerator random;
   private final Leadership leadership;
   private final ImageStore imageStore;
   private final TopologyManager topologyManager;
@@ -39,6 +42,7 @@ public final class MetadataLeader {
     this.leadership = leadership;
     this.imageStore = imageStore;
     messenger = gateway.loop().getMessenger();
+    random = gateway.loop().getRandom();
     topologyManager = new TopologyManager(gateway.loop(), leadership);
     jobQueue = new JobQueue(gateway.loop(), leadership);
     jobRunner = new JobRunner(gateway, leadership);
@@ -146,13 +150,15 @@ public final class MetadataLeader {
   /**
    * A new catalog version is delivered at once. Other revisions first collect for an interval,
    * because joins and moves create several a second and each goes to every member.
+   *
+   * <p>A revision answers all watches together. Their timeouts are random, so that the following
+   * responses, and the pings that long polls cause, do not reach this node's network in bursts.
    */
   private Promise<MetadataResponse> watchImage(int nodeId, MetadataRequest.Watch watch) {
     topologyManager.recordHeartbeat(nodeId, watch.sender());
+    long timeoutMillis = random.nextLong(MIN_WATCH_TIMEOUT_MILLIS, MetadataRequest.MAX_WAIT_MILLIS);
     long intervalMillis =
-        Math.min(
-            MetadataRequest.MAX_WAIT_MILLIS,
-            imageStore.getTopology().computeRequestIntervalMillis());
+        Math.min(timeoutMillis, imageStore.getTopology().computeRequestIntervalMillis());
     return leadership
         .waitUntil(
             () -> !watch.awaitChange() || imageStore.getCatalogRevision() > watch.revision(),
@@ -162,7 +168,7 @@ public final class MetadataLeader {
                 leadership.waitUntil(
                     () ->
                         !watch.awaitChange() || imageStore.getImage().revision() > watch.revision(),
-                    MetadataRequest.MAX_WAIT_MILLIS - intervalMillis))
+                    timeoutMillis - intervalMillis))
         .map(_ -> new MetadataResponse.Update(imageStore.createUpdate(watch.revision())));
   }
 }

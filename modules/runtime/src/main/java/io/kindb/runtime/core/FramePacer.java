@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when the frames of one loop leave. See journal/packets.md and journal/overlay.md.
  *
- * <p>With few peers or few messages, a frame leaves at the end of its turn. Otherwise nearly every
+ * <p>With few peers, or few messages and short queues, a frame leaves at the end of its turn. Otherwise nearly every
  * message would be a packet, and the loop <i>paces</i>. A frame then has a <i>cost</i>, the delay
  * that it causes to other messages, which is estimated from the queueing delay. It leaves once the
  * time since the previous frame, multiplied by the number of its messages that are not {@link
@@ -22,6 +22,9 @@ import java.util.concurrent.TimeUnit;
 final class FramePacer {
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MIN_MESSAGES_PER_SECOND = 1_000;
+
+  /** At this queueing delay a loop paces at any message rate, which a saturated network limits. */
+  private static final long CONGESTED_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** With fewer peers, the messages of one turn share frames without waiting. */
   private static final int MIN_PEER_COUNT = 9;
@@ -81,11 +84,13 @@ final class FramePacer {
   private void finishWindow(long nowNanos) {
     long messagesPerSecond =
         TimeUnit.SECONDS.toNanos(windowMessageCount) / (nowNanos - windowStartNanos);
+    long meanQueueDelayNanos = windowQueueDelayNanos / windowFrameCount;
     isPacing =
         context.isPacingForced()
             || (windowPeerNodeIds.size() >= MIN_PEER_COUNT
-                && messagesPerSecond >= MIN_MESSAGES_PER_SECOND);
-    queueDelayNanos = isPacing ? windowQueueDelayNanos / windowFrameCount : 0;
+                && (messagesPerSecond >= MIN_MESSAGES_PER_SECOND
+                    || meanQueueDelayNanos >= CONGESTED_QUEUE_DELAY_NANOS));
+    queueDelayNanos = isPacing ? meanQueueDelayNanos : 0;
     costNanos = COST_PER_QUEUE_DELAY * queueDelayNanos;
     costNanos = costNanos < TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS) ? 0 : costNanos;
     // The fuller the frames are, the sooner the peer has one.

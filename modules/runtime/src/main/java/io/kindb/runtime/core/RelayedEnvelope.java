@@ -24,7 +24,7 @@ record RelayedEnvelope(
       new Topic<>(80, RecordCodec.create(RelayedEnvelope.class));
 
   enum Route {
-    /** The relay only saves frames. It returns the envelope if its own link is silent. */
+    /** The relay only saves frames. It also returns a copy if its own link is silent. */
     @Tag(0)
     OVERLAY,
 

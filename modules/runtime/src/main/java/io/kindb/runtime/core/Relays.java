@@ -75,10 +75,12 @@ final class Relays {
           new ByteReader(relayed.envelope()));
     } else if (relayed.route() == Route.FIRST_RELAY) {
       forwardEnvelope(relayed, relayed.envelope());
-    } else if (relayed.route() != Route.OVERLAY || overlay.isLinkActive(destinationNodeId)) {
-      sendTo(destinationNodeId, relayed);
     } else {
-      sendTo(sourceNodeId, relayed.withRoute(Route.DIRECT, relayed.envelope()));
+      sendTo(destinationNodeId, relayed);
+      // A silent link may be down or only idle. If it is idle, the returned copy is the slower one.
+      if (relayed.route() == Route.OVERLAY && !overlay.isLinkActive(destinationNodeId)) {
+        sendTo(sourceNodeId, relayed.withRoute(Route.DIRECT, relayed.envelope()));
+      }
     }
   }
 

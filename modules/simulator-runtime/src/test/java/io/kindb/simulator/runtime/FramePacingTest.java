@@ -57,6 +57,25 @@ class FramePacingTest {
     assertThat(measureCallMillis(true)).isLessThan(12);
   }
 
+  @Test
+  void loopWithFewMessagesPacesOnlyAtALongQueueingDelay() {
+    startTraffic(10, CONGESTED);
+    sendCallsAtLowRate(10);
+    assertThat(getCaller().getQueueDelayNanos()).isZero();
+
+    simulation.getNetwork().setConditions(new NetworkConditions(500, 40_000, 0, 0, 0, 0));
+    sendCallsAtLowRate(10);
+    assertThat(getCaller().getQueueDelayNanos()).isPositive();
+  }
+
+  /** Sends 200 calls a second, for 2 s. */
+  private void sendCallsAtLowRate(int peerCount) {
+    for (int index = 0; index < 400; index++) {
+      call(2 + index % peerCount, false).onValue(_ -> {});
+      simulation.runFor(5);
+    }
+  }
+
   private void startTraffic(int peerCount, NetworkConditions conditions) {
     simulation.getNetwork().setConditions(conditions);
     for (int nodeId = 1; nodeId <= peerCount + 1; nodeId++) {

@@ -104,6 +104,17 @@ class RelayTest {
   }
 
   @Test
+  void relayWithAnIdleLinkToTheCalleeForwardsTheRequest() {
+    startPacing();
+    simulation.runFor(100);
+    warmLinks(1, 2, 3, 4);
+    callerNodeIds.clear();
+    call(2, RELAYABLE).onValue(_ -> {});
+    simulation.runFor(2 * HOP_MILLIS + 2);
+    assertThat(callerNodeIds).containsExactly(1);
+  }
+
+  @Test
   void responseReturnsThroughItsWitnessToTheCallingLoop() {
     getMessenger(3, 0).setClaimVerifier(claim -> claim[0] == CLAIMED_VALUE);
     assertThat(countHops(WITNESSED)).isEqualTo(3);
