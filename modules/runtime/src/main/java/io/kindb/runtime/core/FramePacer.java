@@ -34,7 +34,7 @@ final class FramePacer {
   /** Bounds the wait on a connection whose frames have a single message. */
   private static final int MAX_INTERVAL_PER_QUEUE_DELAY = 4;
 
-  private static final int MAX_UNANSWERED_INTERVAL_PER_QUEUE_DELAY = 8;
+  private static final int MAX_UNANSWERED_INTERVAL_PER_QUEUE_DELAY = 6;
   private static final int DEFERRAL_PER_QUEUE_DELAY = 16;
   private static final long MAX_DEFERRAL_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Deferrable.MAX_DELAY_MILLIS);
