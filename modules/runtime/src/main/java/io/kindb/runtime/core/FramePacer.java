@@ -8,12 +8,12 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides when the frames of one loop leave. See journal/packets.md and journal/overlay.md.
  *
- * <p>With few peers, or few messages and short queues, a frame leaves at the end of its turn. Otherwise nearly every
- * message would be a packet, and the loop <i>paces</i>. A frame then has a <i>cost</i>, the delay
- * that it causes to other messages, which is estimated from the queueing delay. It leaves once the
- * time since the previous frame, multiplied by the number of its messages that are not {@link
- * Deferrable}, reaches that cost. So a rarely used connection waits for nothing, a busy one sends
- * batches, and all send fewer frames as the network's queues grow.
+ * <p>With few peers, or few messages and short queues, a frame leaves at the end of its turn.
+ * Otherwise nearly every message would be a packet, and the loop <i>paces</i>. A frame then has a
+ * <i>cost</i>, the delay that it causes to other messages, which is estimated from the queueing
+ * delay. It leaves once the time since the previous frame, multiplied by the number of its messages
+ * that are not {@link Deferrable}, reaches that cost. So a rarely used connection waits for
+ * nothing, a busy one sends batches, and all send fewer frames as the network's queues grow.
  *
  * <p>TCP acknowledges the second of two small segments in a packet of its own. So a frame costs
  * more until the peer has sent one since the previous, and the two ends of a busy connection
