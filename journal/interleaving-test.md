@@ -154,4 +154,6 @@ Seeds 1300001 to 1310000 then left none unexplained, but they had shaped the fix
 | 1405007 | A `COMMIT` under REPEATABLE READ checks two deferred references. PostgreSQL gives 40001 for the first, and KinDB first waits for the second one's parent | Open. It resembles `ORDER_OF_CHECKS`, whose experiment does not confirm it |
 
 It explained 583: `WAKEUP_RACE` 189, `AUTOCOMMIT_WITHOUT_EFFECT` 153, `ORDER_OF_CHECKS` 105, `ROW_IDENTITY` 49, `AUTOCOMMIT_RESTART` 39, `WAKEUP_ORDER` 34, `OVERTAKING_WAITER` 9,
-`EARLY_DEADLOCK` 2, `CHECK_OF_NEWEST_ROWS` 2 and `QUEUED_SHARED_LOCK` 1. No run followed the last fix.
+`EARLY_DEADLOCK` 2, `CHECK_OF_NEWEST_ROWS` 2 and `QUEUED_SHARED_LOCK` 1.
+
+A third run followed that fix, once, from 1500001: 536,351 statements, 25,132 waits, 498 explained and none unexplained. With 5, 2 and 0 in three runs, some of that zero is luck.
