@@ -63,7 +63,7 @@ Commit 910f039 with `--memory 8G`, beside 513,507 other rows:
 
 ## Release 0.2.0 against 0.1.0
 
-Row locks, the memory budget, the background scheduler and thread placement were measured together, in three alternating runs with the command of `docs/performance.md` and the same generator.
+Row locks, the memory budget, the background scheduler and thread placement were measured together, in three alternating runs with the command below and the same generator.
 The host withheld 337 and 385 CPU-seconds in the first pair, and 2 to 11 in the others.
 
 | | 0.1.0 | 0.2.0 |
@@ -76,3 +76,41 @@ The host withheld 337 and 385 CPU-seconds in the first pair, and 2 to 11 in the 
 
 The median saturated rate is 7% lower, inside the old build's range, although thread placement alone had seemed to gain 5%. So the other changes probably cost something; they were not measured one by one.
 The load is 7 to 11% slower in the quiet pairs, as in the comparison of thread placement.
+
+The same runs of that early 0.2.0 build beside PostgreSQL, whose blocks were too short to establish a sustained rate:
+
+```sh
+scripts/compare-with-postgres --server-cpus 0-11 --generator-cpus 16-31 --workloads mix --rates 30000,45000,60000,120000 --blocks 1 --duration 15
+```
+
+| Offered requests/s (deletes/s) | Measure | KinDB | PostgreSQL |
+|---|---|---|---|
+| 30,000 (1,200) | p50, ms | 2.5; 1.2; 1.1 | 1.2; 0.4; 0.4 |
+| | p99, ms | 13; 5.8; 6.2 | 18; 2.5; 2.6 |
+| 45,000 (1,800) | p99, ms | 15; 10; 12 | 303; 3.6; 5.0 |
+| | Share of the worst type above 50 ms | 0%; 0%; 1.6% | 13%; 0.8%; 1.6% |
+| 60,000 (2,400) | p99, ms | 1,020; 67; 33 | 639; 41; 17 |
+| | Share of the worst type above 50 ms | 72%; 3.5%; 2.3% | 100%; 3.7%; 0.6% |
+| 120,000 | Served, thousand requests/s | 58; 70; 79 | 63; 62; 62 |
+| | Server CPU, µs for each request | 153; 142; 122 | 156; 157; 157 |
+| Load | Thousand rows/s | 269; 323; 321 | 198; 270; 295 |
+
+## Fixed rates on 688ed678
+
+Both tables under "One machine" in `docs/performance.md` are of 688ed678, and 0.1.0 is e42e66c. Later changes were not measured. In the comparison of the releases, the host withheld more CPU time
+from 0.1.0 in two of three pairs, so the 15% between the median saturated rates is no evidence of a gain.
+
+The rates beside PostgreSQL were fixed beforehand. The plan was four blocks in each run, for 300 s at each rate; the machine time allowed two. I shortened it before seeing any result.
+The runs had the initial seeds 100, 200 and 300, so that no block repeats another's requests. The host withheld 5 to 6 of about 7,400 CPU-seconds in each run. Every block, in order:
+
+| Offered requests/s | Measure | KinDB | PostgreSQL |
+|---|---|---|---|
+| 40,000 | p99, ms | 4, 6; 5, 5; 5, 5 | 3, 3; 3, 3; 3, 4 |
+| | Workspace deletes above 50 ms, of about 200 | 0, 2; 1, 0; 0, 0 | 0, 0; 0, 0; 0, 0 |
+| 60,000 | p99, ms | 13, 8; 17, 7; 7, 12 | 13, 15; 326, 76; 35, 276 |
+| | Workspace deletes above 50 ms, of about 300 | 0, 1; 4, 1; 0, 0 | 1, 0; 103, 13; 1, 104 |
+| 80,000 | p99, ms | 2,392, 103; 692, 107; 136, 987 | 5,833, 5,734; 5,833, 5,145; 5,341, 7,766 |
+| | Served, thousand requests/s | 82, 80; 80, 80; 80, 77 | 65, 65; 65, 67; 67, 60 |
+
+The verdict depends on the length. After the first run, both systems passed at 60,000, and KinDB failed at 40,000 on two slow workspace deletes (bound 1.46%). After the second, both failed at 60,000,
+KinDB with a bound of 1.02%. Workspace deletes are 0.02% of the requests and decide KinDB's result, so its pass at 60,000 is narrow and needs the full 300 s to confirm.
