@@ -238,3 +238,17 @@ acknowledged as complete. Such a read names about 12,000 keys, in every partitio
 catalog or no consistent snapshot. The shares of outages, schema changes and load in that were not separated. The same starvation appeared on 5adbe1d.
 
 The check of the smallest history took about two minutes, with the samples of its stack in the hash of an exchange. With invocations hashed by id it takes 39 s, on another machine.
+
+### The repetition on 7bb81f99
+
+Row locks, pacing, the health monitor and the scheduling of cascades changed afterwards. All 30,000 seeds from 3,200,001 passed. The histories were repeated on new machines, with the first 300 s of the
+same schedule. One server counted 78,440 responses through a witness and 318,490 overlay routes in 150 s.
+
+| Recorder | Families | Deletes without a NOTICE | Small cascades: p99, maximum | Large cascades: p50, maximum | Not confirmed in 60 s |
+|---|--:|--:|---|---|--:|
+| Large cluster, first | 10,614 | 10,128 | 6.5 s, 18.9 s | 3.0 s, 77 s | 1 |
+| Large cluster, second | 10,644 | 10,042 | 4.1 s, 19.4 s | 2.9 s, 96 s | 5 |
+| Small cluster | 9,899 | 9,432 | 2.0 s, 16.6 s | 1.1 s, 29.4 s | 0 |
+
+There was again no violation and no logged error, and both mixes agreed with their models. A first audit of the large cluster ran beside the final reads, and the script stopped it after 30 s without a result.
+The next was clean in both databases, as was that of the small cluster.
