@@ -138,3 +138,8 @@ numeric constants of the classes [counted before](background-scheduler.md#count)
 
 A level of a chain takes two round trips and a sync: 0.85, 2.3 and 6.3 ms at simulated round trips of 0.2, 1 and 3 ms. Refusing a deep chain would need a walk of the same length
 before every delete in a self-referencing table, and a limit that depends on the network. So the [guarantees](../docs/guarantees.md) state the depth instead.
+
+## Three nodes, before and after the order of cascades was corrected
+
+Before, at 20,000 requests/s, the second tree of a process took 2.9 to 3.4 s, and the slowest request type had a p99 of 905, 118 and 1,139 ms. Afterwards, on another machine and at 30,000 requests/s, three trees in turn
+took 5.6, 4.3 and 3.1 s, with 140, 101 and 120 ms. The waits of a second did not recur, but these are not alternating runs.
