@@ -3,12 +3,13 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.kindb</groupId>
   <artifactId>kindb</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>KinDB</name>
 
   <!-- In dependency order: a module may depend only on modules above it. -->
   <modules>
+    <module>modules/test-postgres</module>
     <module>modules/runtime</module>
     <module>modules/storage</module>
     <module>modules/catalog</module>
@@ -22,7 +23,6 @@
     <module>modules/sql</module>
     <module>modules/pgwire</module>
     <module>modules/server</module>
-    <module>modules/test-postgres</module>
     <module>modules/bench</module>
     <module>modules/simulator</module>
     <module>modules/cli</module>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kindb</groupId>
     <artifactId>kindb</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kindb-cascade</artifactId>
@@ -14,6 +14,12 @@
       <groupId>io.kindb</groupId>
       <artifactId>kindb-kvclient</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kindb</groupId>
+      <artifactId>kindb-test-postgres</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kindb</groupId>
     <artifactId>kindb</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kindb-server</artifactId>
@@ -34,6 +34,12 @@
       <artifactId>org.eclipse.xtext.xbase.lib</artifactId>
       <version>2.45.0</version>
       <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.kindb</groupId>
+      <artifactId>kindb-test-postgres</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

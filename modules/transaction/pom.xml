@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kindb</groupId>
     <artifactId>kindb</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>kindb-transaction</artifactId>
@@ -18,6 +18,12 @@
     <dependency>
       <groupId>io.kindb</groupId>
       <artifactId>kindb-simulator-runtime</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.kindb</groupId>
+      <artifactId>kindb-test-postgres</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

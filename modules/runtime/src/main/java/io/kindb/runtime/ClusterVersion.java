@@ -17,7 +17,7 @@ public final class ClusterVersion {
   public static final int OLDEST = 3;
 
   /** The newest version that this release defines. */
-  public static final int LATEST = 3;
+  public static final int LATEST = 4;
 
   private record RemovalListener(int maxAnnouncedVersion, Runnable action) {}
 
