@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,12 +22,14 @@ import org.junit.jupiter.params.provider.MethodSource;
  *
  * <p>The compatible scripts also run on PostgreSQL. {@code -Dscripts.rewrite=true} stores the
  * actual outcomes as the expected ones: PostgreSQL's in the compatible scripts, and KinDB's in the
- * specific ones.
+ * specific ones. {@code -Dscripts.name=REGEX} selects scripts by their path.
  */
 class SqlScriptTest {
   private static final Path ROOT = Path.of("src/test/resources/sql");
   private static final Path COMPATIBLE = ROOT.resolve("compatible");
   private static final boolean REWRITE = Boolean.getBoolean("scripts.rewrite");
+  private static final Pattern NAME_PATTERN =
+      Pattern.compile(System.getProperty("scripts.name", ""));
 
   @RegisterExtension static final PostgresServer POSTGRES = new PostgresServer();
 
@@ -74,7 +77,11 @@ class SqlScriptTest {
 
   private static List<Path> listScripts(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
-      return paths.filter(Files::isRegularFile).sorted().toList();
+      return paths
+          .filter(Files::isRegularFile)
+          .filter(path -> NAME_PATTERN.matcher(path.toString()).find())
+          .sorted()
+          .toList();
     }
   }
 }

@@ -23,6 +23,12 @@ final class GrammarParser extends SQLParser {
   /** Bounds the parser's stack where operators nest without brackets, as in NOT NOT NOT. */
   private static final int MAX_RECURSION_DEPTH = 200;
 
+  /**
+   * The grammar parses the operand of a prefix operator such as {@code ~} this many levels below
+   * the right operand of an infix one such as {@code &}. PostgreSQL gives both one level.
+   */
+  private static final int PREFIX_PRECEDENCE_GAP = 2;
+
   private GrammarParser(List<SqlToken> tokens, PredictionMode mode) {
     super(new BufferedTokenStream(new ListTokenSource(tokens)));
     removeErrorListeners();
@@ -71,6 +77,12 @@ final class GrammarParser extends SQLParser {
     if (_precedenceStack.size() > MAX_RECURSION_DEPTH) {
       throw SyntaxNode.createDepthError((SqlToken) getCurrentToken());
     }
-    super.enterRecursionRule(context, state, rule, precedence);
+    super.enterRecursionRule(
+        context, state, rule, precedence + (isPrefixOperand(context) ? PREFIX_PRECEDENCE_GAP : 0));
+  }
+
+  private static boolean isPrefixOperand(ParserRuleContext operand) {
+    ParserRuleContext parent = operand.getParent();
+    return parent.getChildCount() == 1 && parent.getChild(0) instanceof OpContext;
   }
 }
