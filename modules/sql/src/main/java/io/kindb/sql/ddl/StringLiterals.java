@@ -4,6 +4,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.sql.ast.Expression;
 import io.kindb.sql.ast.Expression.Literal;
 import io.kindb.sql.expression.ParameterTypes;
+import io.kindb.sql.expression.PredicateRewriter;
 import io.kindb.sql.parser.SqlFormatter;
 import io.kindb.sql.parser.SqlParser;
 import io.kindb.sql.type.SqlType;
@@ -11,6 +12,8 @@ import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -51,7 +54,7 @@ final class StringLiterals {
    */
   static Expression convertToUtc(Expression expression, ZoneId zone, Probe probe) {
     return replaceLiterals(
-        expression,
+        substitute(expression, StringLiterals::separateLiteralUses),
         probe,
         (text, typeSupplier) -> {
           SqlType type =
@@ -59,6 +62,23 @@ final class StringLiterals {
           String utcText = formatInUtc(TypeCodec.of(type), text, zone);
           return !utcText.equals(text) && typeSupplier.get() == type ? utcText : text;
         });
+  }
+
+  /** Expands a predicate that compares one literal several times, each time with its own type. */
+  private static Expression separateLiteralUses(Expression node) {
+    if (!(node instanceof Expression.Between) && !(node instanceof Expression.InList)) {
+      return node;
+    }
+    Expression operand = node.getChildren().getFirst();
+    List<Expression> values =
+        operand instanceof Expression.RowConstructor row ? row.fields() : List.of(operand);
+    boolean comparesLiteral =
+        values.stream()
+            .anyMatch(
+                value -> value instanceof Literal literal && literal.kind() == Literal.Kind.STRING);
+    return comparesLiteral
+        ? Objects.requireNonNullElse(PredicateRewriter.rewrite(node), node)
+        : node;
   }
 
   /** Returns {@code text} itself if it is not a value of the codec's type. */

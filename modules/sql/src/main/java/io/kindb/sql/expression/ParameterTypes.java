@@ -5,18 +5,20 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
  * The parameter types of one statement while it is bound. A parameter without a declared type takes
- * the first type to which it is coerced.
+ * the first type to which it is coerced, and its other uses convert that value.
  */
 public final class ParameterTypes {
   private static final int MAX_PARAMETER_COUNT = 65_535;
 
   private final List<SqlType> types = new ArrayList<>();
   private final boolean allowsUndeclared;
+  private final BitSet literalIndexes = new BitSet();
 
   /** Starts from the OIDs of a Parse message, where 0 leaves the type to be inferred. */
   public ParameterTypes(int[] declaredOids) {
@@ -38,6 +40,19 @@ public final class ParameterTypes {
   /** Returns the instance for a statement that cannot have parameters. */
   public static ParameterTypes createEmpty() {
     return new ParameterTypes();
+  }
+
+  /**
+   * Returns the instance for parameters that stand for literals, with OID 0 for a string. Each use
+   * of a string parses it anew, and one value cannot represent two results, so a second type gives
+   * 42P18.
+   */
+  public static ParameterTypes createForLiterals(int[] oids) {
+    var parameterTypes = new ParameterTypes(oids);
+    for (int index = 0; index < oids.length; index++) {
+      parameterTypes.literalIndexes.set(index, oids[index] == 0);
+    }
+    return parameterTypes;
   }
 
   public boolean hasEnumType() {
@@ -63,14 +78,22 @@ public final class ParameterTypes {
     while (types.size() < number) {
       types.add(SqlType.UNKNOWN);
     }
-    return new BoundParameter(number - 1, types.get(number - 1));
+    return new BoundParameter(
+        number - 1, literalIndexes.get(number - 1) ? SqlType.UNKNOWN : types.get(number - 1));
   }
 
   /** Gives the parameter {@code type}, unless it has one, and returns it with its final type. */
   BoundParameter inferType(BoundParameter parameter, SqlType type) {
-    if (types.get(parameter.index()) == SqlType.UNKNOWN) {
-      types.set(parameter.index(), type);
+    int index = parameter.index();
+    SqlType previousType = types.get(index);
+    if (previousType == SqlType.UNKNOWN) {
+      types.set(index, type);
+    } else if (previousType != type && literalIndexes.get(index)) {
+      throw new SqlException(
+          SqlState.INDETERMINATE_DATATYPE,
+          "literal $%d is read both as %s and as %s"
+              .formatted(index + 1, previousType.getSqlName(), type.getSqlName()));
     }
-    return bindParameter(parameter.index() + 1);
+    return new BoundParameter(index, types.get(index));
   }
 }

@@ -18,11 +18,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites BETWEEN, negated predicates and predicates over rows into simpler ones. */
-final class PredicateRewriter {
+public final class PredicateRewriter {
   private PredicateRewriter() {}
 
   /** Returns an equivalent of {@code node}, or null if the binder handles it directly. */
-  static @Nullable Expression rewrite(Expression node) {
+  public static @Nullable Expression rewrite(Expression node) {
     return switch (node) {
       case Between(var operand, var low, var high, boolean negated) -> {
         var range =

@@ -19,6 +19,7 @@ final class CachedStatement {
   private final Planner planner;
   private final Statement statement;
   private final int @Nullable [] parameterTypeOids;
+  private final boolean isTemplate;
   private @Nullable CachedPlan defaultPlan;
 
   /** The plans for other scopes than the default one, the least recently planned first. */
@@ -26,9 +27,25 @@ final class CachedStatement {
 
   /** {@code parameterTypeOids} is null for a statement that cannot have parameters. */
   CachedStatement(Planner planner, Statement statement, int @Nullable [] parameterTypeOids) {
+    this(planner, statement, parameterTypeOids, /* isTemplate= */ false);
+  }
+
+  private CachedStatement(
+      Planner planner,
+      Statement statement,
+      int @Nullable [] parameterTypeOids,
+      boolean isTemplate) {
+    this.isTemplate = isTemplate;
     this.planner = planner;
     this.statement = statement;
     this.parameterTypeOids = parameterTypeOids;
+  }
+
+  /** Returns a statement whose parameters stand for the literals of {@code template}. */
+  static CachedStatement createTemplate(
+      Planner planner, Statement statement, StatementTemplate template) {
+    return new CachedStatement(
+        planner, statement, template.getParameterTypeOids(), /* isTemplate= */ true);
   }
 
   Statement getStatement() {
@@ -66,9 +83,11 @@ final class CachedStatement {
     var parameterTypes =
         parameterTypeOids == null
             ? ParameterTypes.createEmpty()
-            : new ParameterTypes(
-                parameterTypeOids,
-                () -> schemaSupplier.get().getCatalog(scope.databaseId()).listEnumTypes());
+            : isTemplate
+                ? ParameterTypes.createForLiterals(parameterTypeOids)
+                : new ParameterTypes(
+                    parameterTypeOids,
+                    () -> schemaSupplier.get().getCatalog(scope.databaseId()).listEnumTypes());
     return CachedPlan.of(planner.planStatement(statement, parameterTypes, scope, schemaSupplier));
   }
 }

@@ -67,7 +67,9 @@ final class StatementCache {
 
   private List<CachedStatement> parseTemplate(StatementTemplate template) {
     try {
-      return parseStatements(template.sql(), template.getParameterTypeOids());
+      return SqlParser.parseStatements(template.sql()).stream()
+          .map(statement -> CachedStatement.createTemplate(planner, statement, template))
+          .toList();
     } catch (SqlException _) {
       return List.of();
     }
