@@ -184,7 +184,7 @@ final class PrimaryConverter {
     if (node.peekToken() == INTERVAL) {
       throw node.createUnsupportedError("INTERVAL with a field qualifier");
     }
-    TypeName type = TypeConverter.readType(node);
+    TypeName type = TypeConverter.readLiteralType(node);
     return new Cast(readConstant(node), type);
   }
 }

@@ -48,7 +48,12 @@ final class TypeConverter {
   private TypeConverter() {}
 
   static TypeName readType(SyntaxNode parent) {
-    return parent.readRule(RULE_data_type, TypeConverter::convertType);
+    return parent.readRule(RULE_data_type, node -> convertType(node, List.of(1)));
+  }
+
+  /** Reads the type before a string literal, where {@code char} has no default length. */
+  static TypeName readLiteralType(SyntaxNode parent) {
+    return parent.readRule(RULE_data_type, node -> convertType(node, List.of()));
   }
 
   /** Reads the optional length, or precision and scale, that follows a type keyword. */
@@ -59,8 +64,10 @@ final class TypeConverter {
     return parent.readNextRule(node -> node.readRules(RULE_iconst, TypeConverter::convertModifier));
   }
 
-  private static TypeName convertType(SyntaxNode node) {
-    TypeName element = node.readRule(RULE_predefined_type, TypeConverter::convertElementType);
+  private static TypeName convertType(SyntaxNode node, List<Integer> defaultCharModifiers) {
+    TypeName element =
+        node.readRule(
+            RULE_predefined_type, child -> convertElementType(child, defaultCharModifiers));
     boolean array = node.acceptTokens(ARRAY);
     // As in PostgreSQL, declared array bounds are not part of the type.
     while (node.acceptRule(RULE_array_type)) {
@@ -69,7 +76,7 @@ final class TypeConverter {
     return new TypeName(element.name(), element.modifiers(), array);
   }
 
-  private static TypeName convertElementType(SyntaxNode node) {
+  private static TypeName convertElementType(SyntaxNode node, List<Integer> defaultCharModifiers) {
     if (node.peekRule() == RULE_schema_qualified_name_nontype) {
       QualifiedName qualified = NameConverter.readBuiltInName(node);
       String name = "public".equals(qualified.schema()) ? qualified.name() : qualified.toString();
@@ -89,7 +96,7 @@ final class TypeConverter {
       case FLOAT -> readFloatType(node);
       case DEC, DECIMAL, NUMERIC -> new TypeName("numeric", readModifiers(node), false);
       case VARCHAR -> new TypeName("varchar", readModifiers(node), false);
-      case CHAR, CHARACTER, NCHAR -> readCharacterType(node);
+      case CHAR, CHARACTER, NCHAR -> readCharacterType(node, defaultCharModifiers);
       case TIME -> readTimeType(node, "time");
       case TIMESTAMP -> readTimeType(node, "timestamp");
       case INTERVAL -> new TypeName("interval", readModifiers(node), false);
@@ -108,12 +115,12 @@ final class TypeConverter {
     return TypeName.of(precisionBits <= MAX_REAL_PRECISION_BITS ? "float4" : "float8");
   }
 
-  private static TypeName readCharacterType(SyntaxNode node) {
+  private static TypeName readCharacterType(SyntaxNode node, List<Integer> defaultModifiers) {
     if (node.acceptTokens(VARYING)) {
       return new TypeName("varchar", readModifiers(node), false);
     }
     List<Integer> modifiers = readModifiers(node);
-    return new TypeName("bpchar", modifiers.isEmpty() ? List.of(1) : modifiers, false);
+    return new TypeName("bpchar", modifiers.isEmpty() ? defaultModifiers : modifiers, false);
   }
 
   private static TypeName readTimeType(SyntaxNode node, String name) {
