@@ -55,7 +55,8 @@ public final class Identifiers {
     return new String(characters);
   }
 
-  private static String unquoteIdentifier(String text) {
+  /** Returns the name that the quoted or unquoted identifier {@code text} stands for. */
+  public static String unquoteIdentifier(String text) {
     String name =
         text.startsWith("\"")
             ? text.substring(1, text.length() - 1).replace("\"\"", "\"")

@@ -1,6 +1,7 @@
 package io.kindb.sql.session;
 
 import io.kindb.catalog.SqlException;
+import io.kindb.sql.parser.Identifiers;
 import io.kindb.sql.type.SqlType;
 import io.kindb.sql.type.TypeCodec;
 import java.time.ZoneOffset;
@@ -23,7 +24,7 @@ final class SettingParsers {
   private static final List<String> MEMORY_UNITS = List.of("B", "kB", "MB", "GB", "TB");
   private static final int MIN_MEMORY_KILOBYTES = 64;
   private static final Pattern PATH_ENTRY =
-      Pattern.compile("\\G\\s*(?:\"((?:[^\"]|\"\")*+)\"|([^\",\\s]+))\\s*(?:,|$)");
+      Pattern.compile("\\G\\s*((?:\"[^\"]*+\")++|[^\",\\s]+)\\s*(?:,|$)");
 
   private enum DurationUnit {
     D(86_400_000),
@@ -173,10 +174,7 @@ final class SettingParsers {
     Matcher matcher = PATH_ENTRY.matcher(text);
     int end = 0;
     while (matcher.find()) {
-      names.add(
-          matcher.group(1) == null
-              ? matcher.group(2).toLowerCase(Locale.ROOT)
-              : matcher.group(1).replace("\"\"", "\""));
+      names.add(Identifiers.unquoteIdentifier(matcher.group(1)));
       end = matcher.end();
     }
     if (!text.substring(end).isBlank()) {
