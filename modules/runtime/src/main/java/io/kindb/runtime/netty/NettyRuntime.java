@@ -15,11 +15,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import java.net.InetAddress;
-import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +60,9 @@ public final class NettyRuntime implements NodeContext, AutoCloseable {
                 disk, NettyRuntime::readWallClockMicros, this::executeOnWorker);
     this.group = new LoopGroup(options.loopCount());
     this.transport = new TcpTransport(this, group, options);
-    var random = new SplittableRandom(new SecureRandom().nextLong());
     var createdLoops = new ArrayList<EventLoop>();
     for (int index = 0; index < options.loopCount(); index++) {
-      createdLoops.add(new NettyLoop(index, random.split(), this, group));
+      createdLoops.add(new NettyLoop(index, new BufferedSecureRandom(), this, group));
     }
     this.loops = List.copyOf(createdLoops);
   }

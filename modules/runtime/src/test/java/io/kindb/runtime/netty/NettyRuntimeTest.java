@@ -27,6 +27,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -171,6 +172,23 @@ class NettyRuntimeTest {
     NettyRuntime peer = startNode(nodeId, loopCount, secret);
     caller.getNetwork().setPeerAddress(nodeId, peer.getNetwork().getLocalAddress());
     return peer;
+  }
+
+  /** The states of a SplittableRandom, which its results reveal, have a constant difference. */
+  @Test
+  void twoRandomValuesDoNotPredictTheNext() throws Exception {
+    EventLoop loop = startNode(9, 1, "secret").getEventLoops().getFirst();
+    var values = new CompletableFuture<long[]>();
+    loop.execute(() -> values.complete(loop.getRandom().longs(2_000).toArray()));
+    long[] states = LongStream.of(values.get()).map(NettyRuntimeTest::invertSplitMix).toArray();
+    assertThat(states).doesNotHaveDuplicates();
+    assertThat(states[2] - states[1]).isNotEqualTo(states[1] - states[0]);
+  }
+
+  private static long invertSplitMix(long value) {
+    long state = (value ^ (value >>> 31) ^ (value >>> 62)) * 0x319642b2d24d8ec3L;
+    state = (state ^ (state >>> 27) ^ (state >>> 54)) * 0x96de1b173f119089L;
+    return state ^ (state >>> 30) ^ (state >>> 60);
   }
 
   private NettyRuntime startNode(int nodeId, int loopCount, String secret) throws IOException {
