@@ -9,6 +9,7 @@ public final class Edge {
   private final TableSchema child;
   private final TableSchema parent;
   private final IndexSchema reverseIndex;
+  private final List<Edge> olderTwins;
   private final DeleteBehavior deleteBehavior;
 
   /** Links the edge into its tables. Older edges must have been created already. */
@@ -17,7 +18,8 @@ public final class Edge {
     this.child = child;
     this.parent = parent;
     reverseIndex = child.getIndex(foreignKey.reverseIndexId());
-    deleteBehavior = hasActingTwin() ? DeleteBehavior.IGNORE : computeDeleteBehavior();
+    olderTwins = findOlderTwins();
+    deleteBehavior = olderTwins.isEmpty() ? computeDeleteBehavior() : DeleteBehavior.IGNORE;
     child.parentEdges.add(this);
     parent.childEdges.add(this);
     for (IndexSchema index : child.getIndexes()) {
@@ -43,6 +45,12 @@ public final class Edge {
     return reverseIndex;
   }
 
+  /** Returns the older public constraints that have the same columns and parent. */
+  public List<Edge> getOlderTwins() {
+    return olderTwins;
+  }
+
+  /** Returns what a tombstone does on this edge, which is nothing if it has an older twin. */
   public DeleteBehavior getDeleteBehavior() {
     return deleteBehavior;
   }
@@ -108,22 +116,23 @@ public final class Edge {
     return values;
   }
 
-  private boolean isPublic() {
+  public boolean isPublic() {
     return foreignKey.state().compareTo(ForeignKey.State.PUBLIC_STRICT) >= 0;
   }
 
-  /** Returns whether an older public constraint has the same columns and parent. */
-  private boolean hasActingTwin() {
+  private List<Edge> findOlderTwins() {
     return child.parentEdges.stream()
-        .anyMatch(
+        .filter(
             older ->
                 older.isPublic()
                     && older.foreignKey.parentTableId() == foreignKey.parentTableId()
                     && older.foreignKey.parentColumnIds().equals(foreignKey.parentColumnIds())
-                    && older.foreignKey.childColumnIds().equals(foreignKey.childColumnIds()));
+                    && older.foreignKey.childColumnIds().equals(foreignKey.childColumnIds()))
+        .toList();
   }
 
-  private DeleteBehavior computeDeleteBehavior() {
+  /** Returns the behavior that the edge has unless an older twin acts. */
+  public DeleteBehavior computeDeleteBehavior() {
     if (!isPublic()) {
       return foreignKey.state().compareTo(ForeignKey.State.GUARDED) >= 0
           ? DeleteBehavior.GUARD

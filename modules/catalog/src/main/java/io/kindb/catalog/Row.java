@@ -38,6 +38,11 @@ public record Row(
     return Hashing.xxh3_64().hashBytesToLong(sourceKey) | 1;
   }
 
+  /** Returns whether {@code other} is a version of this row, with the same primary key. */
+  public boolean isSameRow(@Nullable Row other) {
+    return other != null && other.creationStamp == creationStamp;
+  }
+
   long getColumnStamp(int columnId) {
     boolean changed = columnId < columnStamps.length && columnStamps[columnId] != 0;
     return changed ? columnStamps[columnId] : creationStamp;

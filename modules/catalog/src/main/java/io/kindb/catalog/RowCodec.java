@@ -55,6 +55,12 @@ public final class RowCodec {
     return Bytes.getLong(storedValue, Long.BYTES);
   }
 
+  public static long getCreationStamp(byte[] storedValue) {
+    return storedValue[2 * Long.BYTES] == FORMAT_UNCHANGED_STAMPS
+        ? getKeyStamp(storedValue)
+        : Bytes.getLong(storedValue, 2 * Long.BYTES + 1);
+  }
+
   /** Returns the version and the key stamp of {@code storedValue}, in the same format. */
   public static byte[] copyHeader(byte[] storedValue) {
     return Arrays.copyOf(storedValue, 2 * Long.BYTES);

@@ -3,6 +3,7 @@ package io.kindb.kvclient;
 import io.kindb.catalog.Schema;
 import io.kindb.kvclient.lock.LockRegistry;
 import io.kindb.partition.FollowedTerms;
+import io.kindb.runtime.ClusterVersion;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.HybridClock;
 import io.kindb.runtime.Network;
@@ -14,6 +15,7 @@ import java.util.Map;
 public record Gateway(
     EventLoop loop,
     HybridClock clock,
+    ClusterVersion clusterVersion,
     Network network,
     ClusterView cluster,
     PartitionRouter router,
@@ -26,6 +28,7 @@ public record Gateway(
     return new Gateway(
         loop,
         runtime.getClock(),
+        runtime.getClusterVersion(),
         runtime.getNetwork(),
         cluster,
         router,

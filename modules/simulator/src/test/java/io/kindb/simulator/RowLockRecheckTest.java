@@ -2,6 +2,7 @@ package io.kindb.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,5 +85,52 @@ class RowLockRecheckTest extends RowLockTestBase {
     assertThat(format(awaitUnblocked(delete))).isEqualTo("DELETE 0");
     assertThat(format(runUnblocked(client, "SELECT id FROM tasks WHERE id = 11 FOR UPDATE NOWAIT")))
         .isEqualTo("[[11]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM projects WHERE id = 3",
+        "DELETE FROM projects WHERE code = 30",
+        "DELETE FROM projects WHERE code > 25",
+        "DELETE FROM projects p USING projects q WHERE p.id = q.id + 2",
+        "UPDATE projects SET counter = counter + 1 WHERE id = 3",
+        "SELECT id FROM projects WHERE id = 3 FOR KEY SHARE"
+      })
+  void waiterSkipsTheRowThatTookTheKeyOfADeletedRow(String statement) {
+    for (String prefix : List.of("", "BEGIN; ")) {
+      for (String keys : List.of("3, 30", "3, 31", "4, 30")) {
+        client.query("DELETE FROM projects WHERE id > 2; INSERT INTO projects VALUES (3, 30, 0)");
+        client.query(
+            "BEGIN; DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (%s, 0)"
+                .formatted(keys));
+        var waiter = startBlocked(otherClient, prefix + statement);
+        client.query("COMMIT");
+
+        assertThat(format(awaitUnblocked(waiter))).as("%s keys=%s", prefix, keys).endsWith(" 0");
+        client.query("SELECT FROM projects FOR UPDATE NOWAIT");
+        otherClient.query("COMMIT");
+      }
+    }
+  }
+
+  @Test
+  void waiterFollowsARowWhoseOldKeyWasTaken() {
+    client.query(
+        "BEGIN; UPDATE projects SET id = 4 WHERE id = 3; INSERT INTO projects VALUES (3, 5, 0)");
+    var update =
+        startBlocked(otherClient, "UPDATE projects SET counter = 1 WHERE code = 30 RETURNING id");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(update))).isEqualTo("[[4]]");
+  }
+
+  @Test
+  void exchangeOfPrimaryKeysWaitsForAKeyShareLock() {
+    client.query("BEGIN; SELECT FROM tasks WHERE id = 11 FOR KEY SHARE");
+    var update = startBlocked(otherClient, "UPDATE tasks SET id = 23 - id WHERE id < 13");
+    client.query("COMMIT");
+
+    assertThat(format(awaitUnblocked(update))).isEqualTo("UPDATE 2");
   }
 }

@@ -365,24 +365,6 @@ class RowLockTest extends RowLockTestBase {
     assertThat(countRows("projects WHERE counter = 12345")).isOne();
   }
 
-  /** PostgreSQL updates no row here, although the key had one before and after the other commit. */
-  @ParameterizedTest
-  @CsvSource({"3, id = 3", "4, code = 30"})
-  void updateByKeyFindsTheRowThatHasReplacedItsRow(int newId, String condition) {
-    client.query(
-        "BEGIN; DELETE FROM projects WHERE id = 3; INSERT INTO projects VALUES (%d, 30, 5)"
-            .formatted(newId));
-    Promise<SqlResult> update =
-        startBlocked(
-            otherClient,
-            "UPDATE projects SET counter = counter + 1 WHERE %s RETURNING counter"
-                .formatted(condition));
-
-    client.query("COMMIT");
-
-    assertThat(format(awaitUnblocked(update))).isEqualTo("[[6]]");
-  }
-
   @Test
   void waiterHoldsNoRowThatFollowsTheOneItWaitsFor() {
     client.query("BEGIN; SELECT FROM tasks WHERE id = 12 FOR UPDATE");

@@ -116,14 +116,6 @@ public interface RowAccess {
   Promise<Unit> lockConflicts(List<RowToLock> rows);
 
   /**
-   * Fails the attempt so that the body runs again at a new snapshot, unless it cannot be run again.
-   * A statement that finds its row by a UNIQUE key calls it if that row has lost the key, since
-   * another row may have taken it in the same commit. So does one that has locked a row's
-   * replacement and cannot use it.
-   */
-  void restartIfPossible();
-
-  /**
    * Must complete before rows are sent to the client from inside the body, which is needed only for
    * a large result. It may restart the attempt, to obtain a snapshot that needs no later restart.
    * Afterwards the body is never run again, and a failure that needs a retry is SQLSTATE 40001.

@@ -1,6 +1,7 @@
 package io.kindb.kvclient.lock;
 
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.RowCodec;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.LockRequest;
 import io.kindb.partition.protocol.LockResult;
@@ -25,12 +26,13 @@ final class HeldLockSet {
     LockRequest request;
     final @Nullable Lock earlier;
 
-    /** The value is dropped when the statement ends, since later ones read the same row. */
-    LockResult result;
+    /** Of the row, it has only the header, whose version shows a later request to be outdated. */
+    final LockResult result;
 
     private Lock(LockRequest request, LockResult result, @Nullable Lock earlier) {
       this.request = request;
-      this.result = result;
+      byte[] value = result.value();
+      this.result = value == null ? result : result.withValue(RowCodec.copyHeader(value));
       this.earlier = earlier;
     }
   }
@@ -136,13 +138,24 @@ final class HeldLockSet {
     return requests;
   }
 
-  /** Drops the rows that came with the locks from {@code startNumber} on. */
-  void discardValues(long startNumber) {
-    for (Lock lock : locks.reversed()) {
-      if (lock.request.number() < startNumber) {
-        break;
+  /**
+   * Removes and returns the locks from {@code startNumber} on whose key satisfies {@code
+   * isRemoved}.
+   */
+  List<LockRequest> removeLocksIf(long startNumber, Predicate<byte[]> isRemoved) {
+    List<Lock> candidates =
+        locks.reversed().stream().takeWhile(lock -> lock.request.number() >= startNumber).toList();
+    Int2LongMap tokens = new Int2LongLinkedOpenHashMap(tokensByPartitionId);
+    removeLocks(startNumber);
+
+    var removed = new ArrayList<LockRequest>();
+    for (Lock lock : candidates.reversed()) {
+      if (isRemoved.test(lock.request.key())) {
+        removed.add(lock.request);
+      } else {
+        addLock(lock.request, lock.result, tokens.get(Keys.getPartitionId(lock.request.key())));
       }
-      lock.result = new LockResult(lock.result.status(), null);
     }
+    return removed;
   }
 }

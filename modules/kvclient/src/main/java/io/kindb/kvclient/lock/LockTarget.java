@@ -1,5 +1,8 @@
 package io.kindb.kvclient.lock;
 
+import static java.util.Objects.requireNonNull;
+
+import io.kindb.catalog.Row;
 import io.kindb.catalog.RowCodec;
 import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.LockResult;
@@ -13,19 +16,20 @@ import org.jspecify.annotations.Nullable;
  * @param waitMode the mode that is acquired instead of {@code mode} if that is busy
  * @param resultCheck if not null, throws {@link RetryException} if a result, granted or not, shows
  *     that the row is of no use any more. Neither its lock nor a later one is then waited for.
- * @param readVersion the version that the statement has read. A newer value stays with the lock,
- *     for the statement's later requests.
+ * @param readRow the stored version that the caller has read, or null if it compares none
  */
 public record LockTarget(
     byte[] key,
     RowLockMode mode,
     RowLockMode waitMode,
     @Nullable Consumer<LockResult> resultCheck,
-    long readVersion) {
-  private static final long ANY_VERSION = Long.MAX_VALUE;
-
+    @Nullable Row readRow) {
   public LockTarget(byte[] key, RowLockMode mode) {
-    this(key, mode, mode, null, ANY_VERSION);
+    this(key, mode, mode, null, null);
+  }
+
+  public LockTarget(Row readRow, RowLockMode mode) {
+    this(readRow.key(), mode, mode, null, readRow);
   }
 
   /** Returns whether the lock has to be tried before it is waited for. */
@@ -39,11 +43,21 @@ public record LockTarget(
     }
   }
 
-  /** Returns what the lock keeps of {@code result}. */
+  /** Returns the result of a held lock, with a value only if that is newer than {@code readRow}. */
   LockResult trimResult(LockResult result) {
+    return hasNewerValue(result) ? result : result.withValue(null);
+  }
+
+  /** Returns whether {@code result} has locked another row that took the key of {@code readRow}. */
+  boolean isReplacement(LockResult result) {
+    return result.isLocked()
+        && hasNewerValue(result)
+        && RowCodec.getCreationStamp(requireNonNull(result.value()))
+            != requireNonNull(readRow).creationStamp();
+  }
+
+  private boolean hasNewerValue(LockResult result) {
     byte[] value = result.value();
-    return value == null || RowCodec.getVersion(value) > readVersion
-        ? result
-        : result.withValue(null);
+    return value != null && readRow != null && RowCodec.getVersion(value) > readRow.version();
   }
 }

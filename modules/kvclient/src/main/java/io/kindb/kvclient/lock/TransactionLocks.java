@@ -19,6 +19,7 @@ import io.kindb.partition.protocol.PartitionRequest.ReleaseLocks;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.KeyMap;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -27,6 +28,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -118,8 +120,9 @@ public final class TransactionLocks {
   }
 
   /**
-   * Locks {@code targets} in their order, and yields a result for each. A lock that an earlier
-   * statement took yields no value, since the current one has read the row under it.
+   * Locks {@code targets} in their order, and yields a result for each. A lock that is already held
+   * yields a value only if that is newer than the target's {@code readRow}. If another row has
+   * taken the key of {@code readRow}, the result is {@code ABSENT}.
    */
   public Promise<List<LockResult>> acquireLocks(
       LockContext context, List<LockTarget> targets, OnConflict onConflict) {
@@ -158,11 +161,6 @@ public final class TransactionLocks {
                 (locks, response) ->
                     held.checkToken(
                         Keys.getPartitionId(locks.getFirst().key()), response.token())));
-  }
-
-  /** Ends a statement that began at {@code mark}. */
-  public void discardValues(long mark) {
-    held.discardValues(mark);
   }
 
   /** Releases the locks that were requested after {@code mark}. Never fails. */
@@ -306,8 +304,32 @@ public final class TransactionLocks {
     }
 
     Promise<List<LockResult>> run() {
+      long startNumber = nextNumber;
       return Promise.repeatWhile(() -> runWindow().then(_ -> awaitNextWindow()))
-          .then(_ -> LockedRows.completeRows(gateway, context, targets, results));
+          .then(_ -> LockedRows.completeRows(gateway, context, targets, results))
+          .then(completed -> releaseReplacements(startNumber, completed));
+    }
+
+    private Promise<List<LockResult>> releaseReplacements(
+        long startNumber, List<LockResult> completed) {
+      Set<byte[]> keys = KeyMap.createLookupSet();
+      for (int index = 0; index < completed.size(); index++) {
+        LockResult result = completed.get(index);
+        if (targets.get(index).isReplacement(result)) {
+          keys.add(targets.get(index).key());
+          completed.set(index, result.convertToAbsent(gateway.clusterVersion().getActive()));
+        }
+      }
+      return keys.isEmpty()
+          ? Promise.of(completed)
+          : Parallel.forEach(
+                  held.removeLocksIf(startNumber, keys::contains),
+                  lock ->
+                      sendReleases(
+                          IntSet.of(Keys.getPartitionId(lock.key())),
+                          lock.number(),
+                          lock.number() + 1))
+              .map(_ -> completed);
     }
 
     /** Yields whether another window follows. Windows of held locks would share one task. */

@@ -283,13 +283,17 @@ final class RowLockHandler {
     if (mode == RowLockMode.DUPLICATE_CHECK) {
       table.releaseClaim(claim);
     }
+    long lastPossibleMove = leadership.movedKeys.getLastPossibleCommit(key);
     if (mode == RowLockMode.KEY_SHARE) {
       RecentWrites writes = leadership.exclusiveWrites;
       return new LockResult(
-          Status.LOCKED, value, writes.getForgottenTimestamp(), writes.getLastWrite(key));
+          Status.LOCKED,
+          value,
+          Math.max(lastPossibleMove, writes.getForgottenTimestamp()),
+          writes.getLastWrite(key));
     }
     boolean free = mode == RowLockMode.INSERT && value == null && isFree(leadership.storage, key);
-    return new LockResult(free ? Status.LOCKED_FREE : Status.LOCKED, value);
+    return new LockResult(free ? Status.LOCKED_FREE : Status.LOCKED, value, lastPossibleMove, 0);
   }
 
   private LockResult createAbsentResult(byte[] key) {

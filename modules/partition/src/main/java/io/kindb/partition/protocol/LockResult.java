@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
  * The answer to one {@link LockRequest}.
  *
  * @param value the newest stored value of the row, or null if there is none
- * @param lastPossibleMove for an absent row, a timestamp after which it has not got a new primary
- *     key. A row that was read before then may still exist under another key. For a key-share lock
- *     that is granted, the timestamp from which on {@code lastExclusiveWrite} is complete.
+ * @param lastPossibleMove a timestamp after which no row has left this key for a new primary key. A
+ *     row that was read before then may still exist under another key. For a key-share lock that is
+ *     granted, {@code lastExclusiveWrite} is also complete from then on.
  * @param lastExclusiveWrite for a key-share lock that is granted, when a commit that excluded such
  *     locks last wrote the row, or 0
  */
@@ -21,6 +21,15 @@ public record LockResult(
 
   public LockResult withValue(byte @Nullable [] otherValue) {
     return new LockResult(status, otherValue, lastPossibleMove, lastExclusiveWrite);
+  }
+
+  /**
+   * Returns the result for a row whose key has passed to the locked row. Below {@code
+   * clusterVersion} 4, a leader may omit {@code lastPossibleMove} from a granted lock.
+   */
+  public LockResult convertToAbsent(int clusterVersion) {
+    return new LockResult(
+        Status.ABSENT, null, clusterVersion < 4 ? Long.MAX_VALUE : lastPossibleMove, 0);
   }
 
   /** Whether the lock is held. */

@@ -112,7 +112,26 @@ public final class HistoryChecker {
     }
     var callIds = (BitSet) configuration.linearizedCallIds.clone();
     callIds.set(call.id());
+    openCalls.stream()
+        .filter(open -> skipsReplacement(open, call))
+        .forEach(open -> callIds.set(open.id()));
     return new Configuration(state, callIds);
+  }
+
+  /**
+   * As in PostgreSQL, a write whose row a transaction deletes does not act on the row that the same
+   * transaction inserts. It takes effect between the two, when the key has no row.
+   */
+  private static boolean skipsReplacement(Call waiter, Call holder) {
+    return waiter.outcome() instanceof Outcome.NoRow
+        && waiter.operation() instanceof Operation.Write write
+        && !isInsert(write)
+        && holder.operation() instanceof Operation.Transaction(List<Operation.Write> writes)
+        && writes.stream().anyMatch(other -> isInsert(other) && other.row() == write.row());
+  }
+
+  private static boolean isInsert(Operation.Write write) {
+    return write instanceof Operation.Insert || write instanceof Operation.InsertIfAbsent;
   }
 
   private static Configuration closeCall(Configuration configuration, Call call) {

@@ -11,9 +11,11 @@ import io.kindb.sql.expression.BoundExpression;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.WaitPolicy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,23 +24,14 @@ import org.jspecify.annotations.Nullable;
  * snapshot, the conditions are evaluated again with its newest version, and the rows of the other
  * tables stay as they were. That is what PostgreSQL does under READ COMMITTED.
  *
- * <p>The newest version may be a <i>replacement</i>: another row that has taken the primary key. A
- * statement without a join or subquery acts on it if it satisfies the condition. Otherwise the
- * statement runs again, so that it neither keeps that lock nor joins the new row with the old row's
- * children.
+ * <p>A row that has been deleted is skipped, even if another row has taken its keys.
  *
  * @param tables the locked tables. The last column of each range is the row's handle.
  * @param outerJoins the LEFT joins whose preserved side has a locked table, from the inside out
  * @param condition the WHERE clause, with the conditions of the inner joins above the locked tables
- * @param byUniqueKey whether the only table is searched for values of a UNIQUE key
- * @param hasJoin whether the FROM clause has more than one item
  */
 public record RowLocker(
-    List<LockedTable> tables,
-    List<OuterJoin> outerJoins,
-    BoundExpression condition,
-    boolean byUniqueKey,
-    boolean hasJoin) {
+    List<LockedTable> tables, List<OuterJoin> outerJoins, BoundExpression condition) {
   /** Larger inputs are locked in several ordered runs, so that memory stays bounded. */
   private static final int MAX_ORDERED_ROW_COUNT = 16_384;
 
@@ -141,35 +134,23 @@ public record RowLocker(
         .then(
             versions -> {
               var lockedRows = new ArrayList<@Nullable Object[]>(rows.size());
-              var isReplacementByChangedRow = new IdentityHashMap<@Nullable Object[], Boolean>();
+              Set<@Nullable Object[]> changedRows =
+                  Collections.newSetFromMap(new IdentityHashMap<>());
               for (int index = 0; index < rows.size(); index++) {
                 List<@Nullable Row> rowVersions =
                     versions.subList(index * tables.size(), (index + 1) * tables.size());
                 @Nullable Object[] row = replaceVersions(rows.get(index), rowVersions);
-                if (byUniqueKey
-                    && policy != WaitPolicy.SKIP_LOCKED
-                    && hasLostKey(targets.get(index), versions.get(index))) {
-                  frame.getRowAccess().restartIfPossible();
-                }
                 if (row != null) {
                   lockedRows.add(row);
                 }
                 if (row != null && row != rows.get(index)) {
-                  isReplacementByChangedRow.put(row, hasReplacement(rows.get(index), rowVersions));
+                  changedRows.add(row);
                 }
               }
-              return isReplacementByChangedRow.isEmpty()
+              return changedRows.isEmpty()
                   ? Promise.of(lockedRows)
                   : frame.evaluateRows(
-                      lockedRows,
-                      row ->
-                          switch (isReplacementByChangedRow.get(row)) {
-                            case null -> row;
-                            case Boolean isReplacement ->
-                                isReplacement
-                                    ? recheckReplacement(frame, row)
-                                    : recheckRow(frame, row);
-                          });
+                      lockedRows, row -> changedRows.contains(row) ? recheckRow(frame, row) : row);
             });
   }
 
@@ -191,29 +172,6 @@ public record RowLocker(
       }
     }
     return newest;
-  }
-
-  private boolean hasReplacement(@Nullable Object[] row, List<@Nullable Row> versions) {
-    return IntStream.range(0, tables.size())
-        .anyMatch(
-            index ->
-                requireNonNull(versions.get(index)).creationStamp()
-                    != tables.get(index).getHandle(row).creationStamp());
-  }
-
-  /** A statement that cannot run again skips the row, as PostgreSQL does. */
-  private @Nullable Object @Nullable [] recheckReplacement(Frame frame, @Nullable Object[] row) {
-    boolean readsOtherRows = hasJoin || !frame.getExecution().getSlots().isEmpty();
-    @Nullable Object[] accepted = readsOtherRows ? null : recheckRow(frame, row);
-    if (accepted == null) {
-      frame.getRowAccess().restartIfPossible();
-    }
-    return accepted;
-  }
-
-  private static boolean hasLostKey(RowToLock target, @Nullable Row version) {
-    return version == null
-        || RowToLock.changesUniqueKey(target.table(), target.row().values(), version.values());
   }
 
   private @Nullable Object @Nullable [] recheckRow(Frame frame, @Nullable Object[] row) {

@@ -4,8 +4,6 @@ import io.kindb.catalog.Table;
 import io.kindb.partition.protocol.RowLockMode;
 import io.kindb.sql.ast.FromItem;
 import io.kindb.sql.ast.Query;
-import io.kindb.sql.execution.Filter;
-import io.kindb.sql.execution.IndexScan;
 import io.kindb.sql.execution.LockRows;
 import io.kindb.sql.execution.Operator;
 import io.kindb.sql.execution.Project;
@@ -28,13 +26,9 @@ final class LockPlanner {
   private final RowLocker locker;
 
   /**
-   * {@code source} produces the rows of {@code tree} that satisfy the {@code conjuncts} of WHERE.
+   * Locks {@code tables} for the rows of {@code tree} that satisfy the {@code conjuncts} of WHERE.
    */
-  LockPlanner(
-      Operator source,
-      JoinTree tree,
-      List<JoinTree.Stored> tables,
-      List<BoundExpression> conjuncts) {
+  LockPlanner(JoinTree tree, List<JoinTree.Stored> tables, List<BoundExpression> conjuncts) {
     this.tables = tables;
     var conditions = new ArrayList<BoundExpression>();
     var outerJoins = new ArrayList<RowLocker.OuterJoin>();
@@ -46,9 +40,7 @@ final class LockPlanner {
                 .map(table -> new RowLocker.LockedTable(table.source().table(), table.range()))
                 .toList(),
             outerJoins,
-            BoundAnd.combine(conditions),
-            isUniqueKeyLookup(source),
-            tree instanceof JoinTree.Joined);
+            BoundAnd.combine(conditions));
   }
 
   RowLocker getLocker() {
@@ -106,14 +98,6 @@ final class LockPlanner {
         keys.add(new RowOrder.Key(column.index(), column.type(), false, false));
       }
     }
-  }
-
-  private static boolean isUniqueKeyLookup(Operator source) {
-    return (source instanceof Filter filter ? filter.input() : source) instanceof IndexScan scan
-        && scan.index() != null
-        && scan.index().isUnique()
-        && scan.index().getIndex().isPlain()
-        && scan.prefix().columns().size() >= scan.index().getIndex().columnIds().size();
   }
 
   /** Only the joins above a locked table can change their result. */

@@ -79,7 +79,7 @@ final class SelectPlanner {
     } else {
       context.recordRowLock();
       operator =
-          new LockPlanner(operator, from.tree(), lockedTables, conjuncts)
+          new LockPlanner(from.tree(), lockedTables, conjuncts)
               .planLockedOutputs(
                   operator,
                   fromBinder.getColumnCount(),

@@ -49,6 +49,26 @@ public record RowChange(
     }
   }
 
+  /** Returns the row that the key had before this change. */
+  public @Nullable Row getOldRow() {
+    return previous == null ? base : previous.row;
+  }
+
+  /**
+   * Returns the change, this one or an earlier one of its key, that deleted or moved {@code
+   * oldRow}.
+   */
+  public @Nullable RowChange findRemoval(Row oldRow) {
+    for (RowChange change = this;
+        change != null && !oldRow.isSameRow(change.row);
+        change = change.previous) {
+      if (oldRow.isSameRow(change.getOldRow())) {
+        return change;
+      }
+    }
+    return null;
+  }
+
   /** Returns this change with other contents, at the same position of the buffer. */
   RowChange withContents(
       Kind newKind,

@@ -34,8 +34,9 @@ public record RowDelta(TableSchema table, @Nullable Row oldRow, RowChange change
   /** Returns the row lock that a change of a stored row needs. */
   public RowLockMode getRowLockMode() {
     Row newRow = change.row();
-    if (newRow == null) {
-      return change.rekeyed() ? RowLockMode.KEY_UPDATE : RowLockMode.DELETE;
+    RowChange removal = oldRow == null ? null : change.findRemoval(oldRow);
+    if (removal != null || newRow == null) {
+      return removal != null && removal.rekeyed() ? RowLockMode.KEY_UPDATE : RowLockMode.DELETE;
     }
     return oldRow == null
             || (changesKeyColumns()

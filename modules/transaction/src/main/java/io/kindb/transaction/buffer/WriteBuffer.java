@@ -15,6 +15,8 @@ import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import io.kindb.transaction.buffer.RowChange.Kind;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -51,6 +53,9 @@ public final class WriteBuffer {
   private final IntSet writtenTableIds = new IntArraySet();
 
   private final Map<Integer, Integer> exemptStatementCountsByKeyId = new TreeMap<>();
+
+  /** Links the two changes of each primary-key update. A truncation leaves unreachable links. */
+  private final Int2IntMap movePositionsByRemovalPosition = new Int2IntOpenHashMap(0);
 
   private int liveRowCount;
   private long rowCount;
@@ -222,6 +227,17 @@ public final class WriteBuffer {
     return change == null || change.originKey() == null ? row.key() : change.originKey();
   }
 
+  /** Returns the change that deleted {@code row} or gave it a new primary key. */
+  public @Nullable RowChange findRemoval(Row row) {
+    RowChange change = findChange(row.key());
+    return change == null ? null : change.findRemoval(row);
+  }
+
+  /** Returns the row that the primary-key update of {@code removal} wrote at the new key. */
+  public Row getMovedRow(RowChange removal) {
+    return requireNonNull(log.get(movePositionsByRemovalPosition.get(removal.position())).row());
+  }
+
   /** Returns the tables in which the commit would create tombstones. */
   public Set<Integer> getTombstoneTableIds() {
     return tombstoneCountsByTableId.keySet();
@@ -245,7 +261,9 @@ public final class WriteBuffer {
 
   /** Appends the row that a primary-key update has removed from its old key. */
   public void appendMove(RowWrite.Put put, List<Integer> keptForeignKeyIds) {
-    byte[] originKey = findOriginKey(requireNonNull(put.oldRow()));
+    Row oldRow = requireNonNull(put.oldRow());
+    movePositionsByRemovalPosition.put(requireNonNull(findRemoval(oldRow)).position(), log.size());
+    byte[] originKey = findOriginKey(oldRow);
     appendChange(
         Kind.PUT,
         put.table().getId(),

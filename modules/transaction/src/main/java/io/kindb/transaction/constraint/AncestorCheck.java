@@ -38,7 +38,10 @@ final class AncestorCheck {
     for (Node node : graph.getNodes()) {
       Row row = node.getRow();
       if (node.assumedLive || (row != null && scope.buffer().findChange(row.key()) == null)) {
-        targets.add(new LockTarget(row == null ? node.key : row.key(), node.getLockMode()));
+        targets.add(
+            row == null
+                ? new LockTarget(node.key, node.getLockMode())
+                : new LockTarget(row, node.getLockMode()));
         rows.add(row);
       }
     }

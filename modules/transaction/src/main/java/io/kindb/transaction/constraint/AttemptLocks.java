@@ -106,15 +106,17 @@ public final class AttemptLocks {
     return locking && locks.get().isReservedAndFree(key);
   }
 
-  /** Returns whether the row that {@code result} has locked has the version of {@code row}. */
+  /**
+   * Returns whether {@code result}, for a target that names {@code row}, has the version of that
+   * row.
+   */
   static boolean hasSameVersion(LockResult result, Row row) {
     return result.isLocked()
         && (result.value() == null || RowCodec.getVersion(result.value()) == row.version());
   }
 
   /**
-   * Returns whether the row that {@code result} has locked has the keys of {@code row}. A weak lock
-   * that was already held comes with no value, or with one that may be older than {@code row}.
+   * Returns whether {@code result}, for a target that names {@code row}, has the keys of that row.
    */
   static boolean hasSameKeys(LockResult result, Row row) {
     byte[] value = result.value();

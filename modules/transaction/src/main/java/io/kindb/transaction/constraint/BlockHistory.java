@@ -151,7 +151,7 @@ final class BlockHistory {
       if (holder.getEnd() == gap) {
         RowChange release = requireNonNull(holder.release());
         if (release.row() != null || release.rekeyed()) {
-          return Edges.getUpdateBehavior(edge);
+          return ConstraintTiming.IMMEDIATE.getUpdateBehavior(edge);
         }
       }
     }

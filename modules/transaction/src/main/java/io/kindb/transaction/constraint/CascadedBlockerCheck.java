@@ -45,7 +45,7 @@ final class CascadedBlockerCheck {
   void addRow(TableSchema table, Row row) {
     for (Edge edge : table.getParentEdges()) {
       byte[] parentKey =
-          edge.getDeleteBehavior() == DeleteBehavior.RESTRICT
+          scope.timing().getDeleteBehavior(edge) == DeleteBehavior.RESTRICT
               ? Edges.computeParentKey(edge, row)
               : null;
       if (parentKey != null) {

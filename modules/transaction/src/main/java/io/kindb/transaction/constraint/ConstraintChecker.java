@@ -144,7 +144,7 @@ public final class ConstraintChecker {
    */
   private boolean isProbeRoot(RowDelta delta, boolean optimistic) {
     Kind kind = delta.change().kind();
-    if (!kind.createsTombstone() || !delta.table().reachesBlockingEdge()) {
+    if (!kind.createsTombstone() || !delta.table().reachesBlockingEdge() || hasSuccessor(delta)) {
       return false;
     }
     for (Edge edge : delta.table().getChildEdges()) {
@@ -156,6 +156,20 @@ public final class ConstraintChecker {
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether another row has taken a UNIQUE key of a deleted row, and may keep its
+   * references. That is for {@link RemovedKeyCheck} to judge. A delete that cascades has been
+   * expanded by then.
+   */
+  private boolean hasSuccessor(RowDelta delete) {
+    Row oldRow = delete.oldRow();
+    return oldRow != null
+        && scope.buffer().hasLiveRows()
+        && !delete.table().hasCascadeSteps()
+        && delete.table().getChildEdges().stream()
+            .anyMatch(edge -> RemovedKeyCheck.findSuccessor(scope.buffer(), edge, oldRow) != null);
   }
 
   private boolean mayBeExcused(Edge edge) {

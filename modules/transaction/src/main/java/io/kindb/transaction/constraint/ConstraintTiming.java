@@ -1,6 +1,8 @@
 package io.kindb.transaction.constraint;
 
 import io.kindb.catalog.Catalog;
+import io.kindb.catalog.DeleteBehavior;
+import io.kindb.catalog.Edge;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
@@ -8,12 +10,15 @@ import io.kindb.catalog.Table;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The SET CONSTRAINTS state of a transaction. Immutable. */
 public final class ConstraintTiming {
   /** Every constraint is checked when its declaration says. */
   public static final ConstraintTiming DECLARED = new ConstraintTiming(null, Map.of());
+
+  static final ConstraintTiming IMMEDIATE = new ConstraintTiming(false, Map.of());
 
   private final @Nullable Boolean allDeferred;
   private final Map<Integer, Boolean> deferredByForeignKeyId;
@@ -58,6 +63,44 @@ public final class ConstraintTiming {
     return deferred != null
         ? deferred
         : foreignKey.timing() == ForeignKey.Timing.INITIALLY_DEFERRED;
+  }
+
+  /** Returns what the delete of a referenced row does on {@code edge}. */
+  DeleteBehavior getDeleteBehavior(Edge edge) {
+    return edge.getOlderTwins().isEmpty()
+        ? edge.getDeleteBehavior()
+        : selectBehavior(edge, Edge::computeDeleteBehavior);
+  }
+
+  /** Returns what an update of the referenced key does on {@code edge}. */
+  DeleteBehavior getUpdateBehavior(Edge edge) {
+    return selectBehavior(edge, ConstraintTiming::computeUpdateBehavior);
+  }
+
+  /** As in PostgreSQL, twins act in the order of their creation, except for deferred checks. */
+  private DeleteBehavior selectBehavior(
+      Edge edge, Function<Edge, DeleteBehavior> behaviorFunction) {
+    for (Edge twin : edge.getOlderTwins()) {
+      if (!edge.isPublic()
+          || behaviorFunction.apply(twin) != DeleteBehavior.NO_ACTION
+          || !isDeferred(twin.getForeignKey())) {
+        return DeleteBehavior.IGNORE;
+      }
+    }
+    return behaviorFunction.apply(edge);
+  }
+
+  /** No action runs before it is public (I15). */
+  private static DeleteBehavior computeUpdateBehavior(Edge edge) {
+    if (!edge.isPublic() || edge.getChild().checksNetEffect()) {
+      return edge.computeDeleteBehavior();
+    }
+    return switch (edge.getForeignKey().onUpdate()) {
+      case NO_ACTION -> DeleteBehavior.NO_ACTION;
+      case RESTRICT -> DeleteBehavior.RESTRICT;
+      case CASCADE -> DeleteBehavior.CASCADE;
+      case SET_NULL -> DeleteBehavior.SET_NULL;
+    };
   }
 
   private static boolean hasConstraint(Table table, String name) {

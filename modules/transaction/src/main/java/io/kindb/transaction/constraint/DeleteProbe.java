@@ -80,7 +80,8 @@ final class DeleteProbe {
   }
 
   private boolean isSearched(Edge edge) {
-    return request.isBlocking(edge, edge.getDeleteBehavior()) || leadsToBlockingEdge(edge);
+    return request.isBlocking(edge, scope.timing().getDeleteBehavior(edge))
+        || leadsToBlockingEdge(edge);
   }
 
   /** Fails with the violation or the {@link RetryException} of the first blocker. */
@@ -165,7 +166,7 @@ final class DeleteProbe {
   }
 
   private Promise<Unit> handleRows(Task task, RowPath parent, KeyMatches page) {
-    DeleteBehavior behavior = task.edge.getDeleteBehavior();
+    DeleteBehavior behavior = scope.timing().getDeleteBehavior(task.edge);
     if (behavior.isBlocking()) {
       history.checkCascadedParent(task.edge, parent.getRow(), task.statementNumber);
       return new DoomCheck(scope)

@@ -209,7 +209,7 @@ public final class DoomCheck {
     }
     return scope
         .locks()
-        .lockOrRetry(List.of(new LockTarget(row.key(), mode)))
+        .lockOrRetry(List.of(new LockTarget(row, mode)))
         .then(
             results ->
                 AttemptLocks.hasSameKeys(results.getFirst(), row)

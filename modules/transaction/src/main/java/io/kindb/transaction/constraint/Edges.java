@@ -11,7 +11,7 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.catalog.ValueCodec;
 import io.kindb.runtime.ByteWriter;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -114,24 +114,6 @@ public final class Edges {
     return behavior == DeleteBehavior.NO_ACTION && edge.allowsTransientViolations();
   }
 
-  /**
-   * Returns what an update of the referenced key does. No action runs before it is public (I15).
-   */
-  static DeleteBehavior getUpdateBehavior(Edge edge) {
-    DeleteBehavior deleteBehavior = edge.getDeleteBehavior();
-    if (deleteBehavior == DeleteBehavior.IGNORE
-        || deleteBehavior == DeleteBehavior.GUARD
-        || edge.getChild().checksNetEffect()) {
-      return deleteBehavior;
-    }
-    return switch (edge.getForeignKey().onUpdate()) {
-      case NO_ACTION -> DeleteBehavior.NO_ACTION;
-      case RESTRICT -> DeleteBehavior.RESTRICT;
-      case CASCADE -> DeleteBehavior.CASCADE;
-      case SET_NULL -> DeleteBehavior.SET_NULL;
-    };
-  }
-
   /** Returns whether a delete from {@code table} can cascade back to it. */
   static boolean isCyclic(TableSchema table) {
     Set<Integer> affectedIds = findAffectedTableIds(table);
@@ -145,20 +127,36 @@ public final class Edges {
   /** Returns the ids of the tables whose rows a tombstone in {@code table} can delete or null. */
   static Set<Integer> findAffectedTableIds(TableSchema table) {
     var affectedIds = new HashSet<Integer>();
-    var deletedIds = new HashSet<Integer>();
-    var queue = new ArrayDeque<>(List.of(table));
-    while (!queue.isEmpty()) {
-      for (Edge edge : queue.remove().getChildEdges()) {
-        if (edge.getDeleteBehavior().changesChildren()) {
-          affectedIds.add(edge.getChild().getId());
-        }
-        if (edge.getDeleteBehavior() == DeleteBehavior.CASCADE
-            && deletedIds.add(edge.getChild().getId())) {
-          queue.add(edge.getChild());
-        }
+    for (Edge edge : listReachableEdges(table)) {
+      if (edge.getDeleteBehavior().changesChildren()) {
+        affectedIds.add(edge.getChild().getId());
       }
     }
     return affectedIds;
+  }
+
+  /** Returns whether a delete from {@code table} can cause an action that no tombstone performs. */
+  public static boolean needsExpansion(TableSchema table, ConstraintTiming timing) {
+    return table.reachesBlockingEdge()
+        && listReachableEdges(table).stream()
+            .anyMatch(
+                edge ->
+                    !edge.getOlderTwins().isEmpty()
+                        && timing.getDeleteBehavior(edge).changesChildren());
+  }
+
+  /** Returns the child edges of {@code table} and of the tables to which its tombstones cascade. */
+  private static List<Edge> listReachableEdges(TableSchema table) {
+    var edges = new ArrayList<>(table.getChildEdges());
+    var deletedIds = new HashSet<>(List.of(table.getId()));
+    for (int index = 0; index < edges.size(); index++) {
+      Edge edge = edges.get(index);
+      if (edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+          && deletedIds.add(edge.getChild().getId())) {
+        edges.addAll(edge.getChild().getChildEdges());
+      }
+    }
+    return edges;
   }
 
   private static byte @Nullable [] encodeWithoutNulls(

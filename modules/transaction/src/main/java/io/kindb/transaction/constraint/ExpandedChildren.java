@@ -24,7 +24,8 @@ final class ExpandedChildren {
    */
   static Promise<Collection<Row>> findAndLock(
       WriteScope scope, Edge edge, byte[] prefix, boolean parentDeleted) {
-    boolean deletes = parentDeleted && edge.getDeleteBehavior() == DeleteBehavior.CASCADE;
+    boolean deletes =
+        parentDeleted && scope.timing().getDeleteBehavior(edge) == DeleteBehavior.CASCADE;
     Promise<Collection<Row>> children =
         scope
             .createRowReader()
@@ -63,7 +64,7 @@ final class ExpandedChildren {
     RepeatableView view = scope.repeatableView();
     return scope
         .locks()
-        .acquireLocks(rows.stream().map(row -> new LockTarget(row.key(), mode)).toList())
+        .acquireLocks(rows.stream().map(row -> new LockTarget(row, mode)).toList())
         .map(
             results -> {
               boolean unchanged =

@@ -40,12 +40,13 @@ public final class PendingCascades {
         || !Collections.disjoint(tableIds, buffer.getTombstoneTableIds());
   }
 
-  public boolean affectsWrites(List<RowWrite> writes) {
+  public boolean affectsWrites(List<RowWrite> writes, ConstraintTiming timing) {
     if (affectedTableIds.isEmpty()) {
       return false;
     }
-    boolean expandsDeletes = WriteApplier.expandsAllDeletes(writes);
-    return writes.stream().anyMatch(write -> affectsWrite(write, expandsDeletes));
+    boolean expandsDeletes = WriteApplier.expandsAllDeletes(writes, timing);
+    return WriteApplier.needsExpansion(writes, timing)
+        || writes.stream().anyMatch(write -> affectsWrite(write, expandsDeletes));
   }
 
   private boolean affectsWrite(RowWrite write, boolean expandsDeletes) {

@@ -18,6 +18,7 @@ import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowChange.Kind;
 import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.RowReader;
+import io.kindb.transaction.buffer.WriteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -88,12 +89,13 @@ final class RemovedKeyCheck {
 
   private void addRemovedKeys(RowDelta delta, Row oldRow) {
     Row newRow = delta.getNewRow();
-    Row updatedRow =
-        newRow != null && newRow.creationStamp() == oldRow.creationStamp() ? newRow : null;
-    boolean updated = updatedRow != null || delta.change().rekeyed();
+    Row updatedRow = oldRow.isSameRow(newRow) ? newRow : null;
     boolean checksActions = request.isCommit() && !delta.change().kind().createsTombstone();
     for (Edge edge : delta.table().getChildEdges()) {
-      DeleteBehavior behavior = updated ? Edges.getUpdateBehavior(edge) : edge.getDeleteBehavior();
+      DeleteBehavior behavior =
+          isReleasedByDelete(edge, oldRow)
+              ? scope.timing().getDeleteBehavior(edge)
+              : scope.timing().getUpdateBehavior(edge);
       if (request.isBlocking(edge, behavior) || (checksActions && behavior.changesChildren())) {
         byte[] prefix = Edges.computeChangedPrefix(edge, oldRow, updatedRow);
         if (prefix != null
@@ -102,6 +104,18 @@ final class RemovedKeyCheck {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether {@code oldRow} kept its referenced key, under any primary key, until a delete.
+   */
+  private boolean isReleasedByDelete(Edge edge, Row oldRow) {
+    RowChange removal = scope.buffer().findRemoval(oldRow);
+    while (removal != null && removal.rekeyed()) {
+      removal = scope.buffer().findRemoval(scope.buffer().getMovedRow(removal));
+    }
+    return removal != null
+        && !Edges.changesReferencedValues(edge, oldRow, requireNonNull(removal.getOldRow()));
   }
 
   /** Returns the stored references of the rows that the transaction has written. */
@@ -156,7 +170,7 @@ final class RemovedKeyCheck {
     if (children.isEmpty()) {
       return Promise.done();
     }
-    Row successor = findSuccessor(key, children.getFirst());
+    Row successor = findSuccessor(scope.buffer(), key.edge, key.row);
     int removal = history.findRemoval(key.edge, key.row);
     List<Row> blockers =
         children.stream()
@@ -231,16 +245,15 @@ final class RemovedKeyCheck {
     return BlockHistory.findReferenceStart(key.edge, scope.buffer().findChange(child.key()));
   }
 
-  /** Returns the transaction's row that now has the removed key. */
-  private @Nullable Row findSuccessor(RemovedKey key, Row child) {
-    byte[] parentKey = requireNonNull(Edges.computeParentKey(key.edge, child));
+  /** Returns the transaction's row that now has the referenced key of {@code oldRow}. */
+  static @Nullable Row findSuccessor(WriteBuffer buffer, Edge edge, Row oldRow) {
+    byte[] parentKey = Edges.computeReferencedKey(edge, oldRow);
+    if (parentKey == null) {
+      return null;
+    }
     var rows =
-        scope
-            .buffer()
-            .findRows(
-                key.edge.getParent(),
-                Edges.findParentIndex(key.edge),
-                KeyRange.forPrefix(parentKey, 0));
+        buffer.findRows(
+            edge.getParent(), Edges.findParentIndex(edge), KeyRange.forPrefix(parentKey, 0));
     return rows.isEmpty() ? null : rows.firstEntry().getValue();
   }
 

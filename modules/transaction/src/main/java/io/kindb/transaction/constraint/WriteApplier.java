@@ -7,6 +7,7 @@ import io.kindb.catalog.Edge;
 import io.kindb.catalog.Row;
 import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.Parallel;
+import io.kindb.kvclient.RetryException;
 import io.kindb.partition.protocol.Step;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
@@ -35,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An expanded row leaves no tombstone that could lead the delete of its parent to the cascades
  * below it. So a statement that would leave such a cascade expands all its deletes instead.
+ *
+ * <p>Invariant: a child is changed by exactly the actions whose references one version of it holds,
+ * and the commit verifies that version. Actions read at different times, so a wave that meets two
+ * versions is a write conflict.
  */
 public final class WriteApplier {
   /**
@@ -45,13 +50,15 @@ public final class WriteApplier {
   private record Action(
       Edge edge, byte[] prefix, Row oldParent, @Nullable Row newParent, boolean expanded) {}
 
-  /** A child's values after all actions of a wave, or null if it is deleted. */
-  private record Outcome(TableSchema table, Row row, @Nullable Object @Nullable [] values) {}
+  /** A child's values after {@code actionCount} actions of a wave, or null if it is deleted. */
+  private record Outcome(
+      TableSchema table, Row row, @Nullable Object @Nullable [] values, int actionCount) {}
 
   private final WriteScope scope;
   private final WriteBuffer buffer;
   private final boolean expandsDeletes;
   private final CascadedBlockerCheck blockerCheck;
+  private final ReferenceTracker references = new ReferenceTracker();
   private @Nullable UpdateActions updateActions;
   private List<RowWrite> wave;
   private boolean cascading;
@@ -70,7 +77,9 @@ public final class WriteApplier {
     int startSize = scope.buffer().getSize();
     var applier =
         new WriteApplier(
-            scope, writes, scope.repeatableView() != null || expandsAllDeletes(writes));
+            scope,
+            writes,
+            scope.repeatableView() != null || expandsAllDeletes(writes, scope.timing()));
     return applier
         .applyWaves()
         .then(
@@ -84,9 +93,20 @@ public final class WriteApplier {
   }
 
   /** A statement that deletes and puts might take a key that its own tombstone would hold. */
-  static boolean expandsAllDeletes(List<RowWrite> writes) {
+  static boolean expandsAllDeletes(List<RowWrite> writes, ConstraintTiming timing) {
     return containsWrite(writes, RowWrite.Delete.class)
-        && containsWrite(writes, RowWrite.Put.class);
+        && (containsWrite(writes, RowWrite.Put.class) || needsExpansion(writes, timing));
+  }
+
+  /**
+   * Returns whether {@link Edges#needsExpansion} holds for one of the deletes among {@code writes}.
+   */
+  static boolean needsExpansion(List<RowWrite> writes, ConstraintTiming timing) {
+    return writes.stream()
+        .filter(RowWrite.Delete.class::isInstance)
+        .map(RowWrite::table)
+        .distinct()
+        .anyMatch(table -> Edges.needsExpansion(table, timing));
   }
 
   /** Returns whether a tombstone could stand for the delete of {@code row}. */
@@ -188,7 +208,7 @@ public final class WriteApplier {
     if (expanded || buffer.hasLiveRows()) {
       for (Edge edge : table.getChildEdges()) {
         byte[] prefix = edge.computeChildrenPrefix(row.values());
-        if (prefix != null && edge.getDeleteBehavior().changesChildren()) {
+        if (prefix != null && scope.timing().getDeleteBehavior(edge).changesChildren()) {
           actions.add(new Action(edge, prefix, row, null, expanded));
         }
       }
@@ -252,7 +272,7 @@ public final class WriteApplier {
   }
 
   private void addKeyUpdate(Edge edge, Row oldRow, Row row, List<Action> actions) {
-    DeleteBehavior behavior = Edges.getUpdateBehavior(edge);
+    DeleteBehavior behavior = scope.timing().getUpdateBehavior(edge);
     if (behavior.changesChildren()) {
       byte[] prefix = requireNonNull(edge.computeChildrenPrefix(oldRow.values()));
       actions.add(new Action(edge, prefix, oldRow, row, true));
@@ -264,9 +284,14 @@ public final class WriteApplier {
   /** Finds all children before changing any, so that no child is moved twice by one wave. */
   private Promise<Boolean> planNextWave(List<Action> actions) {
     var outcomes = new TreeMap<byte[], Outcome>(Bytes.ORDER);
-    return Parallel.forEach(
-            actions,
-            action -> findChildren(action).map(children -> addOutcomes(action, children, outcomes)))
+    return recordWave(actions)
+        .then(
+            _ ->
+                Parallel.forEach(
+                    actions,
+                    action ->
+                        findChildren(action)
+                            .map(children -> addOutcomes(action, children, outcomes))))
         .map(
             _ -> {
               scope.keys().throwIfCancelled();
@@ -276,10 +301,37 @@ public final class WriteApplier {
             });
   }
 
-  private Promise<Collection<Row>> findChildren(Action action) {
-    return action.expanded
-        ? ExpandedChildren.findAndLock(scope, action.edge, action.prefix, action.newParent == null)
-        : Promise.of(buffer.findChildren(action.edge, action.prefix));
+  private Promise<Unit> recordWave(List<Action> actions) {
+    return buffer
+        .runPass(
+            wave,
+            write -> {
+              if (write instanceof RowWrite.Put put) {
+                references.recordPut(put, cascading);
+              }
+            })
+        .then(
+            _ ->
+                buffer.runPass(
+                    actions,
+                    action -> {
+                      if (action.expanded) {
+                        references.recordAction(action.edge, action.oldParent, action.newParent);
+                      }
+                    }));
+  }
+
+  private Promise<List<Row>> findChildren(Action action) {
+    Promise<Collection<Row>> candidates =
+        action.expanded
+            ? ExpandedChildren.findAndLock(
+                scope, action.edge, action.prefix, action.newParent == null)
+            : Promise.of(buffer.findChildren(action.edge, action.prefix));
+    return candidates.map(
+        rows ->
+            rows.stream()
+                .filter(row -> references.isChildOf(action.edge, row, action.oldParent))
+                .toList());
   }
 
   private Unit addOutcomes(Action action, Collection<Row> children, Map<byte[], Outcome> outcomes) {
@@ -290,10 +342,14 @@ public final class WriteApplier {
     for (Row child : children) {
       Outcome earlier =
           outcomes.getOrDefault(
-              child.key(), new Outcome(action.edge.getChild(), child, child.values()));
+              child.key(), new Outcome(action.edge.getChild(), child, child.values(), 0));
+      if (earlier.row.version() != child.version()) {
+        throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+      }
       @Nullable Object[] values =
           earlier.values == null ? null : computeValues(action, earlier.values);
-      outcomes.put(child.key(), new Outcome(earlier.table, earlier.row, values));
+      outcomes.put(
+          child.key(), new Outcome(earlier.table, earlier.row, values, earlier.actionCount + 1));
     }
     buffer.checkCapacity(outcomes.size(), 0);
     return Unit.VALUE;
@@ -303,7 +359,7 @@ public final class WriteApplier {
       Action action, @Nullable Object[] childValues) {
     Edge edge = action.edge;
     if (action.newParent == null) {
-      return edge.getDeleteBehavior() == DeleteBehavior.CASCADE
+      return scope.timing().getDeleteBehavior(edge) == DeleteBehavior.CASCADE
           ? null
           : edge.clearReference(childValues);
     }
@@ -318,6 +374,12 @@ public final class WriteApplier {
   }
 
   private RowWrite createWrite(Outcome outcome) {
+    // The row may have got a reference after the action on that edge had searched its children.
+    if (buffer.findChange(outcome.row.key()) == null
+        && outcome.actionCount < references.countActions(outcome.table, outcome.row)) {
+      throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+    }
+
     if (outcome.values == null) {
       blockerCheck.addRow(outcome.table, outcome.row);
       return new RowWrite.Delete(outcome.table, outcome.row);

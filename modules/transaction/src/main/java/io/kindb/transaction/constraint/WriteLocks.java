@@ -42,7 +42,7 @@ final class WriteLocks {
     Row base = delta.change().base();
     if (base != null) {
       replacedRows.add(base);
-      rowTargets.add(new LockTarget(base.key(), delta.getRowLockMode()));
+      rowTargets.add(new LockTarget(base, delta.getRowLockMode()));
     }
     Row row = delta.getNewRow();
     if (row != null && delta.changesKeyColumns()) {

@@ -25,6 +25,7 @@ public record WriteScope(
     KeyReader keys,
     AttemptLocks locks,
     @Nullable RepeatableView repeatableView,
+    ConstraintTiming timing,
     ConstraintErrors errors,
     RandomGenerator random) {
   /** Returns a scope with an empty buffer that reserves no memory, for checks of stored rows. */
@@ -53,6 +54,7 @@ public record WriteScope(
             false,
             _ -> false),
         null,
+        ConstraintTiming.DECLARED,
         errors,
         gateway.loop().getRandom());
   }
@@ -62,6 +64,6 @@ public record WriteScope(
   }
 
   WriteScope withKeys(KeyReader otherKeys) {
-    return new WriteScope(schema, buffer, otherKeys, locks, repeatableView, errors, random);
+    return new WriteScope(schema, buffer, otherKeys, locks, repeatableView, timing, errors, random);
   }
 }

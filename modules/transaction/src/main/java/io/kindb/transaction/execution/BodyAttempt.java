@@ -11,7 +11,6 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
-import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
@@ -170,7 +169,10 @@ final class BodyAttempt implements RowAccess {
     if (key == null || writes.isWritten(key)) {
       return Promise.of(false);
     }
-    if (!locksWrites() && !retryDisabled && !Edges.needsRowForProbe(table)) {
+    if (!locksWrites()
+        && !retryDisabled
+        && !Edges.needsRowForProbe(table)
+        && !Edges.needsExpansion(table, state.getTiming())) {
       writes.addWrite(new RowWrite.BlindDelete(table, key));
       return Promise.of(true);
     }
@@ -240,7 +242,7 @@ final class BodyAttempt implements RowAccess {
       return getRows(table, List.<Object[]>of(keyValues));
     }
     RowLockMode triedMode = sharesPatchLock() ? RowLockMode.PATCH : mode;
-    var target = new LockTarget(key, triedMode, triedMode, null, 0);
+    var target = new LockTarget(key, triedMode);
     return prepareRead(table)
         .then(
             _ ->
@@ -264,13 +266,6 @@ final class BodyAttempt implements RowAccess {
     return getLocks()
         .lockConflicts(rows)
         .map(versions -> requireNonNull(conflictFinder).replaceHolders(rows, versions, maxVersion));
-  }
-
-  @Override
-  public void restartIfPossible() {
-    if (!retryDisabled) {
-      throw new RetryException(RetryException.Reason.KEY_CONFLICT);
-    }
   }
 
   @Override

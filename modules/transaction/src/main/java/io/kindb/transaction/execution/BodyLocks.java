@@ -123,7 +123,7 @@ final class BodyLocks {
                 resultCheck == null || row.row().version() == 0
                     ? null
                     : result -> resultCheck.accept(row, result),
-                row.row().version()));
+                findStoredVersion(row.row())));
       }
     }
     hasLockedRows = true;
@@ -267,8 +267,16 @@ final class BodyLocks {
 
   /** No other transaction sees a row that this one has inserted. */
   private boolean isStored(Row row) {
+    return findStoredVersion(row) != null;
+  }
+
+  /** Returns {@code row}, or the stored row that the transaction's writes of its key replace. */
+  private @Nullable Row findStoredVersion(Row row) {
     RowChange change = state.getBuffer().findChange(row.key());
-    return change == null ? row.version() != 0 : change.base() != null;
+    if (change != null) {
+      return change.base();
+    }
+    return row.version() == 0 ? null : row;
   }
 
   private static boolean isSameLock(LockTarget first, LockTarget second) {

@@ -161,7 +161,7 @@ final class TransactionState {
   /** Keeps the locks so far until the transaction ends or rolls back to a savepoint. */
   void retainLocks() {
     if (locks != null) {
-      locks.discardValues(retainedLockMark);
+
       awaitedRowKeys = null;
       retainedLockMark = locks.getMark();
     }
@@ -237,6 +237,7 @@ final class TransactionState {
         keys,
         createAttemptLocks(schema, cancellationCheck),
         view,
+        timing,
         resources.node().getErrors(),
         gateway.loop().getRandom());
   }
@@ -248,7 +249,8 @@ final class TransactionState {
   }
 
   Promise<Unit> prepareWrites(Schema schema, List<RowWrite> writes, Cancellation cancellation) {
-    return expander.expandIf(schema, cancellation, cascades -> cascades.affectsWrites(writes));
+    return expander.expandIf(
+        schema, cancellation, cascades -> cascades.affectsWrites(writes, timing));
   }
 
   /** Records the committed transaction, whose commit has released its locks. */

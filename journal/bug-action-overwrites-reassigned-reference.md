@@ -1,0 +1,19 @@
+# An action overwrote a reference that had been given to another parent
+
+**Found by** an independent model tester of cascades.
+
+**Symptom.** A task has one user as reporter and assignee. One session assigns it to another user, while a second deletes the
+first user in a block, or changes that user's key. Both commit, and the assignee is NULL or the old user's new key.
+
+**Cause.** The two actions read the task at different times. `WriteApplier` applied both to the version that arrived first, and
+the commit verified only that one. Row locks did not help: the second action found the lock held, and took the missing value for
+an unchanged row ([the same mistake in locking reads](bug-locking-read-returns-outdated-row.md)).
+
+**Fix.** A wave of actions that meets two versions of a row is a write conflict, so the statement runs again with locks. So is a
+row that holds a reference whose action did not find it. A locking attempt reads the children again instead, since held locks now
+know their version.
+
+**Cost.** One more attempt for an autocommit statement that meets the race.
+
+**Test.** `ActionRaceTest` commits the reassignment at each millisecond of the actions. All three forms gave 100 or NULL before
+the fix.
