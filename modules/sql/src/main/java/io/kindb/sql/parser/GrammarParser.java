@@ -39,7 +39,7 @@ final class GrammarParser extends SQLParser {
 
   static ParserRuleContext parseStatement(List<SqlToken> tokens) {
     try {
-      return parseTokens(tokens, SQLParser::sql).statement().getFirst();
+      return getOnlyTree(parseTokens(tokens, SQLParser::sql).statement());
     } catch (SqlException error) {
       throw error.getSqlState() == SqlState.SYNTAX_ERROR
           ? UnsupportedSyntax.explainError(tokens, error)
@@ -48,11 +48,14 @@ final class GrammarParser extends SQLParser {
   }
 
   static ParserRuleContext parseExpression(List<SqlToken> tokens) {
-    List<VexContext> expressions = parseTokens(tokens, SQLParser::vex_eof).vex();
-    if (expressions.size() > 1) {
-      throw ((SqlToken) expressions.get(1).getStart()).createSyntaxError();
+    return getOnlyTree(parseTokens(tokens, SQLParser::vex_eof).vex());
+  }
+
+  private static ParserRuleContext getOnlyTree(List<? extends ParserRuleContext> trees) {
+    if (trees.size() > 1) {
+      throw ((SqlToken) trees.get(1).getStart()).createSyntaxError();
     }
-    return expressions.getFirst();
+    return trees.getFirst();
   }
 
   private static <T> T parseTokens(List<SqlToken> tokens, Function<SQLParser, T> startRule) {

@@ -52,10 +52,12 @@ final class StatementScanner {
   List<SqlToken> scanStatement() {
     List<SqlToken> tokens = new ArrayList<>();
     int depth = 0;
+    // Only CREATE RULE has semicolons inside it. CASE and END do not count, as they can be aliases.
+    int parenthesisDepth = 0;
     while (true) {
       SqlToken token = tokenizer.scanToken();
       int type = token.getType();
-      if (type == Token.EOF || (type == SEMI_COLON && depth <= 0)) {
+      if (type == Token.EOF || (type == SEMI_COLON && parenthesisDepth <= 0)) {
         tokens.add(new SqlToken(Token.EOF, "", token));
         return tokens;
       }
@@ -65,6 +67,7 @@ final class StatementScanner {
       tokens.add(token);
       queryTokenCount++;
       depth += getDepthChange(token.getType());
+      parenthesisDepth += (type == LEFT_PAREN || type == RIGHT_PAREN) ? getDepthChange(type) : 0;
       if (token.getType() == VALUES) {
         queryTokenCount +=
             ConstantRows.foldLeadingRows(

@@ -111,6 +111,11 @@ class StatementParsingTest {
   }
 
   @Test
+  void keywordAsAliasHidesNoStatement() {
+    assertThat(SqlParser.parseStatements("SELECT 1 AS case; SELECT 2 AS end; SELECT 3")).hasSize(3);
+  }
+
+  @Test
   void parsesMoreConstantRowsThanTokenLimit() {
     int rowCount = StatementScanner.MAX_TOKEN_COUNT;
     var insert =
