@@ -20,7 +20,22 @@ final class BatchLoader implements AutoCloseable {
    * @param rows lines in the text format of COPY
    * @param firstLineNumber the line of the script that holds the first row
    */
-  record Batch(String statement, String rows, int rowCount, long firstLineNumber) {}
+  record Batch(String statement, String rows, int rowCount, long firstLineNumber) {
+    /** Runs the COPY, and returns its number of rows, which must be {@code rowCount}. */
+    long copyRows(Connection connection) throws SQLException, IOException {
+      long loadedRowCount =
+          connection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyIn(statement, new StringReader(rows));
+      if (loadedRowCount != rowCount) {
+        throw new CommandException(
+            "its %d lines gave %d rows; check those from line %d for a stray backslash",
+            rowCount, loadedRowCount, firstLineNumber);
+      }
+      return loadedRowCount;
+    }
+  }
 
   private final List<Connection> connections = new ArrayList<>();
   private final BlockingQueue<Connection> idleConnections;
@@ -68,18 +83,7 @@ final class BatchLoader implements AutoCloseable {
 
   private void loadBatch(Connection connection, Batch batch) {
     try {
-      long loadedRowCount =
-          Retries.runWithRetries(
-              () ->
-                  connection
-                      .unwrap(PGConnection.class)
-                      .getCopyAPI()
-                      .copyIn(batch.statement(), new StringReader(batch.rows())));
-      if (loadedRowCount != batch.rowCount()) {
-        throw new CommandException(
-            "its %d lines gave %d rows; check them for a stray backslash",
-            batch.rowCount(), loadedRowCount);
-      }
+      Retries.runWithRetries(() -> batch.copyRows(connection));
     } catch (SQLException | IOException | InterruptedException | RuntimeException exception) {
       failure.compareAndSet(
           null,

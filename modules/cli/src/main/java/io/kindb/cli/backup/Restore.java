@@ -8,27 +8,31 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /**
  * Checks a dump, then runs its statements in order, and stops at the first failure. The rows of a
- * COPY are loaded in parallel batches, so a table may be larger than a transaction.
+ * COPY are loaded in parallel batches, so a table may be larger than a transaction. Inside a
+ * transaction block of the script, everything runs on its connection, and nothing is repeated.
  */
 public final class Restore {
   /** A batch is within the transaction limit of the smallest node. */
   private static final int MAX_BATCH_ROW_COUNT = 10_000;
 
   private static final int MAX_BATCH_CHARACTER_COUNT = 1 << 20;
-  private static final Pattern COPY_STATEMENT = Pattern.compile("(?is)COPY .* FROM stdin");
-  private static final Pattern SETTING_STATEMENT =
-      Pattern.compile("(?is)\\s*((RE)?SET\\s|SELECT\\s+(pg_catalog\\.)?set_config\\b).*");
-
   private final ScriptReader script;
   private final Connection connection;
   private final BatchLoader loader;
   private final Progress progress;
   private long rowCount;
+  private boolean mayHaveRolledBackRows;
+
+  /** The statements that give the loader's connections the settings of {@code connection}. */
+  private final List<String> pendingSettingStatements = new ArrayList<>();
 
   private Restore(
       ScriptReader script, Connection connection, BatchLoader loader, Progress progress) {
@@ -52,37 +56,58 @@ public final class Restore {
     }
   }
 
-  static boolean isCopy(String sql) {
-    return COPY_STATEMENT.matcher(sql).matches();
-  }
-
-  private void runStatements() throws IOException, InterruptedException {
+  private void runStatements() throws IOException, InterruptedException, SQLException {
     for (String sql = script.readStatement(); sql != null; sql = script.readStatement()) {
       progress.printStep("%s", sql.lines().findFirst().orElse(""));
-      if (isCopy(sql)) {
-        loadRows(sql);
-      } else {
+      try {
         runStatement(DumpFormat.revealLocalClause(sql));
+      } catch (SQLException exception) {
+        throw new CommandException(
+            "the statement that ends at line %d failed: %s",
+            script.getLineNumber(), exception.getMessage());
       }
     }
-    progress.printStep("Restored %,d rows.", rowCount);
+    if (isInBlock()) {
+      throw new CommandException("the script ends inside a transaction, which was rolled back");
+    }
+    progress.printStep(
+        "Restored %,d rows%s.",
+        rowCount, mayHaveRolledBackRows ? ", less any that the script rolled back" : "");
   }
 
-  private void runStatement(String sql) throws IOException, InterruptedException {
+  private void runStatement(String sql) throws IOException, InterruptedException, SQLException {
+    StatementKind kind = StatementKind.classifyStatement(sql);
+    if (kind == StatementKind.TEXT_COPY) {
+      loadRows(sql);
+      return;
+    }
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      Retries.runWithRetries(() -> statement.execute(sql));
-      if (SETTING_STATEMENT.matcher(sql).matches()) {
-        loader.applySetting(sql);
+      if (isInBlock()) {
+        statement.execute(sql);
+      } else {
+        Retries.runWithRetries(() -> statement.execute(sql));
       }
-    } catch (SQLException exception) {
-      throw new CommandException(
-          "the statement that ends at line %d failed: %s",
-          script.getLineNumber(), exception.getMessage());
+    }
+    mayHaveRolledBackRows |=
+        rowCount > 0
+            && (kind == StatementKind.ROLLBACK || kind == StatementKind.ROLLBACK_TO_SAVEPOINT);
+    if (kind.affectsSettings()) {
+      pendingSettingStatements.add(sql);
+    }
+    if (!isInBlock()) {
+      for (String settingStatement : pendingSettingStatements) {
+        loader.applySetting(settingStatement);
+      }
+      pendingSettingStatements.clear();
     }
   }
 
-  private void loadRows(String statement) throws IOException, InterruptedException {
+  private boolean isInBlock() throws SQLException {
+    return connection.unwrap(BaseConnection.class).getTransactionState() != TransactionState.IDLE;
+  }
+
+  private void loadRows(String statement) throws IOException, InterruptedException, SQLException {
     String activity = "Loading the rows from line " + (script.getLineNumber() + 1);
     String row = script.readRow();
     while (row != null) {
@@ -96,8 +121,12 @@ public final class Restore {
         batchRowCount++;
         row = script.readRow();
       }
-      loader.submitBatch(
-          new BatchLoader.Batch(statement, rows.toString(), batchRowCount, firstLineNumber));
+      var batch = new BatchLoader.Batch(statement, rows.toString(), batchRowCount, firstLineNumber);
+      if (isInBlock()) {
+        batch.copyRows(connection);
+      } else {
+        loader.submitBatch(batch);
+      }
       rowCount += batchRowCount;
       progress.addRows(activity, batchRowCount);
     }

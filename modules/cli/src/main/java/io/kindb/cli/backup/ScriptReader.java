@@ -6,18 +6,17 @@ import java.io.Reader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a script of {@code kindb dump} or pg_dump into statements and COPY rows. As in both, a
- * statement must end with a semicolon at the end of a line, and strings must be
+ * Splits a script of {@code kindb dump} or pg_dump into statements and COPY rows. Strings must be
  * standard-conforming. A byte order mark is skipped, and if the first line ends with CRLF, so may
  * every other.
  */
 final class ScriptReader {
-  private static final char UNQUOTED = 0;
   private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final String POSTGRES_HEADER = "-- PostgreSQL database dump";
   private static final String POSTGRES_FOOTER = POSTGRES_HEADER + " complete";
 
   private final Reader input;
+  private final StatementSplitter splitter = new StatementSplitter();
   private final char[] buffer = new char[1 << 16];
   private int bufferOffset;
   private int bufferLength;
@@ -36,20 +35,24 @@ final class ScriptReader {
 
   /** Returns the next statement without its semicolon, or null at the end of the script. */
   @Nullable String readStatement() throws IOException {
-    var statement = new StringBuilder();
-    char quote = UNQUOTED;
-    for (String line = readLine(); line != null; line = readLine()) {
-      if (statement.isEmpty() && skipAnnotation(line.strip())) {
-        continue;
+    String sql = splitter.findStatement();
+    while (sql == null) {
+      String line = readLine();
+      if (line == null) {
+        checkEndOfScript();
+        return null;
       }
-      quote = findOpenQuote(line, quote);
-      if (quote == UNQUOTED && line.stripTrailing().endsWith(";")) {
-        hasStatement = true;
-        return statement.append(line, 0, line.lastIndexOf(';')).toString();
+      if (splitter.hasUnfinishedText() || !skipAnnotation(line.strip())) {
+        splitter.setLine(line);
+        sql = splitter.findStatement();
       }
-      statement.append(line).append('\n');
     }
-    if (!statement.isEmpty()) {
+    hasStatement = true;
+    return sql;
+  }
+
+  private void checkEndOfScript() {
+    if (splitter.hasUnfinishedText()) {
       throw new CommandException(
           "the script is truncated after line %d, or its last statement has no semicolon",
           lineNumber);
@@ -60,7 +63,6 @@ final class ScriptReader {
     if (!hasStatement) {
       throw new CommandException("the script has no statement: it is empty or truncated");
     }
-    return null;
   }
 
   /** Returns the next row of a COPY statement, or null after its last row. */
@@ -86,20 +88,6 @@ final class ScriptReader {
       footerExpected = false;
     }
     return line.isEmpty() || line.startsWith("--") || line.matches("\\\\(un)?restrict \\w+");
-  }
-
-  /** Returns the quote character that is open at the end of {@code line}. */
-  private static char findOpenQuote(String line, char initialQuote) {
-    char quote = initialQuote;
-    for (int index = 0; index < line.length(); index++) {
-      char character = line.charAt(index);
-      if (character == quote) {
-        quote = UNQUOTED;
-      } else if (quote == UNQUOTED && (character == '\'' || character == '"')) {
-        quote = character;
-      }
-    }
-    return quote;
   }
 
   private @Nullable String readLine() throws IOException {

@@ -7,9 +7,9 @@ import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * Finds a dump's unsupported statements before a row is loaded. A dump creates its indexes and
@@ -19,10 +19,6 @@ import java.util.regex.Pattern;
 final class SupportCheck {
   private static final int MAX_REPORTED_COUNT = 20;
   private static final Set<String> REPORTED_SQL_STATES = Set.of("0A000", "42601");
-
-  /** A text with a further statement is left out, since that one could commit. */
-  private static final Pattern DEFINITION =
-      Pattern.compile("(?i)\\s*(CREATE|ALTER|COMMENT|GRANT|REVOKE|SET|RESET)\\s[^;]*");
 
   private record Definition(String sql, long lineNumber) {}
 
@@ -34,17 +30,38 @@ final class SupportCheck {
   static void checkScript(ConnectionSource target, ScriptReader script, Progress progress)
       throws IOException, SQLException, InterruptedException {
     var definitions = new ArrayList<Definition>();
+    var queryPrefixes = new HashSet<String>();
     boolean hasRows = false;
+    boolean inBlock = false;
     for (String sql = script.readStatement(); sql != null; sql = script.readStatement()) {
-      if (DEFINITION.matcher(sql).matches()) {
-        definitions.add(new Definition(DumpFormat.revealLocalClause(sql), script.getLineNumber()));
-      } else if (Restore.isCopy(sql)) {
-        while (script.readRow() != null) {
-          hasRows = true;
+      long lineNumber = script.getLineNumber();
+      switch (StatementKind.classifyStatement(sql)) {
+        case DEFINITION, SETTING ->
+            definitions.add(new Definition(DumpFormat.revealLocalClause(sql), lineNumber));
+        case QUERY -> {
+          // A dump can call one function for each of very many objects.
+          if (queryPrefixes.add(sql.split("\\(", 2)[0])) {
+            definitions.add(new Definition("EXPLAIN " + sql, lineNumber));
+          }
         }
-      } else {
-        hasRows |= sql.regionMatches(true, 0, "INSERT", 0, "INSERT".length());
+        case TEXT_COPY -> {
+          while (script.readRow() != null) {
+            hasRows = true;
+          }
+        }
+        case COPY_WITH_OPTIONS ->
+            reportProblems(
+                List.of("line %d: a COPY must end with FROM stdin".formatted(lineNumber)));
+        case INSERT -> hasRows = true;
+        case BEGIN -> inBlock = true;
+        case COMMIT, ROLLBACK -> inBlock = false;
+        case SAVEPOINT, ROLLBACK_TO_SAVEPOINT, OTHER -> {}
       }
+    }
+    if (inBlock) {
+      throw new CommandException(
+          "the script is truncated after line %d, or its last transaction has no COMMIT",
+          script.getLineNumber());
     }
     if (hasRows) {
       progress.printStep("Checking %,d definitions", definitions.size());

@@ -21,6 +21,24 @@ class ScriptReaderTest {
     assertThat(reader.readStatement()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT E'\\';\n'",
+        "SELECT e'a''\\';'",
+        "SELECT date'\\'",
+        "SELECT $$;\n'$$, $a$ $$; $a$",
+        "SELECT a$b$, $1",
+        "SELECT 1 /* ; /* ' */;\n*/ + 1",
+        "SELECT 1 -- it's;\n+ 1"
+      })
+  void splitsAtTheSemicolonThatPostgresSees(String sql) throws IOException {
+    ScriptReader reader = createReader("/* a\n*/ " + sql + ";; TABLE t; -- end");
+    assertThat(
+            Arrays.asList(reader.readStatement(), reader.readStatement(), reader.readStatement()))
+        .containsExactly(sql, "TABLE t", null);
+  }
+
   @Test
   void readsRowsThatResembleCommentsOrTheEndMarker() throws IOException {
     ScriptReader reader = createReader("--\n\n\\\\.\n\\.\n");

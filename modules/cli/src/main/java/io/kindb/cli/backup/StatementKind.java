@@ -1,0 +1,41 @@
+package io.kindb.cli.backup;
+
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The statements that a restore treats differently. The first pattern that fits decides. */
+enum StatementKind {
+  TEXT_COPY("COPY\\b.*\\bFROM\\s+STDIN$"),
+  COPY_WITH_OPTIONS("COPY\\b"),
+  INSERT("INSERT\\b"),
+  DEFINITION("(CREATE|ALTER|COMMENT|GRANT|REVOKE)\\b"),
+  SETTING("(RE)?SET\\b(?!\\s+CONSTRAINTS\\b)|SELECT\\s+(pg_catalog\\.)?set_config\\b"),
+  QUERY("SELECT\\b"),
+  BEGIN("(BEGIN|START)\\b"),
+  SAVEPOINT("(SAVEPOINT|RELEASE)\\b"),
+  ROLLBACK_TO_SAVEPOINT("ROLLBACK\\s+(\\w+\\s+)?TO\\b"),
+  ROLLBACK("(ROLLBACK|ABORT)\\b"),
+  COMMIT("(COMMIT|END)\\b"),
+  OTHER("");
+
+  private final Pattern prefix;
+
+  StatementKind(String prefix) {
+    this.prefix = Pattern.compile(prefix, Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+  }
+
+  static StatementKind classifyStatement(String sql) {
+    return Stream.of(values())
+        .filter(kind -> kind.prefix.matcher(sql).lookingAt())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Transaction control decides which earlier settings last. */
+  boolean affectsSettings() {
+    return switch (this) {
+      case SETTING, BEGIN, SAVEPOINT, ROLLBACK_TO_SAVEPOINT, ROLLBACK, COMMIT -> true;
+      case TEXT_COPY, COPY_WITH_OPTIONS, INSERT, DEFINITION, QUERY, OTHER -> false;
+    };
+  }
+}

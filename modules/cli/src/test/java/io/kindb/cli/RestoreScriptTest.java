@@ -1,0 +1,147 @@
+package io.kindb.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kindb.cli.backup.Restore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores scripts that are not plain dumps: with transactions, or in another layout. */
+@Timeout(300)
+class RestoreScriptTest {
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(directory.resolve("kindb"));
+    cluster.start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.stop();
+  }
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    cluster.execute(
+        """
+        DROP SCHEMA IF EXISTS archive CASCADE; DROP TABLE IF EXISTS tasks;
+        CREATE TABLE tasks (id int); INSERT INTO tasks VALUES (100)
+        """);
+  }
+
+  @Test
+  void copyIsPartOfTheTransaction() throws Exception {
+    List<String> log =
+        restoreScript(
+            """
+            BEGIN;
+            DROP TABLE tasks;
+            CREATE TABLE tasks (id int);
+            COPY tasks FROM stdin;
+            1
+            2
+            \\.
+            COMMIT;
+            """);
+    assertThat(log.getLast()).contains("Restored 2 rows.");
+    assertThat(listTaskIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void rollbackUndoesRowsAndSettings() throws Exception {
+    List<String> log =
+        restoreScript(
+            """
+            CREATE SCHEMA archive;
+            CREATE TABLE archive.tasks (id int);
+            START TRANSACTION;
+            COPY tasks FROM stdin;
+            1
+            \\.
+            SET search_path = archive;
+            ROLLBACK;
+            COPY tasks FROM stdin;
+            2
+            \\.
+            """);
+    assertThat(log.getLast()).contains("rolled back");
+    assertThat(listTaskIds()).containsExactly(2L, 100L);
+  }
+
+  @Test
+  void failedCommitFailsTheRestore() throws Exception {
+    Consumer<String> truncateBeforeCommit =
+        line -> {
+          if (line.endsWith("COMMIT")) {
+            assertThatNoException().isThrownBy(() -> cluster.execute("TRUNCATE tasks"));
+          }
+        };
+    assertThatThrownBy(
+            () ->
+                restoreScript(
+                    "BEGIN;\nINSERT INTO tasks VALUES (1);\nCOMMIT;\n", truncateBeforeCommit))
+        .hasMessageContaining("line 3 failed");
+    assertThat(listTaskIds()).isEmpty();
+  }
+
+  @Test
+  void settingsApplyInAnyLayout() throws Exception {
+    restoreScript(
+        """
+        CREATE SCHEMA archive; /* it's the target */ SET search_path = archive;
+        CREATE TABLE tasks (id int); -- a comment
+        COPY tasks
+        FROM STDIN;
+        1
+        \\.
+        """);
+    assertThat(cluster.queryNumbers(0, "TABLE archive.tasks")).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; INSERT INTO tasks VALUES (2)",
+        "BEGIN;\nSAVEPOINT a;\nROLLBACK TO a",
+        "CREATE INDEX ON tasks USING gin (string_to_array(id::text, ';'))",
+        "SELECT pg_catalog.lo_create('1')",
+        "COPY tasks FROM stdin WITH (FORMAT csv);\n2\n\\.\nSELECT 1"
+      })
+  void truncatedOrUnsupportedScriptChangesNothing(String ending) throws Exception {
+    assertThatThrownBy(() -> restoreScript("COPY tasks FROM stdin;\n1\n\\.\n" + ending + ";\n"))
+        .hasMessageMatching("(?s).*(truncated|unsupported).*");
+    assertThat(listTaskIds()).containsExactly(100L);
+  }
+
+  private static List<String> restoreScript(String script) throws Exception {
+    var log = new ArrayList<String>();
+    restoreScript(script, log::add);
+    return log;
+  }
+
+  private static void restoreScript(String script, Consumer<String> log) throws Exception {
+    Path file = Files.writeString(directory.resolve("script.sql"), script);
+    Restore.runScript(() -> cluster.connect(0), file, 2, log);
+  }
+
+  private static List<Long> listTaskIds() throws SQLException {
+    return cluster.queryNumbers(0, "SELECT id FROM tasks ORDER BY id");
+  }
+}
