@@ -139,7 +139,12 @@ final class QueryProcessor {
   }
 
   private Promise<Unit> startBind(FrontendMessage.Bind bind) {
-    @Nullable Object[] parameters = decodeParameters(bind);
+    @Nullable Object[] parameters;
+    try {
+      parameters = decodeParameters(bind);
+    } catch (SqlException error) {
+      return session.confirmDescription(bind.statementName()).then(_ -> Promise.failed(error));
+    }
     if (announcedBindCount > 0) {
       announcedBindCount--;
     } else if (input.getMessageCount() >= MIN_GROUP_MESSAGE_COUNT

@@ -8,6 +8,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.pgwire.BackendWriter.AuthenticationStep;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.session.SessionFactory;
 import io.kindb.sql.session.TransactionStatus;
@@ -17,6 +18,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,6 +52,10 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
   private Map<String, String> parameters = Map.of();
   private @Nullable Role role;
   private @Nullable ScramExchange exchange;
+
+  /** The messages that have arrived while the login is being prepared, or null at other times. */
+  private @Nullable List<Object> deferredMessages;
+
   private boolean isClosed;
 
   private StartupHandler(
@@ -80,11 +86,19 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (deferredMessages != null) {
+      deferredMessages.add(message);
+    } else {
+      runStep(() -> handleMessage((FrontendMessage) message));
+    }
+  }
+
+  private void runStep(Runnable step) {
     if (isClosed) {
       return;
     }
     try {
-      handleMessage((FrontendMessage) message);
+      step.run();
       writer.output().flush();
     } catch (RuntimeException failure) {
       writer.writeFatalError(QueryProcessor.convertFailure(failure));
@@ -180,6 +194,37 @@ final class StartupHandler extends ChannelInboundHandlerAdapter {
     }
     // libpq acts on 57P03, by trying its next host, only before any authentication message.
     SessionFactory readyFactory = sessionFactory.get();
+    Promise<Unit> prepared = readyFactory.prepareLogin(getUserName());
+    if (prepared.isDone()) {
+      beginAuthentication(readyFactory, prepared);
+      return;
+    }
+    var messages = new ArrayList<Object>();
+    deferredMessages = messages;
+    channel.config().setAutoRead(false);
+    prepared.onComplete(
+        (_, _) -> {
+          deferredMessages = null;
+          if (channel.isActive()) {
+            runStep(() -> beginAuthentication(readyFactory, prepared));
+            resumeReading(messages);
+          }
+        });
+  }
+
+  /** Passes {@code messages} to this handler, or to the connection that has replaced it. */
+  private void resumeReading(List<Object> messages) {
+    ChannelHandlerContext decoderContext = channel.pipeline().context(decoder);
+    if (!isClosed) {
+      channel.config().setAutoRead(true);
+      messages.forEach(decoderContext::fireChannelRead);
+      decoderContext.fireChannelReadComplete();
+    }
+  }
+
+  /** Throws the failure of {@code prepared}, which is done. */
+  private void beginAuthentication(SessionFactory readyFactory, Promise<Unit> prepared) {
+    prepared.getValue();
     role = readyFactory.findRole(getUserName());
     ScramVerifier verifier = ScramVerifier.selectVerifier(role, admission.verifier());
     if (verifier == null) {

@@ -3,6 +3,8 @@ package io.kindb.pgwire;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.sql.session.SessionFactory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -22,6 +24,7 @@ final class ProtocolClient {
   final EmbeddedChannel channel = new EmbeddedChannel();
   ScriptedSession session;
   boolean isNodeReady = true;
+  Promise<Unit> loginPrepared = Promise.done();
 
   ProtocolClient() {
     this(new Admission(null, null, new SessionSlots(1), new MemoryBudget(3 << 20)));
@@ -35,7 +38,9 @@ final class ProtocolClient {
     if (!isNodeReady) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the node is starting");
     }
-    return new ScriptedSessions(opened -> session = opened);
+    var factory = new ScriptedSessions(opened -> session = opened);
+    factory.loginPrepared = loginPrepared;
+    return factory;
   }
 
   /** Keeps written bytes in the channel, as when the socket's buffer is full. */

@@ -2,6 +2,7 @@ package io.kindb.pgwire;
 
 import io.kindb.catalog.Role;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.sql.session.CancelKey;
 import io.kindb.sql.session.Session;
 import io.kindb.sql.session.SessionClient;
@@ -11,11 +12,18 @@ import java.util.function.Consumer;
 
 /** Opens {@link ScriptedSession}s, of which the last can be canceled. Used on one thread. */
 final class ScriptedSessions implements SessionFactory {
+  Promise<Unit> loginPrepared = Promise.done();
+
   private final Consumer<ScriptedSession> listener;
   private ScriptedSession lastSession;
 
   ScriptedSessions(Consumer<ScriptedSession> listener) {
     this.listener = listener;
+  }
+
+  @Override
+  public Promise<Unit> prepareLogin(String userName) {
+    return loginPrepared;
   }
 
   @Override

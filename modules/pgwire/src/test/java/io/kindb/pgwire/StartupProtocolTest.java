@@ -5,7 +5,11 @@ import static io.kindb.pgwire.ProtocolClient.encodeMessage;
 import static io.kindb.pgwire.ProtocolClient.encodeUntyped;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
 import io.kindb.runtime.MemoryBudget;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +62,28 @@ class StartupProtocolTest {
   void refusesBeforeAuthenticationWhileNodeIsStarting() {
     client.isNodeReady = false;
     assertThat(client.exchange(STARTUP)).isEqualTo("E(57P03)");
+  }
+
+  @Test
+  void defersAuthenticationAndLaterMessagesUntilTheRolesAreConfirmed() {
+    client.loginPrepared = new Promise<>();
+    assertThat(client.exchange(STARTUP, ProtocolClient.SYNC)).isEmpty();
+
+    client.loginPrepared.complete(Unit.VALUE);
+
+    assertThat(client.receive()).isEqualTo("RSKZZ");
+  }
+
+  @Test
+  void refusesBeforeAuthenticationIfTheRolesCannotBeConfirmed() {
+    client.loginPrepared = new Promise<>();
+    client.send(STARTUP, ProtocolClient.SYNC);
+
+    client.loginPrepared.fail(
+        new SqlException(SqlState.CANNOT_CONNECT_NOW, "no partition answers"));
+
+    assertThat(client.receive()).isEqualTo("E(57P03)");
+    assertThat(client.session).isNull();
   }
 
   @Test

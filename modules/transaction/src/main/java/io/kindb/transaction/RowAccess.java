@@ -141,6 +141,21 @@ public interface RowAccess {
   /** Takes the snapshot now, and keeps it readable while the body is suspended. */
   Promise<Unit> pinSnapshot();
 
-  /** Ensures that the body is not run again, because it consumes input that cannot be replayed. */
-  void disableRetry();
+  /** Unless {@link #locksWrites} holds, fails the attempt so that it does for the next one. */
+  void requireLocking();
+
+  /** Takes a snapshot at which no read restarts the attempt. */
+  Promise<Unit> requireCertainSnapshot();
+
+  /**
+   * Completes when a partition has confirmed the attempt's catalog version (I13). It must precede
+   * every effect outside the transaction. Concurrent calls complete in their order.
+   */
+  Promise<Unit> confirmCatalog();
+
+  /**
+   * As {@link #confirmCatalog}, before input that cannot be replayed or an effect that cannot be
+   * undone. Afterwards the body is never run again.
+   */
+  Promise<Unit> disableRetry();
 }

@@ -4,21 +4,14 @@ import static io.kindb.simulator.sql.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
-import io.kindb.simulator.cluster.SimulatedCluster;
-import io.kindb.simulator.runtime.Simulation;
 import io.kindb.sql.session.Session;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The lifetime and snapshot of portals and statements. PostgreSQL 15 gives the same results. */
-class PortalTest {
-  private final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 4);
-  private final Simulation simulation = cluster.getSimulation();
-  private final RecordingClient client =
-      new RecordingClient(simulation, cluster.getSessionFactory(0));
-  private final RecordingClient other =
-      new RecordingClient(simulation, cluster.getSessionFactory(1));
+class PortalTest extends TwoSessionTestBase {
+
   private final Session session = client.session;
 
   @BeforeEach

@@ -1,5 +1,6 @@
 package io.kindb.simulator.sql;
 
+import io.kindb.catalog.Role;
 import io.kindb.catalog.SqlException;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
@@ -8,8 +9,11 @@ import io.kindb.sql.session.ResultColumn;
 import io.kindb.sql.session.Session;
 import io.kindb.sql.session.SessionClient;
 import io.kindb.sql.session.SessionFactory;
+import io.kindb.sql.type.SqlType;
+import io.kindb.sql.type.TypeCodec;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,8 +37,13 @@ final class RecordingClient implements SessionClient {
   private String copyInput = "";
 
   RecordingClient(Simulation simulation, SessionFactory factory) {
+    this(simulation, factory, null);
+  }
+
+  /** {@code role} is null for an administrator. */
+  RecordingClient(Simulation simulation, SessionFactory factory, Role role) {
     this.simulation = simulation;
-    session = factory.openSession(null, Map.of("user", "kindb", "database", "kindb"), this);
+    session = factory.openSession(role, Map.of("user", "kindb", "database", "kindb"), this);
   }
 
   /** Runs a simple query and returns its rows. */
@@ -42,6 +51,33 @@ final class RecordingClient implements SessionClient {
     clearResults("");
     simulation.await(session.executeQuery(sql));
     return List.copyOf(rows);
+  }
+
+  /** Returns the first value of the result of a simple query. */
+  String queryValue(String sql) {
+    return executeQuery(sql).getFirst().getFirst();
+  }
+
+  /**
+   * Sends Parse, Bind, Execute and Sync, with parameters in text format whose types are inferred.
+   */
+  Promise<Unit> startExtendedQuery(String statementName, String sql, String... parameterTexts) {
+    session.closeStatement(statementName);
+    return session
+        .prepare(statementName, sql, new int[0])
+        .then(
+            _ -> {
+              List<SqlType> types = session.describeStatement(statementName).parameterTypes();
+              var values = new Object[types.size()];
+              Arrays.setAll(
+                  values,
+                  index ->
+                      TypeCodec.ofParameter(types.get(index))
+                          .parseText(parameterTexts[index], session.getOutputStyle().zone()));
+              session.bind("", statementName, values, new short[0]);
+              return session.execute("", 0, /* syncFollows= */ true);
+            })
+        .then(_ -> session.sync());
   }
 
   void prepare(String statementName, String sql) {

@@ -41,20 +41,27 @@ public record AdvisoryLockCall(Kind kind, List<BoundExpression> operands) implem
     if (Arrays.asList(operandValues).contains(null)) {
       return Promise.of(Optional.empty());
     }
-    // Acquisitions are counted, so the statement must not run twice.
-    frame.getRowAccess().disableRetry();
+    return (isIrreversible() ? frame.disableRetry() : frame.confirmCatalog())
+        .then(_ -> executeCall(frame, operandValues))
+        .map(value -> Optional.of(kind.getResultType() == SqlType.VOID ? "" : value));
+  }
+
+  @Override
+  public boolean isIrreversible() {
+    return kind == Kind.PG_ADVISORY_UNLOCK || kind == Kind.PG_ADVISORY_UNLOCK_ALL;
+  }
+
+  private Promise<Boolean> executeCall(Frame frame, @Nullable Object[] operandValues) {
     SessionLocks locks = frame.getSession().getAdvisoryLocks();
-    Promise<Boolean> result =
-        switch (kind) {
-          case PG_ADVISORY_LOCK, PG_ADVISORY_XACT_LOCK -> awaitLock(frame, operandValues);
-          case PG_TRY_ADVISORY_LOCK, PG_TRY_ADVISORY_XACT_LOCK -> tryLock(frame, operandValues);
-          case PG_ADVISORY_UNLOCK -> Promise.of(locks.unlock(createKey(operandValues)));
-          case PG_ADVISORY_UNLOCK_ALL -> {
-            locks.unlockAll();
-            yield Promise.of(true);
-          }
-        };
-    return result.map(value -> Optional.of(kind.getResultType() == SqlType.VOID ? "" : value));
+    return switch (kind) {
+      case PG_ADVISORY_LOCK, PG_ADVISORY_XACT_LOCK -> awaitLock(frame, operandValues);
+      case PG_TRY_ADVISORY_LOCK, PG_TRY_ADVISORY_XACT_LOCK -> tryLock(frame, operandValues);
+      case PG_ADVISORY_UNLOCK -> Promise.of(locks.unlock(createKey(operandValues)));
+      case PG_ADVISORY_UNLOCK_ALL -> {
+        locks.unlockAll();
+        yield Promise.of(true);
+      }
+    };
   }
 
   private Promise<Boolean> awaitLock(Frame frame, @Nullable Object[] operandValues) {

@@ -43,6 +43,9 @@ public record Aggregate(
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    if (calls.stream().anyMatch(AggregateCall::dependsOnInputOrder)) {
+      frame.requireStableOrder();
+    }
     var groups = new LinkedHashMap<List<@Nullable Object>, Group>();
     if (keys.isEmpty()) {
       groups.put(List.of(), createGroup(frame, Frame.EMPTY_ROW, Frame.EMPTY_ROW));

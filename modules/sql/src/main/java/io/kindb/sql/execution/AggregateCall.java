@@ -25,6 +25,17 @@ public record AggregateCall(
     BoundExpression filter) {
   private static final long ACCUMULATOR_BYTES = 64;
 
+  /** Collections keep the order of their inputs, and floating-point sums round by it. */
+  boolean dependsOnInputOrder() {
+    return collectsInputs()
+        || aggregate.type().equals(SqlType.DOUBLE)
+        || aggregate.type().equals(SqlType.REAL);
+  }
+
+  private boolean collectsInputs() {
+    return aggregate.function().signature().name().endsWith("_agg");
+  }
+
   /** Returns the inputs for {@code row}, or null if FILTER rejects it. */
   @Nullable Object @Nullable [] evaluateInputs(Frame frame, @Nullable Object[] row) {
     return filter.isSatisfied(row, frame) ? frame.evaluateAll(inputs, row) : null;
@@ -41,8 +52,8 @@ public record AggregateCall(
 
   private Accumulator createUnordered(Frame frame) {
     SqlType type = aggregate.type();
-    String name = aggregate.function().signature().name();
-    boolean retainsInputs = type.getLength() < 0 && name.endsWith("_agg");
+
+    boolean retainsInputs = type.getLength() < 0 && collectsInputs();
     Accumulator accumulator = aggregate.createAccumulator(frame.getOutputStyle());
     return retainsInputs ? new ReservingAccumulator(frame, accumulator) : accumulator;
   }

@@ -24,7 +24,10 @@ public record CopyFrom(
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
-    frame.getRowAccess().disableRetry();
+    return RowSource.defer(frame.disableRetry().map(_ -> beginCopy(frame)));
+  }
+
+  private RowSource beginCopy(Frame frame) {
     CopyInput input = frame.getExecution().getInvocation().copyInput();
     input.beginCopyIn(columns.size(), format.binary());
     var decoder = RowDecoder.create(format, constraints.table().getTable().name(), columns);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record Distinct(Operator input, List<BoundColumn> columns) implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    frame.requireStableOrder();
     var seenKeys = new HashSet<List<@Nullable Object>>();
     return input
         .openMeasured(frame, NO_LIMIT)

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +53,11 @@ public final class Frame extends SessionEvaluation {
   private final @Nullable Object[] arguments;
   private final int depth;
   private @Nullable RowEvaluation evaluation;
+  private @Nullable VolatileResults volatileResults;
   private @Nullable HeldBatches heldBatches;
   private List<@Nullable Object[]> workingRows = List.of();
   private long reservedBytes;
+  private boolean stableOrderRequired;
 
   /** The size of the values that were computed for the current batch. */
   private long computedBytes;
@@ -74,6 +77,7 @@ public final class Frame extends SessionEvaluation {
   Frame openChild(@Nullable Object[] childArguments) {
     var child = new Frame(execution, childArguments, depth + 1);
     child.workingRows = workingRows;
+    child.stableOrderRequired = stableOrderRequired;
     return child;
   }
 
@@ -81,6 +85,7 @@ public final class Frame extends SessionEvaluation {
   Frame openIteration(List<@Nullable Object[]> rows) {
     var iteration = new Frame(execution, arguments, depth);
     iteration.workingRows = rows;
+    iteration.stableOrderRequired = stableOrderRequired;
     return iteration;
   }
 
@@ -103,6 +108,34 @@ public final class Frame extends SessionEvaluation {
     return execution.getInvocation().rows();
   }
 
+  /** Completes when the statement, which is still running, may have an effect that it can undo. */
+  Promise<Unit> confirmCatalog() {
+    return getRowAccess().confirmCatalog().map(this::checkRunning);
+  }
+
+  /** As {@link #confirmCatalog}, for an effect that it cannot undo. */
+  Promise<Unit> disableRetry() {
+    return getRowAccess().disableRetry().map(this::checkRunning);
+  }
+
+  /** Returns {@code value}, unless the attempt that asked for it has ended. */
+  <T> T checkRunning(T value) {
+    execution.checkRunning();
+    return value;
+  }
+
+  /**
+   * Declares that a result depends on the order of the scans that this frame opens from now on. If
+   * its plan runs many times, every run must see the same order.
+   */
+  void requireStableOrder() {
+    stableOrderRequired = !equals(execution.getRootFrame());
+  }
+
+  boolean isStableOrderRequired() {
+    return stableOrderRequired;
+  }
+
   /** Applies {@code function} to each row, and yields the non-null results in order. */
   <T> Promise<List<T>> evaluateRows(List<@Nullable Object[]> rows, RowFunction<T> function) {
     resetComputedBytes();
@@ -120,10 +153,12 @@ public final class Frame extends SessionEvaluation {
   /** Needs a {@link RowEvaluation} only for a row that makes a long call or starts a new turn. */
   private <T> Promise<List<T>> evaluateInOrder(
       List<@Nullable Object[]> rows, RowFunction<T> function, List<T> results) {
+    var calls = new VolatileResults();
     for (int index = 0; index < rows.size(); index++) {
-      if (!tryEvaluateRow(rows.get(index), function, results)) {
+      calls.truncate(0);
+      if (!tryEvaluateRow(rows.get(index), function, calls, results)) {
         List<@Nullable Object[]> laterRows = rows.subList(index + 1, rows.size());
-        return new RowEvaluation(this, rows.get(index))
+        return new RowEvaluation(this, rows.get(index), calls)
             .applyFunction(function)
             .then(
                 result -> {
@@ -136,12 +171,12 @@ public final class Frame extends SessionEvaluation {
   }
 
   private <T> boolean tryEvaluateRow(
-      @Nullable Object[] row, RowFunction<T> function, List<T> results) {
+      @Nullable Object[] row, RowFunction<T> function, VolatileResults calls, List<T> results) {
     if (execution.isTurnExhausted()) {
       return false;
     }
     try {
-      T result = applyRestartable(function, row);
+      T result = applyRestartable(function, row, calls);
       if (result != null) {
         results.add(result);
       }
@@ -152,20 +187,28 @@ public final class Frame extends SessionEvaluation {
   }
 
   /** Applies {@code function} for a caller that handles {@link RowEvaluation.Suspension}. */
-  <T> @Nullable T applyRestartable(RowFunction<T> function, @Nullable Object[] row) {
+  <T> @Nullable T applyRestartable(
+      RowFunction<T> function, @Nullable Object[] row, VolatileResults calls) {
+    VolatileResults enclosingCalls = volatileResults;
+    volatileResults = calls;
+    calls.rewind();
     long enclosingWork = rowWork;
     rowWork = 0;
     try {
       return function.apply(row);
     } finally {
       rowWork = enclosingWork;
+      volatileResults = enclosingCalls;
     }
   }
 
   private <T> Promise<Unit> evaluateConcurrently(
       List<@Nullable Object[]> rows, RowFunction<T> function, List<T> results) {
     var promises = new ArrayList<Promise<Optional<T>>>(rows.size());
-    rows.forEach(row -> promises.add(new RowEvaluation(this, row).applyFunction(function)));
+    rows.forEach(
+        row ->
+            promises.add(
+                new RowEvaluation(this, row, new VolatileResults()).applyFunction(function)));
     return Promise.all(promises)
         .map(
             values -> {
@@ -178,9 +221,12 @@ public final class Frame extends SessionEvaluation {
   <T> Promise<T> evaluateOnce(RowFunction<T> function) {
     resetComputedBytes();
     var results = new ArrayList<T>(1);
-    return execution.getSlots().isEmpty() && tryEvaluateRow(EMPTY_ROW, function, results)
+    var calls = new VolatileResults();
+    return execution.getSlots().isEmpty() && tryEvaluateRow(EMPTY_ROW, function, calls, results)
         ? Promise.of(results.getFirst())
-        : new RowEvaluation(this, EMPTY_ROW).applyFunction(function).map(Optional::orElseThrow);
+        : new RowEvaluation(this, EMPTY_ROW, calls)
+            .applyFunction(function)
+            .map(Optional::orElseThrow);
   }
 
   @Nullable Object[] evaluateAll(List<BoundExpression> expressions, @Nullable Object[] row) {
@@ -342,6 +388,11 @@ public final class Frame extends SessionEvaluation {
       throw new RowEvaluation.Suspension();
     }
     return call.computeResultWithinLimit();
+  }
+
+  @Override
+  public @Nullable Object completeVolatileCall(Supplier<@Nullable Object> call) {
+    return volatileResults == null ? call.get() : volatileResults.getResult(call);
   }
 
   @Override

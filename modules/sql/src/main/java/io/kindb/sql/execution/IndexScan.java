@@ -89,6 +89,10 @@ public record IndexScan(
       return RowSource.EMPTY;
     }
     int rowCount = (int) Math.min(rowLimit, ScanRange.ALL_ROWS);
+    ScanRange.Order scanOrder =
+        order == ScanRange.Order.UNORDERED && frame.isStableOrderRequired()
+            ? ScanRange.Order.ASCENDING
+            : order;
     List<@Nullable Object[]> firstValues =
         lower == null || upper == null ? null : listFirstValues(frame, lower, upper);
     if (firstValues == null) {
@@ -97,7 +101,7 @@ public record IndexScan(
           prefixes,
           values ->
               opener.apply(
-                  new ScanRange(source.table(), index, values, lower, upper, order, rowCount)));
+                  new ScanRange(source.table(), index, values, lower, upper, scanOrder, rowCount)));
     }
     if (index == null && source.table().getPrimaryKeyCodec().getColumnCount() == 1) {
       return KeyLookup.openKeys(frame, source, firstValues);

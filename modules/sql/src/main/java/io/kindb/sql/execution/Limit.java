@@ -12,6 +12,7 @@ public record Limit(Operator input, BoundExpression count, BoundExpression offse
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    frame.requireStableOrder();
     return RowSource.defer(frame.evaluateOnce(_ -> openWithBounds(frame, rowLimit)));
   }
 

@@ -20,6 +20,10 @@ public record ProjectedScan(IndexScan scan, int[] columnIds, List<IndexScan.Boun
 
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    // Projected rows have no keys by which the partitions could be merged.
+    if (frame.isStableOrderRequired() && scan.prefix().values().isEmpty()) {
+      return scan.open(frame, rowLimit);
+    }
     return RowSource.defer(
         frame.evaluateOnce(
             row -> {

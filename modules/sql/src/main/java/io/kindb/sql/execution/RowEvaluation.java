@@ -24,14 +24,16 @@ final class RowEvaluation {
 
   private final Frame frame;
   private final @Nullable Object[] row;
+  private final VolatileResults volatileResults;
   private @Nullable Map<Integer, Promise<Optional<Object>>> valuesBySlotIndex;
   private @Nullable Promise<Optional<Object>> awaitedValue;
   private @Nullable List<StartedCall> startedCalls;
   private int longCallIndex;
 
-  RowEvaluation(Frame frame, @Nullable Object[] row) {
+  RowEvaluation(Frame frame, @Nullable Object[] row, VolatileResults volatileResults) {
     this.frame = frame;
     this.row = row;
+    this.volatileResults = volatileResults;
   }
 
   <T> Promise<Optional<T>> applyFunction(Frame.RowFunction<T> function) {
@@ -48,7 +50,8 @@ final class RowEvaluation {
     longCallIndex = 0;
     RowEvaluation enclosing = frame.replaceEvaluation(this);
     try {
-      return Promise.of(Optional.ofNullable(frame.applyRestartable(function, row)));
+      return Promise.of(
+          Optional.ofNullable(frame.applyRestartable(function, row, volatileResults)));
     } catch (Suspension _) {
       return requireNonNull(awaitedValue).then(_ -> applyFunction(function));
     } finally {
@@ -62,7 +65,9 @@ final class RowEvaluation {
     }
     Promise<Optional<Object>> value = valuesBySlotIndex.get(slotIndex);
     if (value == null) {
+      int callPosition = volatileResults.getPosition();
       value = slot.computeValue(frame, frame.evaluateAll(slot.operands(), row));
+      volatileResults.truncate(callPosition);
       valuesBySlotIndex.put(slotIndex, value);
     }
     return getValueOrSuspend(value);
@@ -75,7 +80,7 @@ final class RowEvaluation {
     }
     if (longCallIndex == startedCalls.size()
         || !startedCalls.get(longCallIndex).call.hasSameCallSite(call)) {
-      // Volatile functions can lead an attempt to other calls than the previous one.
+      // An attempt omits the calls in the operands of the slots that have started.
       startedCalls.subList(longCallIndex, startedCalls.size()).clear();
       StatementExecution execution = frame.getExecution();
       startedCalls.add(

@@ -9,6 +9,7 @@ import io.kindb.runtime.Promise;
 import io.kindb.sql.ast.QualifiedName;
 import io.kindb.sql.expression.BoundExpression;
 import io.kindb.sql.parser.Identifiers;
+import io.kindb.transaction.Database;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -67,6 +68,11 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
     return value.map(Optional::of);
   }
 
+  @Override
+  public boolean isIrreversible() {
+    return kind == Kind.SETVAL;
+  }
+
   private Sequence getSequence(Frame frame, @Nullable Object[] operandValues) {
     return sequence != null
         ? sequence
@@ -80,6 +86,7 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
         .getServices()
         .database()
         .getNextValue(target, frame.getCatalog().version())
+        .map(frame::checkRunning)
         .map(value -> frame.getSession().getSequenceValues().recordNextValue(target, value));
   }
 
@@ -88,11 +95,10 @@ public record SequenceCall(Kind kind, @Nullable Sequence sequence, List<BoundExp
     frame.getSession().checkWritable("setval()");
     long value = (Long) operandValues[1];
     boolean called = operandValues.length < 3 || (Boolean) operandValues[2];
+    Database database = frame.getExecution().getServices().database();
     return frame
-        .getExecution()
-        .getServices()
-        .database()
-        .setValue(target, frame.getCatalog().version(), value, called)
+        .disableRetry()
+        .then(_ -> database.setValue(target, frame.getCatalog().version(), value, called))
         .map(
             _ ->
                 called

@@ -24,6 +24,8 @@ public final class SessionLocks {
     final AdvisoryLocks.Lock lock;
     long sessionHoldCount;
     boolean heldByTransaction;
+    long savedSessionHoldCount;
+    boolean savedHeldByTransaction;
 
     HeldLock(AdvisoryLocks.Lock lock) {
       this.lock = lock;
@@ -57,6 +59,22 @@ public final class SessionLocks {
               }
               return Unit.VALUE;
             });
+  }
+
+  public void createCheckpoint() {
+    for (HeldLock held : locksByKey.values()) {
+      held.savedSessionHoldCount = held.sessionHoldCount;
+      held.savedHeldByTransaction = held.heldByTransaction;
+    }
+  }
+
+  /** Ends the acquisitions since the checkpoint. A key that was unlocked since stays unlocked. */
+  public void restoreCheckpoint() {
+    for (HeldLock held : locksByKey.values()) {
+      held.sessionHoldCount = Math.min(held.sessionHoldCount, held.savedSessionHoldCount);
+      held.heldByTransaction &= held.savedHeldByTransaction;
+    }
+    releaseUnusedLocks();
   }
 
   public void endTransaction() {

@@ -6,6 +6,7 @@ import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The values that {@code currval} and {@code lastval} return in one session. They outlast a restart
@@ -16,6 +17,22 @@ public final class SessionSequences {
 
   /** The sequence of the latest {@code nextval}, or 0. */
   private int lastSequenceId;
+
+  /** The values at the checkpoint of the sequences that have changed since. */
+  private final Map<Integer, Optional<Long>> savedValuesBySequenceId = new HashMap<>();
+
+  private int savedLastSequenceId;
+
+  public void createCheckpoint() {
+    savedValuesBySequenceId.clear();
+    savedLastSequenceId = lastSequenceId;
+  }
+
+  public void restoreCheckpoint() {
+    savedValuesBySequenceId.forEach(
+        (id, saved) -> valuesBySequenceId.compute(id, (_, _) -> saved.orElse(null)));
+    lastSequenceId = savedLastSequenceId;
+  }
 
   public void clear() {
     valuesBySequenceId.clear();
@@ -28,7 +45,8 @@ public final class SessionSequences {
   }
 
   long recordCurrentValue(Sequence sequence, long value) {
-    valuesBySequenceId.put(sequence.originalId(), value);
+    Long previous = valuesBySequenceId.put(sequence.originalId(), value);
+    savedValuesBySequenceId.putIfAbsent(sequence.originalId(), Optional.ofNullable(previous));
     return value;
   }
 

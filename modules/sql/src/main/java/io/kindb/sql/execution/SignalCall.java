@@ -17,15 +17,15 @@ public record SignalCall(boolean terminates, List<BoundExpression> operands)
     if (!(operandValues[0] instanceof Long processId)) {
       return Promise.of(Optional.empty());
     }
-    // A second signal would cancel a later statement.
-    frame.getRowAccess().disableRetry();
     return frame
-        .getSession()
-        .signalSession(processId.intValue(), terminates)
-        .map(
-            delivered -> {
-              frame.getExecution().checkRunning();
-              return Optional.of(delivered);
-            });
+        .disableRetry()
+        .then(_ -> frame.getSession().signalSession(processId.intValue(), terminates))
+        .map(frame::checkRunning)
+        .map(Optional::of);
+  }
+
+  @Override
+  public boolean isIrreversible() {
+    return true;
   }
 }

@@ -18,6 +18,11 @@ public sealed interface Slot {
         || this instanceof SignalCall;
   }
 
+  /** Returns whether the side effect cannot be undone, so that the statement must not run again. */
+  default boolean isIrreversible() {
+    return false;
+  }
+
   /** A value of an enclosing query, which the frame received as an argument. */
   record Argument(int index) implements Slot {
     @Override

@@ -39,11 +39,13 @@ public record Subquery(Kind kind, Operator query, List<BoundExpression> operands
           Limit.truncateSource(query.openMeasured(frame, 2), 2)
               .readAll(frame)
               .map(Subquery::getSingleValue);
-      case ARRAY ->
-          query
-              .openMeasured(frame, Operator.NO_LIMIT)
-              .readAll(frame)
-              .map(rows -> Optional.of(rows.stream().map(row -> row[0]).toList()));
+      case ARRAY -> {
+        frame.requireStableOrder();
+        yield query
+            .openMeasured(frame, Operator.NO_LIMIT)
+            .readAll(frame)
+            .map(rows -> Optional.of(rows.stream().map(row -> row[0]).toList()));
+      }
     };
   }
 

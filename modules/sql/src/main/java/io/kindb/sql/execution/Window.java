@@ -28,6 +28,7 @@ public record Window(
     implements Operator {
   @Override
   public RowSource open(Frame frame, long rowLimit) {
+    frame.requireStableOrder();
     var sorter = new RowSorter(frame, order, NO_LIMIT);
     return RowSource.defer(
         input

@@ -19,7 +19,11 @@ public record BoundCall(ScalarFunction function, List<BoundExpression> operands,
     if (hasNull && function.isStrict()) {
       return null;
     }
-    Object result = function.body().invoke(new Arguments(values, operands, context));
+    var arguments = new Arguments(values, operands, context);
+    Object result =
+        function.volatility() == Volatility.VOLATILE
+            ? context.completeVolatileCall(() -> function.body().invoke(arguments))
+            : function.body().invoke(arguments);
     ValueLimits.recordValue(result, context);
     return result;
   }

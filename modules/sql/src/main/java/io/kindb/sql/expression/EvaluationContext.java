@@ -8,6 +8,7 @@ import io.kindb.sql.type.IntervalStyle;
 import io.kindb.sql.type.OutputStyle;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,11 @@ public interface EvaluationContext {
 
   /** Reports that a function processes about {@code characterCount} characters. */
   default void recordWork(long characterCount) {}
+
+  /** Returns the result of {@code call}, which runs once even if the evaluation is repeated. */
+  default @Nullable Object completeVolatileCall(Supplier<@Nullable Object> call) {
+    return call.get();
+  }
 
   /** Returns the result of {@code call}. The executor suspends the evaluation until it is ready. */
   default @Nullable Object completeLongCall(LongCall call) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param copyFormat non-null for COPY TO
  * @param prefersLiterals whether a parameter may keep the plan from using a partial or expression
  *     index
+ * @param usesTables whether the statement names a stored table
  */
 public record Plan(
     Command command,
@@ -27,10 +28,15 @@ public record Plan(
     @Nullable CopyFormat copyFormat,
     Operator root,
     List<Slot> slots,
-    boolean prefersLiterals) {
+    boolean prefersLiterals,
+    boolean usesTables) {
   /** Returns whether a run calls a sequence, advisory lock or signal function. */
   public boolean hasSideEffects() {
     return !slots.isEmpty() && slots.stream().anyMatch(Slot::hasSideEffects);
+  }
+
+  public boolean hasIrreversibleEffects() {
+    return !slots.isEmpty() && slots.stream().anyMatch(Slot::isIrreversible);
   }
 
   /**

@@ -70,6 +70,7 @@ final class PlanContext {
   private final Map<List<Integer>, BoundIndex> boundIndexes = new HashMap<>();
   private boolean locksRows;
   private boolean prefersLiterals;
+  private boolean usesTables;
   private int stackedOperatorCount;
   private int joinStepCount;
 
@@ -158,6 +159,7 @@ final class PlanContext {
   }
 
   TableSchema resolveTable(QualifiedName name) {
+    usesTables = true;
     if (findSystemTable(name) != null) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
@@ -279,6 +281,10 @@ final class PlanContext {
   void recordRowLock() {
     locksRows = true;
     effectCount++;
+  }
+
+  boolean usesTables() {
+    return usesTables;
   }
 
   boolean locksRows() {

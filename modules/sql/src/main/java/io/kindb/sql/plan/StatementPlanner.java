@@ -217,6 +217,7 @@ final class StatementPlanner {
         copyFormat,
         operator,
         context.getSlots(),
-        context.prefersLiterals());
+        context.prefersLiterals(),
+        context.usesTables());
   }
 }

@@ -9,7 +9,10 @@ import io.kindb.runtime.Unit;
 import io.kindb.sql.activity.SessionStatus;
 import io.kindb.sql.ast.SessionStatement;
 import io.kindb.sql.ast.Statement;
+import io.kindb.sql.plan.Planner;
+import io.kindb.sql.role.Privileges;
 import io.kindb.sql.type.OutputStyle;
+import io.kindb.transaction.StatementBody;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.function.Supplier;
@@ -92,6 +95,25 @@ final class ClientSession implements Session {
   @Override
   public StatementDescription describeStatement(String statementName) {
     return abortOnFailure(() -> getStatement(statementName).getDescription());
+  }
+
+  @Override
+  public Promise<Unit> confirmDescription(String statementName) {
+    PreparedStatement statement = abortOnFailure(() -> objects.getStatement(statementName));
+    Statement parsed = statement.findStatement();
+    if (!statementName.isEmpty()
+        || parsed == null
+        || !Planner.isPlanned(parsed)
+        || block.findStagedSchema() != null) {
+      return Promise.done();
+    }
+    var interruption = new Interruption();
+    StatementSettings settings = state.createStatementSettings(interruption.getCancellation());
+    StatementBody<CachedPlan> body =
+        rows -> Promise.of(statement.getPlan(state.getNameScope(), rows::getSchema));
+    return runOperation(
+            interruption, () -> engine.getServices().database().executeAutocommit(settings, body))
+        .map(_ -> Unit.VALUE);
   }
 
   @Override
@@ -337,8 +359,12 @@ final class ClientSession implements Session {
     return cancelKey;
   }
 
-  boolean acceptsSignalFrom(int roleId) {
-    return state.getRole().acceptsSignalFrom(roleId);
+  /** Yields whether the role {@code roleId} may signal this session, under a confirmed catalog. */
+  Promise<Boolean> acceptsSignalFrom(int roleId) {
+    SessionRole role = state.getRole();
+    return roleId == role.getId() || roleId == Privileges.ADMINISTRATOR_ID
+        ? Promise.of(true)
+        : engine.confirmCatalog().map(_ -> role.acceptsSignalFrom(roleId));
   }
 
   boolean hasCancelKey(CancelKey key) {

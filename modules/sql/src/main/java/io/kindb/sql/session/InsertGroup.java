@@ -57,11 +57,15 @@ final class InsertGroup {
                         (scope, schema) -> statement.resolvePlan(scope, schema, parameters)))
             .toList();
     state.getBlock().beginImplicit();
+    var checkpoint = new SessionCheckpoint(state);
     return state
         .getBlock()
         .executeStatement(
             state.createStatementSettings(interruption.getCancellation()),
-            rows -> runBodies(statement, runs, rows))
+            rows -> {
+              checkpoint.beginAttempt();
+              return runBodies(statement, runs, rows);
+            })
         .handle(
             succeeded -> {
               if (succeeded) {
@@ -69,11 +73,13 @@ final class InsertGroup {
               }
               return Promise.done();
             },
-            failure ->
-                failure instanceof SqlException error
-                        && error.getSqlState() != SqlState.QUERY_CANCELED
-                    ? Promise.done()
-                    : Promise.failed(failure));
+            failure -> {
+              checkpoint.undoAttempt();
+              return failure instanceof SqlException error
+                      && error.getSqlState() != SqlState.QUERY_CANCELED
+                  ? Promise.done()
+                  : Promise.failed(failure);
+            });
   }
 
   /** Returns the result of the next execution, or null if it has not run. */
@@ -92,7 +98,7 @@ final class InsertGroup {
       return Promise.of(false);
     }
     Iterator<PlanRun> remaining = runs.iterator();
-    return Promise.repeatWhile(() -> remaining.next().run(rows).map(_ -> remaining.hasNext()))
+    return Promise.repeatWhile(() -> remaining.next().runPlan(rows).map(_ -> remaining.hasNext()))
         .map(_ -> true);
   }
 

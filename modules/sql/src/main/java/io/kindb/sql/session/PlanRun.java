@@ -49,6 +49,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
   private final SessionState state;
   private final Interruption interruption;
   private final PlanResolver resolver;
+  private final SessionCheckpoint checkpoint;
   private final Promise<StatementResult> result = new Promise<>();
   private @Nullable CachedPlan cachedPlan;
   private List<@Nullable Object[]> buffer = List.of();
@@ -68,6 +69,7 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     this.state = state;
     this.interruption = interruption;
     this.resolver = resolver;
+    checkpoint = new SessionCheckpoint(state);
   }
 
   /** Yields the result once the statement has finished or has begun to stream. */
@@ -83,7 +85,8 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     finished = statement;
     finished.onComplete(
         (_, failure) -> {
-          if (failure != null) {
+          if (failure != null && !result.isDone()) {
+            checkpoint.releaseAdvisoryLocks();
             result.fail(failure);
           }
           publishRows();
@@ -93,10 +96,17 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
 
   @Override
   public Promise<Unit> run(RowAccess rows) {
-    return resolver.awaitExecute(rows).then(_ -> runPlan(rows));
+    return resolver
+        .awaitExecute(rows)
+        .then(
+            _ -> {
+              checkpoint.beginAttempt();
+              return runPlan(rows);
+            });
   }
 
-  private Promise<Unit> runPlan(RowAccess rows) {
+  /** Runs one attempt, for a caller that keeps the {@link SessionCheckpoint}. */
+  Promise<Unit> runPlan(RowAccess rows) {
     ResolvedPlan resolved = resolver.resolvePlan(state.getNameScope(), rows::getSchema);
     Plan plan = resolved.cached.plan();
     state.checkReadable();
@@ -111,12 +121,29 @@ final class PlanRun implements StatementBody<Unit>, RowSource, CopyInput {
     rowCount = 0;
     var invocation =
         new Invocation(state, rows, resolved.parameters, interruption.getCancellation(), this);
+    return plan.hasIrreversibleEffects()
+        ? preventRetries(plan, rows).then(_ -> executePlan(plan, invocation))
+        : executePlan(plan, invocation);
+  }
+
+  /**
+   * Removes the usual reasons for a retry, which would fail the statement after its first effect.
+   */
+  private static Promise<Unit> preventRetries(Plan plan, RowAccess rows) {
+    if (plan.command().isWrite()) {
+      rows.requireLocking();
+    }
+    return (plan.usesTables() ? rows.requireCertainSnapshot() : Promise.done())
+        .then(_ -> rows.confirmCatalog());
+  }
+
+  private Promise<Unit> executePlan(Plan plan, Invocation invocation) {
     var execution = new StatementExecution(services, invocation, plan.slots());
     return Promise.start(
             () ->
                 plan.root()
                     .open(execution.getRootFrame(), Operator.NO_LIMIT)
-                    .forEachBatch(batch -> acceptBatch(plan, execution, rows, batch)))
+                    .forEachBatch(batch -> acceptBatch(plan, execution, invocation.rows(), batch)))
         .andFinally(execution::close);
   }
 

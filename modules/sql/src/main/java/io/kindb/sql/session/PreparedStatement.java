@@ -15,9 +15,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A statement as it was described to the client. It is planned again for each new catalog version,
- * and keeps its parameter types. It fails if its result columns change, since the client would
- * misread the rows.
+ * A statement as it was described to the client. It is planned again for each new catalog version.
+ * It fails if its result columns change, since the client would misread the rows. A named statement
+ * keeps its parameter types. Those of the unnamed one may come from an outdated catalog, so it also
+ * fails if they change.
  */
 final class PreparedStatement {
   /** What a portal of the statement does between its Bind and its first Execute. */
@@ -77,6 +78,16 @@ final class PreparedStatement {
       return cached;
     }
     if (!cached.plan().parameterTypes().equals(parameterTypes)) {
+      if (!named
+          && !description
+              .parameterTypeOids()
+              .equals(
+                  new StatementDescription(cached.plan().parameterTypes(), null)
+                      .parameterTypeOids())) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "a concurrent schema change altered the statement's parameter types");
+      }
       source = source.withParameterTypes(parameterTypes);
       cached = source.getPlan(scope, schemaSupplier);
     }

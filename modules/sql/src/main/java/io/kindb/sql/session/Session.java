@@ -28,6 +28,12 @@ public interface Session {
   StatementDescription describeStatement(String statementName);
 
   /**
+   * Fails if the description of a prepared statement comes from an outdated catalog. It must
+   * precede the report of a parameter that is invalid for its described type (I13).
+   */
+  Promise<Unit> confirmDescription(String statementName);
+
+  /**
    * Creates a portal. That of a query reads a snapshot from before the client's next response.
    *
    * @param parameters one value of the described type for each parameter

@@ -59,7 +59,7 @@ public final class SessionDirectory {
     this.runtime = runtime;
     this.loop = loop;
     lastSessionNumber = loop.getIndex();
-    loop.getMessenger().serve(SERVICE, (_, signal) -> Promise.of(deliverSignal(signal)));
+    loop.getMessenger().serve(SERVICE, (_, signal) -> deliverSignal(signal));
     loop.getMessenger().serve(BLOCKER_SERVICE, (_, query) -> listBlockers(query.processId));
   }
 
@@ -117,14 +117,21 @@ public final class SessionDirectory {
         .map(Blockers::new);
   }
 
-  private Receipt deliverSignal(Signal signal) {
+  private Promise<Receipt> deliverSignal(Signal signal) {
     ClientSession session = sessionsByProcessId.get(signal.processId);
     if (session == null
         || (signal.requiredKey != null && !session.hasCancelKey(signal.requiredKey))) {
-      return new Receipt(false, false);
+      return Promise.of(new Receipt(false, false));
     }
-    if (!session.acceptsSignalFrom(signal.senderRoleId)) {
-      return new Receipt(true, false);
+    return session
+        .acceptsSignalFrom(signal.senderRoleId)
+        .map(permitted -> applySignal(signal, session, permitted));
+  }
+
+  private Receipt applySignal(Signal signal, ClientSession session, boolean permitted) {
+    boolean found = session.equals(sessionsByProcessId.get(signal.processId));
+    if (!found || !permitted) {
+      return new Receipt(found, permitted);
     }
     if (signal.terminates) {
       session.terminate();

@@ -2,11 +2,18 @@ package io.kindb.sql.session;
 
 import io.kindb.catalog.Role;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Opens sessions on one event loop, and cancels the statements of any in the cluster. */
 public interface SessionFactory {
+  /**
+   * Completes when {@link #findRole} reflects every acknowledged change of the role {@code
+   * userName}. Fails with 57P03 if no partition confirms that.
+   */
+  Promise<Unit> prepareLogin(String userName);
+
   /** Returns the role that a client named {@code userName} must authenticate as, if any. */
   @Nullable Role findRole(String userName);
 

@@ -37,14 +37,13 @@ final class SessionRole {
     return privileges;
   }
 
-  /** Only a superuser may signal a superuser's session. */
+  /** Applies to another role than this one. Only a superuser may signal a superuser's session. */
   boolean acceptsSignalFrom(int senderRoleId) {
-    return senderRoleId == roleId
-        || new Privileges(getCatalog(), senderRoleId)
-            .hasPrivilege(
-                getPrivileges().hasPrivilege(Role.Privilege.SUPERUSER)
-                    ? Role.Privilege.SUPERUSER
-                    : Role.Privilege.SIGNAL_SESSIONS);
+    return new Privileges(getCatalog(), senderRoleId)
+        .hasPrivilege(
+            getPrivileges().hasPrivilege(Role.Privilege.SUPERUSER)
+                ? Role.Privilege.SUPERUSER
+                : Role.Privilege.SIGNAL_SESSIONS);
   }
 
   private Catalog getCatalog() {

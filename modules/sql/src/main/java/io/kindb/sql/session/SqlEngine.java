@@ -10,7 +10,9 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SchemaRegistry;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
+import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import io.kindb.sql.activity.ActivityCollector;
 import io.kindb.sql.activity.ActivityMonitor;
 import io.kindb.sql.activity.SessionStatus;
@@ -21,6 +23,8 @@ import io.kindb.sql.expression.ParameterTypes;
 import io.kindb.sql.plan.Plan;
 import io.kindb.sql.plan.Planner;
 import io.kindb.sql.role.Privileges;
+import io.kindb.transaction.Cancellation;
+import io.kindb.transaction.RowAccess;
 import io.kindb.transaction.StatementSettings;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The SQL layer of one event loop: it opens sessions, and holds what they share. */
 public final class SqlEngine implements SessionFactory {
+
+  private static final long ADMINISTRATOR_CONFIRMATION_TIMEOUT_MILLIS = 1_000;
 
   private final ExecutionServices services;
   private final SessionDirectory directory;
@@ -62,6 +68,40 @@ public final class SqlEngine implements SessionFactory {
 
   public static List<String> listSettingNames() {
     return Stream.of(Setting.values()).map(Setting::getSqlName).toList();
+  }
+
+  @Override
+  public Promise<Unit> prepareLogin(String userName) {
+    Promise<Unit> confirmation = confirmCatalog();
+    if (findRole(userName) != null) {
+      return confirmation.recover(
+          failure ->
+              Promise.failed(
+                  failure instanceof SqlException
+                      ? new SqlException(
+                          SqlState.CANNOT_CONNECT_NOW,
+                          "the node cannot confirm that its roles are current: "
+                              + failure.getMessage())
+                      : failure));
+    }
+    // The cluster's password is not in the catalog, and an administrator must get in during an
+    // outage.
+    var prepared = new Promise<Unit>();
+    EventLoop.Timer timeout =
+        services
+            .loop()
+            .schedule(
+                ADMINISTRATOR_CONFIRMATION_TIMEOUT_MILLIS, () -> prepared.complete(Unit.VALUE));
+    confirmation.onComplete((_, _) -> prepared.complete(Unit.VALUE));
+    return prepared.andFinally(timeout::cancel);
+  }
+
+  /** Completes when this node has every schema change that was acknowledged before the call. */
+  Promise<Unit> confirmCatalog() {
+    return services
+        .database()
+        .executeAutocommit(
+            new StatementSettings(0, 0, new Cancellation(), _ -> {}), RowAccess::confirmCatalog);
   }
 
   @Override
@@ -148,9 +188,9 @@ public final class SqlEngine implements SessionFactory {
   }
 
   /**
-   * Describes the statement of a Parse message under this node's catalog, with no round trip; the
-   * description is checked again when the statement runs. A planning error is returned only after a
-   * partition has confirmed the catalog version (I13).
+   * Describes the statement of a Parse message. A named statement keeps its description, so a
+   * partition first confirms the catalog version (I13), as it does for a planning error. The
+   * unnamed one needs no round trip, since its whole description is checked when it runs.
    *
    * @param stagedSchema the catalog of the session's block, if that has changed the schema
    */
@@ -182,15 +222,18 @@ public final class SqlEngine implements SessionFactory {
     boolean declaresCursor = source.getStatement() instanceof Statement.DeclareCursor;
     Schema schema =
         stagedSchema != null ? stagedSchema : requireNonNull(schemas.findLatestSchema());
-    return Promise.start(() -> Promise.of(source.getPlan(scope, () -> schema)))
-        .recover(
-            failure ->
-                stagedSchema != null
-                    ? Promise.failed(failure)
-                    : services
-                        .database()
-                        .executeAutocommit(
-                            settings, rows -> Promise.of(source.getPlan(scope, rows::getSchema))))
+    Supplier<Promise<CachedPlan>> localPlan = () -> Promise.of(source.getPlan(scope, () -> schema));
+    Supplier<Promise<CachedPlan>> confirmedPlan =
+        stagedSchema != null
+            ? localPlan
+            : () ->
+                services
+                    .database()
+                    .executeAutocommit(
+                        settings, rows -> Promise.of(source.getPlan(scope, rows::getSchema)));
+    return (named
+            ? confirmedPlan.get()
+            : Promise.start(localPlan).recover(_ -> confirmedPlan.get()))
         .map(
             cached ->
                 new PreparedStatement(

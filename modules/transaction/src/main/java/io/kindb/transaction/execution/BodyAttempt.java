@@ -11,6 +11,7 @@ import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.TableSchema;
+import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.lock.LockTarget;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
@@ -54,6 +55,7 @@ final class BodyAttempt implements RowAccess {
   private @Nullable ConflictFinder conflictFinder;
   private Write.@Nullable PatchRow patch;
   private @Nullable BodyLocks locks;
+  private @Nullable Promise<Unit> confirmation;
   private boolean lockWaitsEnded;
   private boolean patchAccepted;
   private boolean schemaUsed;
@@ -270,13 +272,7 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public Promise<Unit> beginStreaming() {
-    return keys.pinSnapshot()
-        .then(unit -> needsConfirmation() ? keys.confirmVersion() : Promise.of(unit))
-        .map(
-            unit -> {
-              disableRetry();
-              return unit;
-            });
+    return keys.pinSnapshot().then(_ -> disableRetry());
   }
 
   @Override
@@ -302,8 +298,33 @@ final class BodyAttempt implements RowAccess {
   }
 
   @Override
-  public void disableRetry() {
-    retryDisabled = true;
+  public void requireLocking() {
+    if (!locksWrites()) {
+      throw new RetryException(RetryException.Reason.WRITE_CONFLICT);
+    }
+  }
+
+  @Override
+  public Promise<Unit> requireCertainSnapshot() {
+    return keys.requireCertainty();
+  }
+
+  @Override
+  public Promise<Unit> confirmCatalog() {
+    if (confirmation == null) {
+      confirmation = keys.isVersionConfirmed() ? Promise.done() : keys.confirmVersion();
+    }
+    return confirmation;
+  }
+
+  @Override
+  public Promise<Unit> disableRetry() {
+    return confirmCatalog()
+        .map(
+            unit -> {
+              retryDisabled = true;
+              return unit;
+            });
   }
 
   KeyReader getKeyReader() {

@@ -97,12 +97,8 @@ final class StoredColumnFill implements ColumnFill {
     for (int start = 0; start < stored.size(); start += BATCH_ROW_COUNT) {
       batches.add(stored.subList(start, Math.min(stored.size(), start + BATCH_ROW_COUNT)));
     }
-    return (readsMore ? statement.beginStreaming() : Promise.done())
-        .then(
-            _ -> {
-              statement.disableRetry();
-              return Parallel.map(batches, batch -> commitBatch(batch, false));
-            })
+    return (readsMore ? statement.beginStreaming() : statement.disableRetry())
+        .then(_ -> Parallel.map(batches, batch -> commitBatch(batch, false)))
         .map(
             remainders -> {
               remainders.forEach(

@@ -1,0 +1,187 @@
+package io.kindb.simulator.sql;
+
+import static io.kindb.simulator.sql.SqlAssertions.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kindb.catalog.Role;
+import io.kindb.catalog.SqlException;
+import io.kindb.catalog.SqlState;
+import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
+import io.kindb.simulator.cluster.SimulatedCluster;
+import io.kindb.simulator.runtime.Simulation;
+import io.kindb.sql.session.SessionFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements on a node that has missed acknowledged DDL follow the new catalog. */
+class StaleCatalogTest {
+  private static final int STALE_NODE_INDEX = 2;
+
+  private static final List<String> CHANGES =
+      List.of(
+          "REVOKE pg_write_all_data FROM app",
+          "DROP ROLE app",
+          """
+      ALTER TABLE tasks RENAME TO old_tasks; CREATE TABLE tasks (id int PRIMARY KEY, zip int);
+      ALTER SEQUENCE ids RENAME TO old_ids; CREATE SEQUENCE ids""",
+          """
+      CREATE SCHEMA tenant; CREATE TABLE tenant.tasks (id int PRIMARY KEY, zip int);
+      CREATE SEQUENCE tenant.ids; CREATE SEQUENCE tenant.tickets START 500""",
+          "ALTER TABLE tasks ALTER zip TYPE text");
+
+  /** No statement reads what another one writes, so they can run concurrently. */
+  private static final List<String> STATEMENTS =
+      List.of(
+          "SELECT id FROM tasks WHERE id = 1",
+          "SELECT id FROM tasks WHERE id = 1 FOR UPDATE",
+          "COPY (SELECT * FROM tasks WHERE id = 1) TO STDOUT",
+          "UPDATE tasks SET zip = $1 WHERE id = 2",
+          "DELETE FROM tasks WHERE id = 3",
+          "INSERT INTO tasks VALUES (4, $1) ON CONFLICT (id) DO UPDATE SET zip = excluded.zip",
+          "INSERT INTO tasks VALUES (10, $1)",
+          "COPY tasks FROM STDIN",
+          "INSERT INTO tasks SELECT 12 WHERE pg_try_advisory_xact_lock(12)",
+          "INSERT INTO tasks VALUES (13) RETURNING pg_advisory_unlock(id)",
+          "SELECT pg_try_advisory_lock(14)",
+          "SELECT setval('ids', 7)");
+
+  static Stream<Arguments> listCases() {
+    return CHANGES.stream()
+        .flatMap(
+            change ->
+                Stream.of(null, "", "named")
+                    .map(statementName -> Arguments.of(change, statementName)));
+  }
+
+  /** {@code statementName} is null for the simple protocol. */
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void statementsHaveTheResultsOfACurrentNode(String change, String statementName) {
+    assertThat(new Fixture().runStatements(change, statementName, /* isStale= */ true))
+        .containsExactlyElementsOf(
+            new Fixture().runStatements(change, statementName, /* isStale= */ false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, STALE_NODE_INDEX})
+  void revokedRoleCannotTerminateASession(int senderNodeIndex) {
+    var fixture = new Fixture();
+    RecordingClient sender = fixture.connect(senderNodeIndex, "app");
+    RecordingClient target = fixture.connect(STALE_NODE_INDEX, "other");
+    fixture.applyChange("REVOKE pg_signal_backend FROM app", /* isStale= */ true);
+
+    fixture.simulation.getNetwork().heal();
+    String signal =
+        "SELECT pg_terminate_backend(%d)".formatted(target.session.createCancelKey(0).processId());
+
+    assertFails(SqlState.INSUFFICIENT_PRIVILEGE, () -> sender.executeQuery(signal));
+    assertThat(target.disconnectReason).isNull();
+  }
+
+  @Test
+  void loginWaitsForAChangedPassword() {
+    var fixture = new Fixture();
+    SessionFactory factory = fixture.cluster.getSessionFactory(STALE_NODE_INDEX);
+    Role oldRole = factory.findRole("app");
+    fixture.applyChange("ALTER ROLE app PASSWORD 'changed'", /* isStale= */ true);
+
+    assertFails(
+        SqlState.CANNOT_CONNECT_NOW, () -> fixture.simulation.await(factory.prepareLogin("app")));
+    fixture.simulation.await(factory.prepareLogin("kindb"));
+    fixture.simulation.getNetwork().heal();
+    fixture.simulation.await(factory.prepareLogin("app"));
+
+    assertThat(factory.findRole("app")).isNotNull().isNotEqualTo(oldRole);
+  }
+
+  private static final class Fixture {
+    final SimulatedCluster cluster = SimulatedCluster.start(1, 3, 4);
+    final Simulation simulation = cluster.getSimulation();
+    final RecordingClient admin = new RecordingClient(simulation, cluster.getSessionFactory(0));
+
+    Fixture() {
+      admin.executeQuery(
+          """
+          CREATE TABLE tasks (id int PRIMARY KEY, zip int); CREATE SEQUENCE ids; CREATE SEQUENCE tickets;
+          CREATE ROLE app LOGIN; GRANT pg_read_all_data, pg_write_all_data, pg_signal_backend TO app;
+          CREATE ROLE other LOGIN; GRANT pg_read_all_data TO other;
+          INSERT INTO tasks SELECT generate_series(1, 4)""");
+      simulation.runFor(1_000);
+    }
+
+    RecordingClient connect(int nodeIndex, String roleName) {
+      return new RecordingClient(
+          simulation,
+          cluster.getSessionFactory(nodeIndex),
+          cluster.getLatestSchema().getCatalog().findObject(Role.class, roleName).orElseThrow());
+    }
+
+    void applyChange(String change, boolean isStale) {
+      if (isStale) {
+        simulation.getNetwork().isolate(cluster.getMachine(STALE_NODE_INDEX));
+        simulation.runFor(3_000);
+      }
+      admin.executeQuery(change);
+      simulation.runFor(500);
+      assertThat(
+              cluster.findClusterView(STALE_NODE_INDEX).getSchemas().getLatestVersion()
+                  < cluster.getLatestSchema().getVersion())
+          .isEqualTo(isStale);
+    }
+
+    /** Returns the outcome of each statement, followed by all rows and sequence values. */
+    List<String> runStatements(String change, String statementName, boolean isStale) {
+      List<RecordingClient> clients =
+          STATEMENTS.stream().map(_ -> connect(STALE_NODE_INDEX, "app")).toList();
+      applyChange(change, isStale);
+      var outcomes = new ArrayList<Promise<String>>();
+      for (String sql : STATEMENTS) {
+        RecordingClient client = clients.get(outcomes.size());
+        outcomes.add(
+            startStatement(client, statementName, sql)
+                // SQLSTATE 40001 promises that the statement had no effect.
+                .then(
+                    outcome ->
+                        outcome.equals("40001")
+                            ? startStatement(client, statementName, sql)
+                            : Promise.of(outcome))
+                .map(outcome -> sql + ": " + outcome));
+      }
+      simulation.runFor(50);
+      simulation.getNetwork().heal();
+      var results = new ArrayList<>(simulation.await(Promise.all(outcomes)));
+      for (List<String> table :
+          admin.executeQuery(
+              "SELECT table_schema || '.' || table_name FROM information_schema.tables WHERE table_name LIKE '%tasks' ORDER BY 1")) {
+        results.add(
+            table + ": " + admin.executeQuery("TABLE " + table.getFirst() + " ORDER BY id"));
+      }
+      results.add(
+          admin
+              .executeQuery("SELECT * FROM kindb.sequences ORDER BY schema_name, sequence_name")
+              .toString());
+      results.add(admin.queryValue("SELECT pg_try_advisory_lock(14)"));
+      return results;
+    }
+
+    /** Yields the SQLSTATE of a failure, or else the result. */
+    private static Promise<String> startStatement(
+        RecordingClient client, String statementName, String sql) {
+      client.clearResults("11\t00501\n");
+      Promise<Unit> completion =
+          statementName == null
+              ? client.session.executeQuery(sql.replace("$1", "'00501'"))
+              : client.startExtendedQuery(statementName, sql, "00501");
+      return completion.handle(
+          _ -> Promise.of(client.getOutcome().toString()),
+          failure -> Promise.of(((SqlException) failure).getSqlState().getCode()));
+    }
+  }
+}
