@@ -22,6 +22,9 @@ public final class CascadeDriver implements CascadeExecutor {
 
   private final Map<CascadeLevel.Id, CascadeLevel> levelsById = new HashMap<>();
 
+  /** The weight of the unfinished steps and reads of all levels. */
+  private long unfinishedWeight;
+
   public CascadeDriver(Gateway gateway) {
     this.gateway = gateway;
     overlaps = new CascadeOverlaps(gateway);
@@ -45,14 +48,35 @@ public final class CascadeDriver implements CascadeExecutor {
   }
 
   @Override
+  public Promise<List<CascadeAddress>> awaitSpilledSteps(TransactionId cascadeId) {
+    return overlaps.awaitSpilledSteps(cascadeId);
+  }
+
+  @Override
+  public Promise<Unit> awaitOverlaps(List<CascadeAddress> cascades) {
+    return overlaps.awaitOverlaps(cascades);
+  }
+
+  @Override
   public void driveTombstone(TombstoneHandle handle) {
     Tombstone tombstone = handle.getTombstone();
     var levelId =
         new CascadeLevel.Id(
             tombstone.getCascade(), tombstone.catalogVersion(), tombstone.depth() + 1);
     levelsById
-        .computeIfAbsent(
-            levelId, id -> new CascadeLevel(gateway, overlaps, id, () -> levelsById.remove(id)))
+        .computeIfAbsent(levelId, id -> new CascadeLevel(gateway, this, id, handle.getThresholds()))
         .addTombstone(handle);
+  }
+
+  long getUnfinishedWeight() {
+    return unfinishedWeight;
+  }
+
+  void addWeight(long weight) {
+    unfinishedWeight += weight;
+  }
+
+  void removeLevel(CascadeLevel.Id levelId) {
+    levelsById.remove(levelId);
   }
 }

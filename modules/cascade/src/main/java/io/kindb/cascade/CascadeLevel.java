@@ -8,6 +8,7 @@ import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.BackgroundRequest;
 import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.RetryException;
+import io.kindb.partition.leader.CascadeThresholds;
 import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
@@ -30,9 +31,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the steps of one cascade, at one depth, from one event loop.
  *
- * <p>Each level has its own window of unfinished steps. That bounds the cascade's memory, and
- * cannot deadlock, because a step waits only for deeper levels. The window is refilled half at a
- * time, so that one request carries many steps even when they scatter over thousands of partitions.
+ * <p>Each level has its own window of unfinished steps, and the levels of a loop share a memory
+ * limit. That cannot deadlock, because a step waits only for deeper levels, and a level without
+ * unfinished steps may always read a small page. The window is refilled half at a time, so that one
+ * request carries many steps even when they scatter over thousands of partitions.
  *
  * <p>A narrow level sends its steps at once, in long polls. A wide one queues them for the router's
  * windows, and gets each response when the steps are applied, which measures the delay. It then
@@ -42,6 +44,9 @@ final class CascadeLevel {
   /** {@code depth} is that of the rows that the steps change. */
   record Id(CascadeAddress cascade, long catalogVersion, int depth) {}
 
+  /** The memory of an unfinished step, for each unit of its weight. */
+  static final int BYTES_PER_WEIGHT = 48;
+
   // The window is a sum of step weights.
   private static final int MIN_WINDOW_WEIGHT = 32_768;
   private static final int MAX_WINDOW_WEIGHT = 262_144;
@@ -49,6 +54,12 @@ final class CascadeLevel {
 
   /** The entries that one task of the scheduler reads. */
   private static final int PAGE_SIZE = 1_024;
+
+  /** The first page of a range, since most are short; and every page above the memory limit. */
+  private static final int SMALL_PAGE_SIZE = 32;
+
+  /** The weight of a read in progress, for each entry that it may return. */
+  private static final int READ_WEIGHT = 2;
 
   /** The fixed cost of a page, in entries. */
   private static final int PAGE_OVERHEAD = 8;
@@ -65,15 +76,21 @@ final class CascadeLevel {
 
   private final Gateway gateway;
   private final Id id;
-  private final CascadeOverlaps overlaps;
-  private final Runnable onIdle;
+  private final CascadeDriver driver;
+  private final CascadeThresholds thresholds;
   private final int windowWeight;
   private long catalogVersion;
   private final ArrayDeque<TombstoneHandle> unscannedHandles = new ArrayDeque<>(2);
   private final Int2ObjectMap<StepOutbox> openOutboxesByPartitionId =
       new Int2ObjectOpenHashMap<>(4);
   private List<StepOutbox> unsubmittedOutboxes = new ArrayList<>();
-  private @Nullable TombstoneTask scannedTask;
+
+  /** The tasks that have begun their scan, and have no read in progress. */
+  private final ArrayDeque<TombstoneTask> runnableTasks = new ArrayDeque<>(1);
+
+  private int pruneThreshold = PAGE_SIZE;
+  private int pendingReadCount;
+  private boolean closed;
   private int unfinishedWeight;
   private boolean scanning;
   private boolean submissionScheduled;
@@ -83,13 +100,13 @@ final class CascadeLevel {
   private long stepCount;
   private long tombstoneStepCount;
 
-  CascadeLevel(Gateway gateway, CascadeOverlaps overlaps, Id id, Runnable onIdle) {
+  CascadeLevel(Gateway gateway, CascadeDriver driver, Id id, CascadeThresholds thresholds) {
     this.gateway = gateway;
     this.id = id;
-    this.overlaps = overlaps;
+    this.driver = driver;
     catalogVersion = id.catalogVersion;
-    this.onIdle = onIdle;
-    guard = new LevelGuard(onIdle);
+    this.thresholds = thresholds;
+    guard = new LevelGuard(this::close);
     windowWeight =
         Math.clamp(
             (long) WINDOW_WEIGHT_PER_PARTITION * gateway.getLatestSchema().getPartitionCount(),
@@ -100,29 +117,57 @@ final class CascadeLevel {
   void addTombstone(TombstoneHandle handle) {
     guard.addHandle(handle);
     unscannedHandles.add(handle);
+    if (unscannedHandles.size() > pruneThreshold) {
+      // A stalled level would keep the tombstones of every leadership that has ended.
+      unscannedHandles.removeIf(unscanned -> !unscanned.isActive());
+      pruneThreshold = PAGE_SIZE + 2 * unscannedHandles.size();
+    }
     refillWindow();
   }
 
   void queueSteps(RangeProgress.Page page, List<byte[]> entryKeys) {
-    unfinishedWeight += page.stepWeight * entryKeys.size();
+    addWeight(page.stepWeight * entryKeys.size());
     stepCount += entryKeys.size();
     tombstoneStepCount += page.range.createsTombstones ? entryKeys.size() : 0;
     int foreignKeyId = page.range.childRange.foreignKeyId();
     for (byte[] entryKey : entryKeys) {
       int partitionId = Keys.getRowPartitionId(entryKey);
-      queueStep(partitionId, Step.forEntry(foreignKeyId, entryKey), page);
+      queueStep(partitionId, Step.forEntry(foreignKeyId, entryKey), page.createEntry(entryKey));
+    }
+  }
+
+  boolean hasMemory() {
+    return thresholds.hasMemory(
+        driver.getUnfinishedWeight() * BYTES_PER_WEIGHT,
+        (long) unfinishedWeight * BYTES_PER_WEIGHT);
+  }
+
+  private boolean mayScan() {
+    return unfinishedWeight == 0 || (unfinishedWeight < windowWeight && hasMemory());
+  }
+
+  private void addWeight(int weight) {
+    unfinishedWeight += weight;
+    driver.addWeight(closed ? 0 : weight);
+  }
+
+  private void close() {
+    if (!closed) {
+      closed = true;
+      driver.addWeight(-unfinishedWeight);
+      driver.removeLevel(id);
     }
   }
 
   private void refillWindow() {
-    if (scanning || unfinishedWeight > windowWeight / 2) {
+    if (scanning || unfinishedWeight > windowWeight / 2 || !mayScan()) {
       return;
     }
-    if (scannedTask != null || !unscannedHandles.isEmpty()) {
+    if (!runnableTasks.isEmpty() || !unscannedHandles.isEmpty()) {
       scanning = true;
       scheduleScan();
     } else if (unfinishedWeight == 0) {
-      onIdle.run();
+      close();
     }
   }
 
@@ -143,25 +188,46 @@ final class CascadeLevel {
   /** Returns the cost of the task. */
   private int scanPages() {
     int entryCount = 0;
-    for (TombstoneTask task;
-        unfinishedWeight < windowWeight && (task = findUnscannedTask()) != null; ) {
+    for (TombstoneTask task; mayScan() && (task = findUnscannedTask()) != null; ) {
       if (entryCount >= PAGE_SIZE) {
         scheduleScan();
         return WorkScheduler.MAX_TASK_COST;
       }
-      Promise<Integer> pageSize = task.scanPage(PAGE_SIZE);
-      if (!pageSize.isDone()) {
-        scheduleSubmission();
-        pageSize.onComplete(
-            (_, _) -> guard.runGuarded(() -> pageSize.onValue(_ -> scheduleScan())));
-        return computeScanCost(entryCount);
+      int limit = task.isNextRangeUnread() || !hasMemory() ? SMALL_PAGE_SIZE : PAGE_SIZE;
+      Promise<Integer> pageSize = task.scanPage(limit);
+      if (pageSize.isDone()) {
+        entryCount += pageSize.getValue();
+      } else {
+        suspendTask(runnableTasks.remove(), pageSize, READ_WEIGHT * limit);
       }
-      entryCount += pageSize.getValue() + PAGE_OVERHEAD;
+      entryCount += PAGE_OVERHEAD;
     }
     scanning = false;
-    submitOutboxes();
+    if (pendingReadCount == 0) {
+      submitOutboxes();
+    } else {
+      scheduleSubmission();
+    }
     refillWindow();
     return computeScanCost(entryCount);
+  }
+
+  /** Other tasks scan while {@code read} waits for the disk or for another partition. */
+  private void suspendTask(TombstoneTask task, Promise<Integer> read, int readWeight) {
+    pendingReadCount++;
+    addWeight(readWeight);
+    read.onComplete(
+        (_, _) -> guard.runGuarded(() -> read.onValue(_ -> resumeTask(task, readWeight))));
+  }
+
+  private void resumeTask(TombstoneTask task, int readWeight) {
+    pendingReadCount--;
+    addWeight(-readWeight);
+    runnableTasks.add(task);
+    if (!scanning) {
+      scanning = true;
+      scheduleScan();
+    }
   }
 
   private static int computeScanCost(int entryCount) {
@@ -169,17 +235,19 @@ final class CascadeLevel {
   }
 
   private @Nullable TombstoneTask findUnscannedTask() {
-    while (scannedTask == null || scannedTask.isScanned()) {
+    while (runnableTasks.isEmpty() || runnableTasks.getFirst().isScanned()) {
+      if (runnableTasks.poll() != null) {
+        continue;
+      }
       TombstoneHandle handle = unscannedHandles.poll();
       if (handle == null) {
-        scannedTask = null;
-        break;
+        return null;
       }
-      scannedTask = new TombstoneTask(gateway, this, overlaps, handle);
+      runnableTasks.add(new TombstoneTask(gateway, this, driver, handle));
       parentWidth = Math.max(parentWidth, handle.getWidth());
       parentCount++;
     }
-    return scannedTask;
+    return runnableTasks.getFirst();
   }
 
   /** Scales a count of this loop's steps, assuming the same fan-out on the other loops. */
@@ -188,14 +256,14 @@ final class CascadeLevel {
         Math.max(localCount, parentWidth * localCount / parentCount), 1, Integer.MAX_VALUE);
   }
 
-  private void queueStep(int partitionId, Step step, RangeProgress.Page page) {
+  private void queueStep(int partitionId, Step step, RangeProgress.Entry entry) {
     StepOutbox outbox = openOutboxesByPartitionId.get(partitionId);
     if (outbox == null || outbox.isFull()) {
       outbox = new StepOutbox(partitionId);
       openOutboxesByPartitionId.put(partitionId, outbox);
       unsubmittedOutboxes.add(outbox);
     }
-    outbox.addStep(step, page);
+    outbox.addStep(step, entry);
   }
 
   private void scheduleSubmission() {
@@ -221,11 +289,9 @@ final class CascadeLevel {
     WorkPriority priority =
         outboxes
             .getFirst()
-            .pages
+            .entries
             .getFirst()
-            .range
-            .task
-            .handle
+            .getHandle()
             .computePriority(estimateWidth(stepCount));
     for (StepOutbox outbox : outboxes) {
       if (priority.workClass() == WorkClass.FOREGROUND) {
@@ -319,35 +385,31 @@ final class CascadeLevel {
       WorkClass workClass,
       PartitionResponse.StepResults results) {
     int partitionId = outbox.partitionId;
-    List<RangeProgress.Page> pages = outbox.pages;
     var waitingSteps = new StepOutbox(partitionId);
-    pages.getFirst().range.task.handle.addRowCount(results.rowCount());
+    outbox.entries.getFirst().getHandle().addRowCount(results.rowCount());
     int index = 0;
     for (Step step : steps.decodeSteps()) {
-      RangeProgress.Page page = pages.get(index);
+      RangeProgress.Entry entry = outbox.entries.get(index);
       switch (results.statuses().get(index++)) {
-        case DONE -> finishStep(page);
-        case OVERLAPPED -> {
-          page.recordOverlaps(results.overlaps());
-          finishStep(page);
-        }
-        case PENDING -> retryStep(partitionId, step, page);
+        case DONE -> finishStep(entry, List.of());
+        case OVERLAPPED -> finishStep(entry, results.overlaps());
+        case PENDING -> retryStep(partitionId, step, entry);
         case WAITING -> {
-          if (!abandonIfInactive(page)) {
-            waitingSteps.addStep(step, page);
+          if (!abandonIfInactive(entry)) {
+            waitingSteps.addStep(step, entry);
           }
         }
-        case NEEDS_TRANSACTION -> runTransaction(partitionId, step, page, results.maxRowBytes());
-        case FAILED -> retryFailedStep(partitionId, step, page, requireNonNull(results.failure()));
+        case NEEDS_TRANSACTION -> runTransaction(partitionId, step, entry, results.maxRowBytes());
+        case FAILED -> retryFailedStep(partitionId, step, entry, requireNonNull(results.failure()));
       }
     }
-    if (!waitingSteps.pages.isEmpty()) {
+    if (!waitingSteps.entries.isEmpty()) {
       sendRequest(waitingSteps, workClass, /* longPoll= */ true);
     }
     refillWindow();
   }
 
-  private void runTransaction(int partitionId, Step step, RangeProgress.Page page, int rowBytes) {
+  private void runTransaction(int partitionId, Step step, RangeProgress.Entry entry, int rowBytes) {
     SetNullTransaction.clearReference(gateway, catalogVersion, partitionId, step, rowBytes)
         .reportDefect(gateway.loop(), "a SET NULL transaction")
         .onComplete(
@@ -356,47 +418,47 @@ final class CascadeLevel {
                     () -> {
                       String description = describeDefect(failure);
                       if (Boolean.TRUE.equals(done)) {
-                        finishStep(page);
+                        finishStep(entry, List.of());
                       } else if (description != null) {
-                        retryFailedStep(partitionId, step, page, description);
+                        retryFailedStep(partitionId, step, entry, description);
                       } else {
-                        retryStep(partitionId, step, page);
+                        retryStep(partitionId, step, entry);
                       }
                       refillWindow();
                     }));
   }
 
   private void retryFailedStep(
-      int partitionId, Step step, RangeProgress.Page page, String failure) {
-    page.range.task.handle.setFailure(failure);
+      int partitionId, Step step, RangeProgress.Entry entry, String failure) {
+    entry.getHandle().setFailure(failure);
     gateway
         .loop()
         .schedule(
             FAILURE_RETRY_DELAY_MILLIS,
             () -> {
-              retryStep(partitionId, step, page);
+              retryStep(partitionId, step, entry);
               refillWindow();
             });
   }
 
-  private void retryStep(int partitionId, Step step, RangeProgress.Page page) {
-    if (!abandonIfInactive(page)) {
-      queueStep(partitionId, step, page);
+  private void retryStep(int partitionId, Step step, RangeProgress.Entry entry) {
+    if (!abandonIfInactive(entry)) {
+      queueStep(partitionId, step, entry);
       scheduleSubmission();
     }
   }
 
-  /** Gives up one step of {@code page} if its tombstone has a new leader, and returns true. */
-  private boolean abandonIfInactive(RangeProgress.Page page) {
-    if (page.range.task.handle.isActive()) {
+  /** Gives up the step of {@code entry} if its tombstone has a new leader, and returns true. */
+  private boolean abandonIfInactive(RangeProgress.Entry entry) {
+    if (entry.getHandle().isActive()) {
       return false;
     }
-    unfinishedWeight -= page.stepWeight;
+    addWeight(-entry.page().stepWeight);
     return true;
   }
 
-  private void finishStep(RangeProgress.Page page) {
-    page.finishStep();
-    unfinishedWeight -= page.stepWeight;
+  private void finishStep(RangeProgress.Entry entry, List<CascadeAddress> overlaps) {
+    entry.finishStep(overlaps);
+    addWeight(-entry.page().stepWeight);
   }
 }

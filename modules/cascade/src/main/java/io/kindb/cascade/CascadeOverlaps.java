@@ -4,16 +4,15 @@ import io.kindb.kvclient.Gateway;
 import io.kindb.kvclient.Parallel;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.PartitionRequest;
-import io.kindb.partition.protocol.PartitionResponse;
+import io.kindb.partition.protocol.PartitionResponse.Overlaps;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import io.kindb.runtime.WorkClass;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -41,14 +40,14 @@ final class CascadeOverlaps {
   private final Map<TransactionId, Promise<List<CascadeAddress>>> waitsByCascadeId =
       new HashMap<>();
 
+  private final Map<TransactionId, Promise<List<CascadeAddress>>> spillWaitsByCascadeId =
+      new HashMap<>();
+
   CascadeOverlaps(Gateway gateway) {
     this.gateway = gateway;
   }
 
-  /**
-   * Completes when {@code overlaps}, and transitively their overlaps, have finished their steps.
-   * Never fails.
-   */
+  /** See {@link CascadeDriver#awaitOverlaps}. */
   Promise<Unit> awaitOverlaps(List<CascadeAddress> overlaps) {
     return overlaps.isEmpty()
         ? Promise.done()
@@ -57,7 +56,43 @@ final class CascadeOverlaps {
 
   /** See {@link CascadeDriver#awaitRoots}. */
   Promise<List<CascadeAddress>> awaitRoots(TransactionId cascadeId, int[] partitionIds) {
-    return shareWait(waitsByCascadeId, cascadeId, () -> pollPartitions(cascadeId, partitionIds));
+    return shareWait(
+        waitsByCascadeId,
+        cascadeId,
+        () -> pollPartitions(cascadeId, partitionIds).map(CascadeOverlaps::mergeOverlaps));
+  }
+
+  /**
+   * A pending tombstone can spill others in a partition that has already answered. So all
+   * partitions are asked in <i>waves</i>, until two consecutive waves count the same batches.
+   * Between those, no root and no pending tombstone had steps left, and only such steps start
+   * others.
+   */
+  Promise<List<CascadeAddress>> awaitSpilledSteps(TransactionId cascadeId) {
+    return shareWait(spillWaitsByCascadeId, cascadeId, () -> runWaves(cascadeId));
+  }
+
+  private Promise<List<CascadeAddress>> runWaves(TransactionId cascadeId) {
+    var overlaps = new LinkedHashSet<CascadeAddress>();
+    long[] previousBatchCount = {-1};
+    return Promise.repeatWhile(
+            () ->
+                pollPartitions(cascadeId, new int[0])
+                    .map(
+                        responses -> {
+                          overlaps.addAll(mergeOverlaps(responses));
+                          // No partition's count decreases before the cascade is complete.
+                          long batchCount =
+                              responses.stream().mapToLong(Overlaps::spilledBatchCount).sum();
+                          boolean changed = batchCount != previousBatchCount[0];
+                          previousBatchCount[0] = batchCount;
+                          return changed;
+                        }))
+        .map(_ -> List.copyOf(overlaps));
+  }
+
+  private static List<CascadeAddress> mergeOverlaps(List<Overlaps> responses) {
+    return responses.stream().flatMap(response -> response.overlaps().stream()).distinct().toList();
   }
 
   private static <K, T> Promise<T> shareWait(
@@ -86,48 +121,51 @@ final class CascadeOverlaps {
 
   private Promise<List<CascadeAddress>> awaitCascade(CascadeAddress cascade) {
     if (cascade.rootPartitionId() == CascadeAddress.ANY_PARTITION) {
-      return awaitRoots(cascade.id(), new int[0]);
+      return cascade.spilled()
+          ? awaitSpilledSteps(cascade.id())
+          : awaitRoots(cascade.id(), new int[0]);
     }
-    PartitionRequest request = cascade.createRequest(POLL_MILLIS);
-    return pollOverlaps(() -> gateway.router().send(cascade.getAskedPartitionId(), request));
+    return pollOverlaps(cascade.getAskedPartitionId(), cascade.createRequest(POLL_MILLIS))
+        .map(Overlaps::overlaps);
   }
 
-  private Promise<List<CascadeAddress>> pollPartitions(
-      TransactionId cascadeId, int[] partitionIds) {
+  /** Asks every partition if {@code partitionIds} is empty. */
+  private Promise<List<Overlaps>> pollPartitions(TransactionId cascadeId, int[] partitionIds) {
+    // A replica can lead before its node has a catalog version.
+    if (partitionIds.length == 0 && gateway.cluster().getSchemas().findLatestSchema() == null) {
+      return Promise.repeatWhile(
+              () ->
+                  delayRetry().map(_ -> gateway.cluster().getSchemas().findLatestSchema() == null))
+          .then(_ -> pollPartitions(cascadeId, partitionIds));
+    }
     var request =
-        new PartitionRequest.AwaitSteps(cascadeId, /* atAllParticipants= */ false, POLL_MILLIS);
-    boolean asksAll = partitionIds.length == 0;
+        new PartitionRequest.AwaitSteps(
+            cascadeId, /* atAllParticipants= */ false, POLL_MILLIS, /* atAllPartitions= */ false);
     IntStream askedIds =
-        asksAll
+        partitionIds.length == 0
             ? IntStream.rangeClosed(1, gateway.getLatestSchema().getPartitionCount())
             : Arrays.stream(partitionIds);
-    return Parallel.map(
-            askedIds.boxed().toList(),
-            id ->
-                pollOverlaps(
-                    () ->
-                        asksAll
-                            ? gateway.router().sendInBackground(id, request, WorkClass.CLEANUP, 0)
-                            : gateway.router().send(id, request)))
-        .map(lists -> lists.stream().flatMap(List::stream).distinct().toList());
+    return Parallel.map(askedIds.boxed().toList(), id -> pollOverlaps(id, request));
   }
 
-  /** Repeats {@code call} until it yields the overlaps of finished roots. */
-  private Promise<List<CascadeAddress>> pollOverlaps(Supplier<Promise<PartitionResponse>> call) {
-    var overlaps = new ArrayList<CascadeAddress>(0);
+  /** Repeats {@code request} until it yields the overlaps of finished steps. */
+  private Promise<Overlaps> pollOverlaps(int partitionId, PartitionRequest request) {
+    var result = new Promise<Overlaps>();
     return Promise.repeatWhile(
             () ->
-                call.get()
+                gateway
+                    .router()
+                    .send(partitionId, request)
                     .handle(
                         response -> {
-                          if (!(response instanceof PartitionResponse.Overlaps found)) {
+                          if (!(response instanceof Overlaps found)) {
                             return delayRetry();
                           }
-                          overlaps.addAll(found.overlaps());
+                          result.complete(found);
                           return Promise.of(false);
                         },
                         _ -> delayRetry()))
-        .map(_ -> overlaps);
+        .then(_ -> result);
   }
 
   private Promise<Boolean> delayRetry() {

@@ -3,23 +3,43 @@ package io.kindb.cascade;
 import io.kindb.catalog.Edge;
 import io.kindb.catalog.Keys;
 import io.kindb.partition.leader.EntryPage;
+import io.kindb.partition.leader.TombstoneHandle;
 import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The progress through one child range of a tombstone. Entries are removed in key order, behind the
- * finished pages, which is the progress that a new leader inherits. A batch of entries with an
- * overlap stays as long as the tombstone, so that a new leader, or another parent, meets the
- * overlap again.
+ * The progress through one child range of a tombstone. The entries of finished steps are removed,
+ * which is the progress that a new leader inherits: singly, or in a long range as batches behind
+ * the finished pages. An entry with an overlap, and its batch, stay until the overlap has finished,
+ * so that a new leader, or another parent, meets it again.
  */
 final class RangeProgress {
+  /** The origin of a step. {@code key} is null in a page that is removed as a range. */
+  record Entry(Page page, byte @Nullable [] key) {
+    TombstoneHandle getHandle() {
+      return page.range.task.handle;
+    }
+
+    /** {@code overlaps} is empty if the step's row has no descendants left. */
+    void finishStep(List<CascadeAddress> overlaps) {
+      if (!overlaps.isEmpty()) {
+        page.hasOverlaps = true;
+        page.range.task.addOverlaps(overlaps);
+      } else if (key != null && getHandle().isActive()) {
+        getHandle().removeEntries(List.of(key));
+      }
+      if (--page.unfinishedCount == 0) {
+        page.range.removeFinishedPages();
+      }
+    }
+  }
+
   /** Consecutive entries, whose steps finish in any order. */
   static final class Page {
     final RangeProgress range;
@@ -27,30 +47,32 @@ final class RangeProgress {
     /** The share of the level's window that each step takes. */
     final int stepWeight;
 
-    /** Only the last key is kept of a page that is removed as a range. */
-    private final List<byte[]> entryKeys;
+    /** Null if the entries are removed singly. */
+    private final @Nullable Entry sharedEntry;
 
+    private final byte[] lastKey;
     private final int entryCount;
     private int unfinishedCount;
     private boolean hasOverlaps;
 
-    private Page(RangeProgress range, int stepWeight, List<byte[]> entryKeys, int entryCount) {
+    private Page(RangeProgress range, List<byte[]> entryKeys) {
       this.range = range;
-      this.stepWeight = stepWeight;
-      this.entryKeys = entryKeys;
-      this.entryCount = entryCount;
+      lastKey = entryKeys.isEmpty() ? range.getResumeKey() : entryKeys.getLast();
+      entryCount = entryKeys.size();
       unfinishedCount = entryCount;
-    }
-
-    void recordOverlaps(List<CascadeAddress> overlaps) {
-      hasOverlaps = true;
-      range.task.addOverlaps(overlaps);
-    }
-
-    void finishStep() {
-      if (--unfinishedCount == 0) {
-        range.removeFinishedPages();
+      boolean retainsKeys = !range.usesRangeRemoval();
+      int keyBytes = 0;
+      for (byte[] entryKey : entryKeys) {
+        keyBytes += entryKey.length;
       }
+      stepWeight =
+          (range.createsTombstones ? MAX_STEP_WEIGHT : retainsKeys ? RETAINED_KEY_WEIGHT : 1)
+              + Math.max(0, keyBytes / Math.max(1, entryCount) / CascadeLevel.BYTES_PER_WEIGHT - 1);
+      sharedEntry = retainsKeys ? null : new Entry(this, null);
+    }
+
+    Entry createEntry(byte[] entryKey) {
+      return sharedEntry != null ? sharedEntry : new Entry(this, entryKey);
     }
   }
 
@@ -77,7 +99,6 @@ final class RangeProgress {
   private byte @Nullable [] resumeKey;
   private long scannedCount;
   private boolean scanned;
-  private List<byte[]> finishedKeys = new ArrayList<>(0);
   private int finishedCount;
   private boolean finishedKeysHaveOverlaps;
   private boolean hasOverlaps;
@@ -102,6 +123,10 @@ final class RangeProgress {
 
   boolean isLocal() {
     return local;
+  }
+
+  boolean isUnread() {
+    return scannedCount == 0;
   }
 
   boolean hasTooManyPages() {
@@ -132,11 +157,9 @@ final class RangeProgress {
   Page addPage(EntryPage entries) {
     List<byte[]> keys = entries.entryKeys();
     scanned = !entries.hasMore();
-    resumeKey = scanned ? null : Bytes.computeSuccessor(keys.getLast());
     scannedCount += keys.size();
-    boolean retainsKeys = keys.isEmpty() || !usesRangeRemoval();
-    int weight = createsTombstones ? MAX_STEP_WEIGHT : retainsKeys ? RETAINED_KEY_WEIGHT : 1;
-    var page = new Page(this, weight, retainsKeys ? keys : List.of(keys.getLast()), keys.size());
+    var page = new Page(this, keys);
+    resumeKey = scanned ? null : Bytes.computeSuccessor(page.lastKey);
     pages.add(page);
     if (keys.isEmpty()) {
       removeFinishedPages();
@@ -151,13 +174,12 @@ final class RangeProgress {
   private void removeFinishedPages() {
     while (task.handle.isActive() && !pages.isEmpty() && pages.getFirst().unfinishedCount == 0) {
       Page page = pages.remove();
-      finishedKeys.addAll(page.entryKeys);
       finishedCount += page.entryCount;
       finishedKeysHaveOverlaps |= page.hasOverlaps;
       hasOverlaps |= page.hasOverlaps;
       boolean finished = scanned && pages.isEmpty();
-      if (finishedCount >= (finished ? 1 : REMOVAL_BATCH_SIZE)) {
-        removeFinishedEntries();
+      if (usesRangeRemoval() && finishedCount >= (finished ? 1 : REMOVAL_BATCH_SIZE)) {
+        removeFinishedBatch(Bytes.computeSuccessor(page.lastKey));
       }
       if (finished) {
         task.finishRange(childRange, hasOverlaps);
@@ -165,24 +187,12 @@ final class RangeProgress {
     }
   }
 
-  private void removeFinishedEntries() {
-    List<byte[]> keys = finishedKeys;
-    Runnable removal;
-    if (usesRangeRemoval()) {
-      byte[] startKey = removalStartKey;
-      byte[] endKey = Bytes.computeSuccessor(keys.getLast());
-      removal = () -> task.handle.removeEntryRange(startKey, endKey);
-      removalStartKey = endKey;
-    } else {
-      removal = () -> task.handle.removeEntries(keys);
+  private void removeFinishedBatch(byte[] endKey) {
+    if (!finishedKeysHaveOverlaps) {
+      task.handle.removeEntryRange(removalStartKey, endKey);
     }
-    if (finishedKeysHaveOverlaps) {
-      task.deferRemoval(removal);
-    } else {
-      removal.run();
-    }
+    removalStartKey = endKey;
     finishedKeysHaveOverlaps = false;
-    finishedKeys = new ArrayList<>(0);
     finishedCount = 0;
   }
 }

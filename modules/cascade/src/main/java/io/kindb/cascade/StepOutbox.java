@@ -6,11 +6,11 @@ import io.kindb.runtime.WorkScheduler;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The steps of one request, and the page of each. It accepts steps until it is full or sent. */
+/** The steps of one request, and the entry of each. It accepts steps until it is full or sent. */
 final class StepOutbox {
   final int partitionId;
   final StepList.Builder steps = new StepList.Builder();
-  final List<RangeProgress.Page> pages = new ArrayList<>();
+  final List<RangeProgress.Entry> entries = new ArrayList<>();
 
   private int cost;
 
@@ -18,10 +18,10 @@ final class StepOutbox {
     this.partitionId = partitionId;
   }
 
-  void addStep(Step step, RangeProgress.Page page) {
+  void addStep(Step step, RangeProgress.Entry entry) {
     steps.addStep(step);
-    pages.add(page);
-    cost += page.range.stepCost;
+    entries.add(entry);
+    cost += entry.page().range.stepCost;
   }
 
   int getCost() {

@@ -14,15 +14,16 @@ import io.kindb.partition.protocol.ReadTime;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.runtime.Bytes;
 import io.kindb.runtime.Promise;
+import io.kindb.runtime.Unit;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
  * The work of one tombstone: read its child ranges page by page, finish their steps, and wait for
- * the overlaps that those have met.
+ * the overlaps that those have met. A second task then reads the ranges again, and removes the
+ * entries that stayed.
  */
 final class TombstoneTask {
   private static final long RETRY_DELAY_MILLIS = 20;
@@ -31,17 +32,18 @@ final class TombstoneTask {
 
   private final Gateway gateway;
   private final CascadeLevel level;
-  private final CascadeOverlaps overlapWaits;
+  private final CascadeDriver driver;
   private final ArrayDeque<RangeProgress> unscannedRanges = new ArrayDeque<>(2);
   private final Set<CascadeAddress> overlaps;
-  private final List<Runnable> deferredRemovals = new ArrayList<>(0);
+  private final boolean removesEntriesOnly;
   private int unfinishedRangeCount;
+  private boolean hasRemainingEntries;
 
-  TombstoneTask(
-      Gateway gateway, CascadeLevel level, CascadeOverlaps overlapWaits, TombstoneHandle handle) {
+  TombstoneTask(Gateway gateway, CascadeLevel level, CascadeDriver driver, TombstoneHandle handle) {
     this.gateway = gateway;
     this.level = level;
-    this.overlapWaits = overlapWaits;
+    this.driver = driver;
+    removesEntriesOnly = handle.areStepsDone();
     this.handle = handle;
     Tombstone tombstone = handle.getTombstone();
     overlaps = new LinkedHashSet<>(tombstone.overlaps());
@@ -60,6 +62,11 @@ final class TombstoneTask {
     return unscannedRanges.isEmpty() || !handle.isActive();
   }
 
+  /** Returns whether nothing is known of the range that {@link #scanPage} reads next. */
+  boolean isNextRangeUnread() {
+    return unscannedRanges.getFirst().isUnread();
+  }
+
   /**
    * Passes the next page to the level, unless it must be read later. Yields the cost of that, in
    * steps. Only a storage error fails it.
@@ -69,7 +76,8 @@ final class TombstoneTask {
       return Promise.of(0);
     }
     RangeProgress range = unscannedRanges.getFirst();
-    if (range.hasTooManyPages()) {
+    if (range.hasTooManyPages()
+        || ((removesEntriesOnly || !range.isLocal()) && handle.isRemovalBacklogged())) {
       return delayRetry();
     }
     Promise<EntryPage> nextPage = range.takeNextPage();
@@ -90,34 +98,36 @@ final class TombstoneTask {
     overlaps.addAll(cascades);
   }
 
-  /** Runs {@code removal} when the overlaps have finished. */
-  void deferRemoval(Runnable removal) {
-    deferredRemovals.add(removal);
-  }
-
   /** Reports that the steps of {@code range} are done. */
   void finishRange(Tombstone.ChildRange range, boolean hasOverlaps) {
-    if (--unfinishedRangeCount == 0) {
+    hasRemainingEntries |= hasOverlaps;
+    if (--unfinishedRangeCount > 0) {
+      if (!hasOverlaps) {
+        handle.finishRange(range);
+      }
+    } else if (removesEntriesOnly) {
+      handle.finishTombstone();
+    } else {
       finishSteps();
-    } else if (!hasOverlaps) {
-      handle.finishRange(range);
     }
   }
 
   /** The client of a delete waits for all its roots, so no root needs to wait for another. */
   private void finishSteps() {
     handle.finishSteps(List.copyOf(overlaps));
+    if (handle.isSpilled()) {
+      return;
+    }
     CascadeAddress ownCascade = handle.getTombstone().getCascade();
     boolean overlapsOwnCascade = overlaps.remove(ownCascade);
-    overlapWaits
-        .awaitOverlaps(List.copyOf(overlaps))
+    awaitOverlaps(List.copyOf(overlaps))
         .then(
             _ -> {
               if (!overlapsOwnCascade || !handle.isActive()) {
                 return Promise.done();
               }
               handle.finishOtherCascades();
-              return overlapWaits.awaitOverlaps(List.of(ownCascade));
+              return awaitOverlaps(List.of(ownCascade));
             })
         .onComplete(
             (_, failure) -> {
@@ -129,9 +139,17 @@ final class TombstoneTask {
             });
   }
 
+  private Promise<Unit> awaitOverlaps(List<CascadeAddress> cascades) {
+    return handle.awaitWhileActive(driver.awaitOverlaps(cascades));
+  }
+
   private void finishTombstone() {
-    deferredRemovals.forEach(Runnable::run);
-    handle.finishTombstone();
+    if (hasRemainingEntries) {
+      handle.finishOtherCascades();
+      driver.driveTombstone(handle);
+    } else {
+      handle.finishTombstone();
+    }
   }
 
   /**
@@ -177,8 +195,14 @@ final class TombstoneTask {
       unscannedRanges.remove();
     }
     RangeProgress.Page page = range.addPage(entries);
-    range.readAhead();
-    level.queueSteps(page, entries.entryKeys());
+    if (level.hasMemory()) {
+      range.readAhead();
+    }
+    if (removesEntriesOnly) {
+      entries.entryKeys().forEach(entryKey -> page.createEntry(entryKey).finishStep(List.of()));
+    } else {
+      level.queueSteps(page, entries.entryKeys());
+    }
     return entries.entryKeys().size();
   }
 }

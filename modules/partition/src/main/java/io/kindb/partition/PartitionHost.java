@@ -13,6 +13,7 @@ import io.kindb.partition.leader.PartitionLeader;
 import io.kindb.partition.leader.PreparedBudget;
 import io.kindb.partition.leader.StaleEntryCollector;
 import io.kindb.partition.leader.StaleEntryQueue;
+import io.kindb.partition.leader.TombstoneBudget;
 import io.kindb.partition.leader.TransactionResolver;
 import io.kindb.partition.lock.RowLockTable;
 import io.kindb.partition.protocol.MergedScan;
@@ -59,13 +60,18 @@ public final class PartitionHost implements StateMachine.Factory {
       CascadeExecutor cascadeExecutor,
       FollowedTerms followedTerms) {}
 
-  /** The unfinished work that the replicas hold. All counts return to 0 in an idle cluster. */
+  /**
+   * The unfinished work that the replicas hold. All counts return to 0 in an idle cluster.
+   *
+   * @param tombstoneCount the spilled tombstones of one cascade and replica count as one
+   */
   public record Backlog(
       int preparedCount, int tombstoneCount, int outcomeCount, int staleEntryCount) {}
 
   private static final long TICK_MILLIS = 100;
   private static final long HISTORY_RETENTION_MILLIS = 3_000;
   private static final int STALE_ENTRY_BYTES = 80;
+  private static final int CASCADE_MEMORY_DIVISOR = 8;
 
   private final LoopContext context;
   private final FollowedTerms followedTerms;
@@ -85,6 +91,9 @@ public final class PartitionHost implements StateMachine.Factory {
     int loopCount = runtime.getEventLoops().size();
     long historyBytes = runtime.getMemoryBudget().getCacheBytes() / loopCount;
     var readAdmission = new ReadAdmission(runtime.getMemoryBudget());
+    CascadeThresholds loopThresholds =
+        thresholds.limitMemory(
+            runtime.getMemoryBudget().getCapacityBytes() / CASCADE_MEMORY_DIVISOR / loopCount);
     context =
         new LoopContext(
             loop,
@@ -93,13 +102,14 @@ public final class PartitionHost implements StateMachine.Factory {
             services.catalogRefresher,
             services.resolver,
             services.cascadeExecutor,
-            thresholds,
+            loopThresholds,
             new HistoryBudget(historyBytes, HISTORY_RETENTION_MILLIS / TICK_MILLIS),
             new PreparedBudget(runtime.getMemoryBudget(), loopCount),
             new PinRegistry(loop, readAdmission),
             readAdmission,
             new ClockHistory(loop, runtime.getClock()),
             new CascadeAdmission(loop::getMonotonicMillis),
+            new TombstoneBudget(loop, loopThresholds),
             new StaleEntryCollector(
                 loop,
                 services.cascadeExecutor,
@@ -132,7 +142,10 @@ public final class PartitionHost implements StateMachine.Factory {
         replicasById.values().stream().map(PartitionReplica::getState).toList();
     return new Backlog(
         states.stream().mapToInt(state -> state.getPrepared().size()).sum(),
-        states.stream().mapToInt(state -> state.getTombstones().size()).sum(),
+        states.stream()
+            .mapToInt(
+                state -> state.getTombstones().size() + state.getSpillStore().getCascades().size())
+            .sum(),
         states.stream().mapToInt(state -> state.getOutcomes().getCount()).sum(),
         states.stream().mapToInt(state -> state.getStaleEntryKeys().size()).sum());
   }
@@ -272,6 +285,7 @@ public final class PartitionHost implements StateMachine.Factory {
     context.pins().removeIdlePins();
     context.clockHistory().sampleClock();
     context.cascadeAdmission().handleTick();
+    context.tombstoneBudget().handleTick();
     context.staleEntryCollector().handleTick(listStaleEntryQueues());
     visitLeaders(PartitionLeader::handleTick);
     holderMonitor.handleTick();

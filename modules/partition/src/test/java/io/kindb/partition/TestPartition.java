@@ -242,6 +242,16 @@ final class TestPartition implements Replica, TransactionResolver, CascadeExecut
   }
 
   @Override
+  public Promise<List<CascadeAddress>> awaitSpilledSteps(TransactionId cascadeId) {
+    throw new AssertionError("cascadeId=%s has spilled tombstones".formatted(cascadeId));
+  }
+
+  @Override
+  public Promise<Unit> awaitOverlaps(List<CascadeAddress> overlaps) {
+    throw new AssertionError("one partition waits for overlaps=%s".formatted(overlaps));
+  }
+
+  @Override
   public void driveTombstone(TombstoneHandle handle) {
     tombstones.add(handle);
   }

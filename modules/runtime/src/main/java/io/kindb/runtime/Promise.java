@@ -129,6 +129,16 @@ public sealed class Promise<T> {
     }
   }
 
+  /** Reverts {@link #onComplete}, unless the promise is done. */
+  public void removeCallback(Callback<T> callback) {
+    if (callback.equals(firstCallback)) {
+      firstCallback =
+          laterCallbacks == null || laterCallbacks.isEmpty() ? null : laterCallbacks.removeFirst();
+    } else if (laterCallbacks != null) {
+      laterCallbacks.remove(callback);
+    }
+  }
+
   /** Consumes the value of an operation that must not fail. A failure stops the node. */
   public void onValue(Consumer<T> consumer) {
     onComplete((_, _) -> consumer.accept(getValue()));

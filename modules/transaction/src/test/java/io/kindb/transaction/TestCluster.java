@@ -218,6 +218,16 @@ final class TestCluster {
       }
 
       @Override
+      public Promise<List<CascadeAddress>> awaitSpilledSteps(TransactionId cascadeId) {
+        return driver.awaitSpilledSteps(cascadeId);
+      }
+
+      @Override
+      public Promise<Unit> awaitOverlaps(List<CascadeAddress> overlaps) {
+        return driver.awaitOverlaps(overlaps);
+      }
+
+      @Override
       public Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys) {
         return driver.removeEntries(partitionId, entryKeys);
       }

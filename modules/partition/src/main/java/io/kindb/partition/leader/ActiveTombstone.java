@@ -11,6 +11,7 @@ import io.kindb.runtime.WorkPriority;
 import io.kindb.storage.StorageSnapshot;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +33,16 @@ final class ActiveTombstone implements TombstoneHandle {
   /** No other tombstone of its own cascade has work below the row either. */
   final Promise<Unit> subtreeGone = new Promise<>();
 
+  /** It is no longer in the heap of the replicas: removed, or moved to storage. */
   final Promise<Unit> removed = new Promise<>();
+
+  /** The tombstone with all the child ranges that it had when this leader started it. */
+  final Tombstone initialTombstone;
+
   int width = 1;
+
+  /** Whether it is in storage or about to be. Its {@link SpillRunner} then removes it. */
+  boolean spilled;
 
   private final Leadership leadership;
   private final CleanupWriter cleanup;
@@ -42,6 +51,7 @@ final class ActiveTombstone implements TombstoneHandle {
   private List<CascadeAddress> overlaps = List.of();
   private List<EntryPage> firstPages = List.of();
   private @Nullable List<Tombstone.ChildRange> unfinishedRanges;
+  private List<RowStep> creatorSteps = List.of();
   private long rowCount;
   private @Nullable String failure;
 
@@ -49,6 +59,7 @@ final class ActiveTombstone implements TombstoneHandle {
     this.leadership = leadership;
     this.cleanup = cleanup;
     this.tombstone = tombstone;
+    initialTombstone = tombstone;
   }
 
   /** Finishes {@code step}, which has created the tombstone, when the steps below are done. */
@@ -59,16 +70,29 @@ final class ActiveTombstone implements TombstoneHandle {
     }
     width = step.run.request.tombstoneWidth();
     rowCount += step.getChangedRowCount();
-    if (!stepsDone.isDone()) {
-      step.markWaiting();
+    if (stepsDone.isDone()) {
+      finishCreator(step);
+      return;
     }
-    stepsDone.onValue(
-        _ -> {
-          if (!subtreeGone.isDone()) {
-            overlaps.forEach(step::addOverlap);
-          }
-          step.finish(rowCount);
-        });
+    step.markWaiting();
+    // The sender repeats the step after each response, for as long as it waits.
+    creatorSteps =
+        Stream.concat(creatorSteps.stream(), Stream.of(step))
+            .filter(creator -> !creator.run.response.isDone())
+            .toList();
+  }
+
+  private void finishCreator(RowStep step) {
+    if (!subtreeGone.isDone()) {
+      overlaps.forEach(step::addOverlap);
+    }
+    step.finish(rowCount);
+  }
+
+  /** Ends the waits for this object, after the tombstone has moved to storage. */
+  void finishSpill() {
+    removed.complete(Unit.VALUE);
+    completed.complete(Unit.VALUE);
   }
 
   /** Returns the cascades that may have work below the row, once {@link #stepsDone} is complete. */
@@ -151,6 +175,26 @@ final class ActiveTombstone implements TombstoneHandle {
   }
 
   @Override
+  public <T> Promise<T> awaitWhileActive(Promise<T> source) {
+    return leadership.callbacks.awaitResult(source);
+  }
+
+  @Override
+  public boolean areStepsDone() {
+    return stepsDone.isDone();
+  }
+
+  @Override
+  public boolean isSpilled() {
+    return spilled;
+  }
+
+  @Override
+  public boolean isRemovalBacklogged() {
+    return cleanup.isBacklogged();
+  }
+
+  @Override
   public Promise<EntryPage> scanEntries(byte[] startKey, byte[] endKey, int limit) {
     return leadership.storage.readWithoutBlocking(
         storage -> EntryPage.read(storage, startKey, endKey, limit));
@@ -208,6 +252,8 @@ final class ActiveTombstone implements TombstoneHandle {
     failure = null;
     overlaps = newOverlaps;
     stepsDone.complete(Unit.VALUE);
+    creatorSteps.forEach(this::finishCreator);
+    creatorSteps = List.of();
   }
 
   @Override
@@ -217,10 +263,12 @@ final class ActiveTombstone implements TombstoneHandle {
 
   @Override
   public void finishTombstone() {
-    cleanup.addTombstone(tombstone);
-    // A client is likely to insert again only the key that it has deleted itself.
-    (tombstone.depth() == 0 ? cleanup.flushWithNextEntry() : cleanup.flushLater())
-        .forwardTo(removed);
+    if (!spilled) {
+      cleanup.addTombstone(tombstone);
+      // A client is likely to insert again only the key that it has deleted itself.
+      (tombstone.depth() == 0 ? cleanup.flushWithNextEntry() : cleanup.flushLater())
+          .forwardTo(removed);
+    }
     completed.complete(Unit.VALUE);
     subtreeGone.complete(Unit.VALUE);
   }

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Does the part of cascades that involves other partitions. */
 public interface CascadeExecutor {
-  /** Starts the work of a tombstone, after the call has returned. Called once per leader. */
+  /** Starts the work of a tombstone, after the call has returned. */
   void driveTombstone(TombstoneHandle handle);
 
   /**
@@ -17,6 +17,15 @@ public interface CascadeExecutor {
    * @param partitionIds those that may hold a root; if empty, all
    */
   Promise<List<CascadeAddress>> awaitRoots(TransactionId cascadeId, int[] partitionIds);
+
+  /** As {@link #awaitRoots} in all partitions, for the spilled tombstones too. */
+  Promise<List<CascadeAddress>> awaitSpilledSteps(TransactionId cascadeId);
+
+  /**
+   * Completes when {@code overlaps}, and transitively their overlaps, have finished their steps.
+   * Never fails.
+   */
+  Promise<Unit> awaitOverlaps(List<CascadeAddress> overlaps);
 
   /** Removes stale entries of one partition. Completes when that is durable, and may fail. */
   Promise<Unit> removeEntries(int partitionId, List<byte[]> entryKeys);

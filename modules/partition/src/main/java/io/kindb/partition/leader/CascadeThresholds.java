@@ -10,8 +10,39 @@ package io.kindb.partition.leader;
  *     range deletion slows reads for a while, and makes earlier snapshots unreadable
  * @param maxPointRemovalCount a tombstone's local child range with more entries is removed with
  *     range deletions
+ * @param memoryLimitBytes the limit of each kind of cascade memory on one event loop: roots, other
+ *     tombstones, and unfinished steps. A node lowers it to a share of its memory budget
  */
 public record CascadeThresholds(
-    int maxLocalCost, int minSubtreeRowCount, int maxPointRemovalCount) {
-  public static final CascadeThresholds DEFAULT = new CascadeThresholds(512, 1_024, 4_096);
+    int maxLocalCost, int minSubtreeRowCount, int maxPointRemovalCount, long memoryLimitBytes) {
+  public static final CascadeThresholds DEFAULT =
+      new CascadeThresholds(512, 1_024, 4_096, 256L << 20);
+
+  private static final int RESERVE_DIVISOR = 32;
+
+  /** Returns these thresholds with a {@code memoryLimitBytes} of at most {@code maxBytes}. */
+  public CascadeThresholds limitMemory(long maxBytes) {
+    return new CascadeThresholds(
+        maxLocalCost,
+        minSubtreeRowCount,
+        maxPointRemovalCount,
+        Math.min(memoryLimitBytes, maxBytes));
+  }
+
+  /**
+   * Returns whether a holder of {@code ownBytes}, among holders of {@code totalBytes}, may take
+   * more. Half as much again as the limit is reserved for small holders, so that a large cascade
+   * does not slow a small one.
+   */
+  public boolean hasMemory(long totalBytes, long ownBytes) {
+    return totalBytes < memoryLimitBytes + (isWithinReserve(ownBytes) ? memoryLimitBytes / 2 : 0);
+  }
+
+  boolean isWithinReserve(long ownBytes) {
+    return ownBytes < getReserveBytes();
+  }
+
+  long getReserveBytes() {
+    return memoryLimitBytes / RESERVE_DIVISOR;
+  }
 }

@@ -10,12 +10,14 @@ import java.util.List;
 /** Merges the removals of entries and finished tombstones of one partition into few log entries. */
 final class CleanupWriter {
   private static final int MAX_BATCH_KEY_COUNT = 256;
+  private static final int MAX_PROPOSED_KEY_COUNT = 4_096;
   private static final long LINGER_MILLIS = 100;
 
   private final Leadership leadership;
   private Effect.Cleanup batch = Effect.Cleanup.createEmpty();
   private Promise<Unit> batchApplied = new Promise<>();
   private boolean flushScheduled;
+  private int proposedKeyCount;
 
   CleanupWriter(Leadership leadership) {
     this.leadership = leadership;
@@ -32,6 +34,12 @@ final class CleanupWriter {
   /** Returns whether {@link #flushLater} would not wait for more. */
   boolean isFull() {
     return batch.keys().size() >= MAX_BATCH_KEY_COUNT;
+  }
+
+  /** Returns whether removals are added faster than they are replicated or collected. */
+  boolean isBacklogged() {
+    return proposedKeyCount > MAX_PROPOSED_KEY_COUNT
+        || leadership.context.staleEntryCollector().isFull();
   }
 
   void addTombstone(Tombstone tombstone) {
@@ -75,6 +83,7 @@ final class CleanupWriter {
     if (cleanup.isEmpty()) {
       applied.complete(Unit.VALUE);
     } else {
+      proposedKeyCount += cleanup.keys().size();
       cleanup.keys().sort(Bytes.ORDER);
       leadership.proposeLazily(cleanup, () -> finishCleanup(cleanup, applied));
     }
@@ -82,6 +91,7 @@ final class CleanupWriter {
   }
 
   private void finishCleanup(Effect.Cleanup cleanup, Promise<Unit> applied) {
+    proposedKeyCount -= cleanup.keys().size();
     long timestamp = leadership.nextTimestamp();
     for (byte[] entryKey : cleanup.keys()) {
       leadership.recordEntryRemoval(entryKey, timestamp);

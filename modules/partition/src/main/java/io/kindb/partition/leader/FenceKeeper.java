@@ -10,6 +10,7 @@ import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.PartitionState;
+import io.kindb.partition.state.SpilledCascade;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
 import java.util.Comparator;
@@ -110,29 +111,42 @@ final class FenceKeeper {
           .map(
               _ ->
                   new PartitionResponse.FenceStatus(
-                      state.getFence(),
-                      isComplete(),
-                      streamAffectedTombstones()
-                          .min(Comparator.comparingInt(Tombstone::depth))
-                          .map(tombstone -> Keys.getRelationId(tombstone.rowKey()))
-                          .orElse(0)));
+                      state.getFence(), isComplete(), findCascadeTableId()));
     }
 
     private boolean isComplete() {
       return preparedIds.stream().noneMatch(state::isPrepared)
-          && streamAffectedTombstones().findAny().isEmpty();
+          && streamAffectedTombstones().findAny().isEmpty()
+          && streamAffectedSpills().findAny().isEmpty();
+    }
+
+    private int findCascadeTableId() {
+      return streamAffectedTombstones()
+          .min(Comparator.comparingInt(Tombstone::depth))
+          .map(tombstone -> Keys.getRelationId(tombstone.rowKey()))
+          .or(() -> streamAffectedSpills().findFirst().map(SpilledCascade::tableId))
+          .orElse(0);
+    }
+
+    private Stream<Tombstone> streamAffectedTombstones() {
+      return state.getTombstones().stream()
+          .filter(tombstone -> tombstone.catalogVersion() < catalogVersion)
+          .filter(tombstone -> tombstone.followsAny(this::isAffected));
+    }
+
+    private Stream<SpilledCascade> streamAffectedSpills() {
+      return state.getSpillStore().getCascades().stream()
+          .filter(cascade -> cascade.catalogVersion() < catalogVersion)
+          .filter(cascade -> cascade.foreignKeyIds().stream().anyMatch(this::isAffected));
     }
 
     /** Until the node has {@code catalogVersion}, every earlier cascade counts as affected. */
-    private Stream<Tombstone> streamAffectedTombstones() {
-      CascadeReach reach = leadership.context.schemas().findCascadeReach(catalogVersion);
-      if (leadership.context.schemas().getLatestVersion() < catalogVersion
-          && !state.getTombstones().isEmpty()) {
+    private boolean isAffected(int foreignKeyId) {
+      if (leadership.context.schemas().getLatestVersion() < catalogVersion) {
         leadership.context.catalogRefresher().accept(catalogVersion);
       }
-      return state.getTombstones().stream()
-          .filter(tombstone -> tombstone.catalogVersion() < catalogVersion)
-          .filter(tombstone -> reach == null || tombstone.followsAny(reach::isAffected));
+      CascadeReach reach = leadership.context.schemas().findCascadeReach(catalogVersion);
+      return reach == null || reach.isAffected(foreignKeyId);
     }
   }
 }

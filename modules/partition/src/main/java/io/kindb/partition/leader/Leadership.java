@@ -65,6 +65,9 @@ final class Leadership {
   /** The ranges that {@link SubtreeRemover} is about to delete. Equal arrays are distinct items. */
   final List<byte[]> closedPrefixes = new ArrayList<>(0);
 
+  /** For waits that can outlast this leadership. */
+  final CallbackScope callbacks = new CallbackScope();
+
   private final Replica replica;
   private final GuardedLoop loop;
   private final Runnable failureHandler;
@@ -116,6 +119,7 @@ final class Leadership {
 
   void end() {
     active = false;
+    callbacks.close();
     storage.releaseGroup(getPartitionId());
     List.copyOf(reservations).forEach(this::closeReservation);
   }

@@ -28,6 +28,7 @@ public record LoopContext(
     ReadAdmission readAdmission,
     ClockHistory clockHistory,
     CascadeAdmission cascadeAdmission,
+    TombstoneBudget tombstoneBudget,
     StaleEntryCollector staleEntryCollector,
     OutcomeHorizon outcomeHorizon,
     LongAdder fenceRefusalCount) {
@@ -46,6 +47,7 @@ public record LoopContext(
         readAdmission,
         clockHistory,
         cascadeAdmission,
+        tombstoneBudget,
         staleEntryCollector,
         outcomeHorizon,
         fenceRefusalCount);

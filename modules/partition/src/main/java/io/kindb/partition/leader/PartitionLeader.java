@@ -74,7 +74,7 @@ public final class PartitionLeader {
     leadership.runGuarded(
         () -> {
           participant.start();
-          leadership.state.getTombstones().forEach(tombstones::startTombstone);
+          tombstones.start();
         });
   }
 
@@ -144,7 +144,7 @@ public final class PartitionLeader {
 
   public void close() {
     leadership.end();
-
+    tombstones.close();
     List.copyOf(openResponses).forEach(response -> response.complete(leadership.createNotLeader()));
   }
 

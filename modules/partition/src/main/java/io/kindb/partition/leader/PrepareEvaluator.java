@@ -110,10 +110,11 @@ final class PrepareEvaluator {
             Keys.getRelationId(tombstones.getLast().rowKey()),
             size,
             tombstones.size() * ParticipantLists.getParticipantCount(request.participantIds()));
-    return leadership
-        .context
-        .cascadeAdmission()
-        .tryAdmit(request.id(), roots, leadership::isActive, pending.awaitRelease());
+    return leadership.context.tombstoneBudget().admitsRoots(roots.width())
+        && leadership
+            .context
+            .cascadeAdmission()
+            .tryAdmit(request.id(), roots, leadership::isActive, pending.awaitRelease());
   }
 
   private boolean mayQueueStaleEntry(Write write) {
@@ -148,7 +149,7 @@ final class PrepareEvaluator {
     if (condition instanceof Condition.NoEntries noEntries) {
       return findEntryViolation(noEntries, pending.getReader());
     }
-    if (leadership.state.findTombstone(condition.key()) != null) {
+    if (storedValue == null && leadership.state.findTombstone(condition.key()) != null) {
       return AbortReason.TOMBSTONE;
     }
     pending.recordConditionRow(condition, storedValue);

@@ -9,7 +9,6 @@ import io.kindb.partition.protocol.LockMode;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Write;
-import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.MemoryClass;
@@ -237,6 +236,7 @@ final class StepBatch {
                 if (confirmed && leadership.isActive()) {
                   reportSteps();
                 }
+                applied.complete(Unit.VALUE);
               });
       return;
     }
@@ -250,8 +250,10 @@ final class StepBatch {
         }
       }
     }
-    leadership.propose(
-        new Effect.Mutate(timestamp, pending.getMutation()),
+    tombstones.proposeSteps(
+        timestamp,
+        pending.getMutation(),
+        firstRequest.tombstoneWidth(),
         () -> {
           pending.commit(timestamp, tombstones);
           reportSteps();

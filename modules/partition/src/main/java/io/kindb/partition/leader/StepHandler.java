@@ -7,6 +7,7 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Step;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.KeyMap;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
@@ -25,6 +26,8 @@ final class StepHandler {
   /** After this long a request is answered, and its steps that have not started stay pending. */
   private static final long POLL_MILLIS = 2_000;
 
+  private static final long STALLED_STEP_DELAY_MILLIS = 500;
+
   private record QueueId(TransactionId cascadeId, long catalogVersion, int depth) {}
 
   private final Leadership leadership;
@@ -36,6 +39,9 @@ final class StepHandler {
 
   /** Each queue has one submission in the scheduler. */
   private final Map<QueueId, ArrayDeque<StepRun>> queuesById = new HashMap<>();
+
+  /** The rows of the batches that have been waiting for a whole poll, with the batch of each. */
+  private final Map<byte[], StepBatch> stalledBatchesByRowKey = KeyMap.createLookupMap();
 
   StepHandler(
       Leadership leadership,
@@ -66,6 +72,10 @@ final class StepHandler {
       queue.add(run);
       if (queue.size() == 1) {
         submitQueue(id, queue);
+      }
+      // A queue that more urgent work starves would keep every repetition of its requests.
+      while (queue.size() > 1 && queue.getFirst().response.isDone()) {
+        queue.remove();
       }
     }
     EventLoop.Timer timer = leadership.context.loop().schedule(pollMillis, run::respond);
@@ -128,20 +138,40 @@ final class StepHandler {
     leadership.submitTask(priority, task);
   }
 
-  private StepBatch createBatch(List<RowStep> steps) {
-    return new StepBatch(leadership, fence, tombstones, nulledRows, steps, this::submitRemainder);
-  }
-
   private int startSteps(List<RowStep> steps) {
     // A repeated step that has already created its tombstone only has to wait for it.
     steps.removeIf(tombstones::attachCreator);
+    steps.removeIf(this::refuseIfStalled);
     steps.removeIf(this::deferIfLocked);
-    if (steps.isEmpty()) {
-      return 0;
-    }
-    StepBatch batch = createBatch(steps);
-    batch.start();
+    return steps.isEmpty() ? 0 : runBatch(steps);
+  }
+
+  /** Returns the cost of the batch. */
+  private int runBatch(List<RowStep> steps) {
+    var batch =
+        new StepBatch(leadership, fence, tombstones, nulledRows, steps, this::submitRemainder);
+    Promise<Unit> applied = batch.start();
+    Runnable markStalled =
+        () -> {
+          List<byte[]> rowKeys = steps.stream().map(step -> step.rowKey).toList();
+          rowKeys.forEach(rowKey -> stalledBatchesByRowKey.put(rowKey, batch));
+          applied.onValue(_ -> rowKeys.forEach(key -> stalledBatchesByRowKey.remove(key, batch)));
+        };
+    applied.andFinally(leadership.context.loop().schedule(POLL_MILLIS, markStalled)::cancel);
     return batch.computeCost();
+  }
+
+  /**
+   * A batch can wait for a prepared transaction throughout an outage. The repetitions of its steps
+   * do not queue behind it.
+   */
+  private boolean refuseIfStalled(RowStep step) {
+    if (stalledBatchesByRowKey.isEmpty() || !stalledBatchesByRowKey.containsKey(step.rowKey)) {
+      return false;
+    }
+    step.status = PartitionResponse.StepStatus.PENDING;
+    leadership.context.loop().schedule(STALLED_STEP_DELAY_MILLIS, () -> step.finish(0));
+    return true;
   }
 
   /** A step on a row that a transaction has locked waits by itself, and delays no other step. */
@@ -151,7 +181,7 @@ final class StepHandler {
     }
     step.markWaiting();
     rowLocks.runUnderLock(
-        step.rowKey, step.getLockMode(), () -> createBatch(new ArrayList<>(List.of(step))).start());
+        step.rowKey, step.getLockMode(), () -> runBatch(new ArrayList<>(List.of(step))));
     return true;
   }
 

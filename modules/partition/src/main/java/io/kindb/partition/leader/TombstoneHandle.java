@@ -21,6 +21,21 @@ public interface TombstoneHandle {
   /** Returns false once leadership is lost. The next leader then starts the work again. */
   boolean isActive();
 
+  /** Yields the result of {@code source}, or never completes if leadership is lost first. */
+  <T> Promise<T> awaitWhileActive(Promise<T> source);
+
+  /**
+   * Returns whether {@link #finishSteps} was called, by any leader. Such a tombstone is driven
+   * again when its descendants are gone, only to remove its remaining entries.
+   */
+  boolean areStepsDone();
+
+  /** Returns whether the tombstone waits for its overlaps in storage, without its driver. */
+  boolean isSpilled();
+
+  /** Returns whether the removal of further entries has to wait. */
+  boolean isRemovalBacklogged();
+
   /** Reports an exception of the driver, and has a new leader start the work again. */
   void restartLeadership(RuntimeException defect);
 

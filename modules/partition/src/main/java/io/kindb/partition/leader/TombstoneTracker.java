@@ -8,47 +8,163 @@ import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.partition.protocol.PartitionResponse;
 import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
+import io.kindb.partition.state.Effect;
 import io.kindb.partition.state.KeyMap;
+import io.kindb.partition.state.Mutation;
 import io.kindb.partition.state.RowLock;
 import io.kindb.runtime.EventLoop;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hands the leader's tombstones to the cascade driver, and answers the requests that wait for them.
  *
  * <p>A step waits only for the steps of the tombstone that it has created. If it finds any other
- * tombstone, that one's cascade is an <i>overlap</i>, which may be the step's own cascade.
+ * tombstone, that one's cascade is an <i>overlap</i>, which may be the step's own cascade. So is
+ * the cascade of a spilled tombstone, for its creator too.
  */
 final class TombstoneTracker {
   private static final PartitionResponse TIMED_OUT = new PartitionResponse.TimedOut();
 
+  /**
+   * How long inherited tombstones above the budget wait for a cluster version that can spill them.
+   * It becomes active soon after the last node is upgraded, unless they exhaust the heap first.
+   */
+  private static final long UPGRADE_TIMEOUT_MILLIS = 15_000;
+
+  private static final long SPILL_POLL_MILLIS = 20;
+
   private final Leadership leadership;
+  private final TombstoneBudget budget;
+  private final TombstoneSpiller spiller;
   private final CleanupWriter cleanup;
   private final SubtreeRemover subtrees;
   private final Map<byte[], ActiveTombstone> tombstonesByRowKey = KeyMap.createMap();
 
   private final Set<ActiveTombstone> runningRoots = new LinkedHashSet<>();
 
+  /** The admitted tombstones of the batches of steps that are not applied yet, in log order. */
+  private final ArrayDeque<List<Tombstone>> proposedBatches = new ArrayDeque<>(0);
+
   TombstoneTracker(Leadership leadership, CleanupWriter cleanup, SubtreeRemover subtrees) {
     this.subtrees = subtrees;
     this.cleanup = cleanup;
     this.leadership = leadership;
+    budget = leadership.context.tombstoneBudget();
+    spiller = new TombstoneSpiller(leadership, cleanup);
+  }
+
+  /** Takes over the tombstones of earlier leaders. */
+  void start() {
+    spiller.start();
+    leadership.state.getTombstones().forEach(this::activateOrSpill);
+    if (!spiller.isEnabled() && !leadership.state.getTombstones().isEmpty()) {
+      leadership
+          .context
+          .loop()
+          .schedule(
+              UPGRADE_TIMEOUT_MILLIS, () -> spiller.takeUnstarted().forEach(this::startTombstone));
+    }
+  }
+
+  void close() {
+    List.copyOf(tombstonesByRowKey.values()).forEach(this::forgetTombstone);
+    proposedBatches.forEach(batch -> batch.forEach(this::releaseMemory));
+    proposedBatches.clear();
+    runningRoots.clear();
+    spiller.close();
   }
 
   /** Starts the work of a tombstone that has been applied. */
   void startTombstone(Tombstone tombstone) {
+    if (spiller.isEnabled()) {
+      activateOrSpill(tombstone);
+    } else {
+      activateTombstone(tombstone);
+    }
+  }
+
+  /**
+   * Replicates the {@code mutation} of a batch of steps. If the budget does not admit its
+   * tombstones, the same log entry spills them. When {@code onApplied} runs, the mutation lists
+   * only the tombstones that are still to be started.
+   */
+  void proposeSteps(long timestamp, Mutation mutation, int tombstoneWidth, Runnable onApplied) {
+    var effect = new Effect.Mutate(timestamp, mutation);
+    List<Tombstone> created = List.copyOf(mutation.tombstones());
+    if (created.isEmpty() || !spiller.isEnabled()) {
+      leadership.propose(effect, onApplied);
+    } else if (budget.admitsDescendant(created.getFirst().cascadeId())) {
+      proposedBatches.add(created);
+      created.forEach(this::reserveMemory);
+      leadership.propose(
+          effect,
+          () -> {
+            proposedBatches.remove().forEach(this::releaseMemory);
+            mutation.tombstones().clear();
+            created.forEach(this::activateTombstone);
+            onApplied.run();
+          });
+    } else {
+      mutation.tombstones().clear();
+      leadership.proposeLazily(effect, () -> {});
+      spiller.proposePending(created, tombstoneWidth, onApplied);
+      leadership.flushProposals();
+    }
+  }
+
+  private void activateOrSpill(Tombstone tombstone) {
+    if (tombstone.depth() == 0 || budget.admitsDescendant(tombstone.cascadeId())) {
+      activateTombstone(tombstone);
+    } else {
+      spiller.addUnstarted(tombstone);
+    }
+  }
+
+  private void reserveMemory(Tombstone tombstone) {
+    getPool(tombstone).addBytes(tombstone.cascadeId(), TombstoneBudget.estimateBytes(tombstone));
+  }
+
+  private void releaseMemory(Tombstone tombstone) {
+    getPool(tombstone).addBytes(tombstone.cascadeId(), -TombstoneBudget.estimateBytes(tombstone));
+  }
+
+  private TombstoneBudget.Pool getPool(Tombstone tombstone) {
+    return tombstone.depth() == 0 ? budget.roots : budget.descendants;
+  }
+
+  private void forgetTombstone(ActiveTombstone active) {
+    if (tombstonesByRowKey.remove(active.initialTombstone.rowKey(), active)) {
+      releaseMemory(active.initialTombstone);
+    }
+  }
+
+  private void spillIfOverlapped(ActiveTombstone active) {
+    if (!active.getOverlaps().isEmpty()
+        && spiller.isEnabled()
+        && !budget.admitsOverlapWait(active.getTombstone().cascadeId())) {
+      spiller.addFinished(active);
+    }
+  }
+
+  private void activateTombstone(Tombstone tombstone) {
     var active = new ActiveTombstone(leadership, cleanup, tombstone);
     tombstonesByRowKey.put(tombstone.rowKey(), active);
-    active.removed.onValue(_ -> tombstonesByRowKey.remove(tombstone.rowKey()));
-    if (tombstone.depth() == 0) {
+    reserveMemory(tombstone);
+    active.removed.onValue(_ -> forgetTombstone(active));
+    if (tombstone.depth() > 0) {
+      active.stepsDone.onValue(_ -> spillIfOverlapped(active));
+    } else {
       runningRoots.add(active);
       active.completed.onValue(_ -> runningRoots.remove(active));
       active.width =
@@ -82,8 +198,24 @@ final class TombstoneTracker {
   /** Tells the sender of {@code step} if another tombstone has its row's descendants. */
   void recordOverlap(RowStep step) {
     ActiveTombstone active = findTombstone(step.rowKey);
-    if (active != null && !active.subtreeGone.isDone() && step.leadsTo(active.getTombstone())) {
-      step.addOverlap(active.getTombstone().getCascade());
+    if (active != null) {
+      if (!active.subtreeGone.isDone() && step.leadsTo(active.getTombstone())) {
+        step.addOverlap(active.getTombstone().getCascade());
+      }
+      return;
+    }
+    Tombstone tombstone =
+        step.deletesRow() && (!step.changedRow || !step.firstPages.isEmpty())
+            ? leadership.state.findTombstone(step.rowKey)
+            : null;
+    if (tombstone == null || !step.leadsTo(tombstone)) {
+      return;
+    }
+    if (leadership.state.findHeapTombstone(step.rowKey) == null) {
+      step.addOverlap(tombstone.getCascade().toSpilled());
+    } else {
+      // It is about to be spilled, and no wait for the cascade would find it before that.
+      step.status = PartitionResponse.StepStatus.PENDING;
     }
   }
 
@@ -105,74 +237,118 @@ final class TombstoneTracker {
           Promise<PartitionResponse> complete =
               Promise.all(listRoots(request.id()).stream().map(root -> root.completed).toList())
                   .map(_ -> new PartitionResponse.Committed(timestamp, false));
-          return limitWait(complete, PartitionRequest.Prepare.MAX_CASCADE_WAIT_MILLIS, response);
+          return limitWait(
+              _ -> complete, PartitionRequest.Prepare.MAX_CASCADE_WAIT_MILLIS, response);
         });
   }
 
   Promise<PartitionResponse> awaitSteps(PartitionRequest.AwaitSteps request) {
     TransactionId id = request.cascadeId();
-    if (request.atAllParticipants()) {
+    CascadeExecutor executor = leadership.context.cascadeExecutor();
+    if (request.atAllPartitions() || request.atAllParticipants()) {
       Promise<List<CascadeAddress>> overlaps =
-          leadership
-              .context
-              .cascadeExecutor()
-              .awaitRoots(id, leadership.state.getParticipantIds(id));
+          request.atAllPartitions()
+              ? executor.awaitSpilledSteps(id)
+              : executor.awaitRoots(id, leadership.state.getParticipantIds(id));
       return limitWait(
-          overlaps.map(PartitionResponse.Overlaps::new), request.timeoutMillis(), TIMED_OUT);
+          scope -> scope.awaitResult(overlaps).map(all -> new PartitionResponse.Overlaps(all, 0)),
+          request.timeoutMillis(),
+          TIMED_OUT);
     }
     if (leadership.state.isPrepared(id)) {
       return Promise.of(TIMED_OUT);
     }
+    return limitWait(
+        scope -> confirmResponse(awaitLocalSteps(id, scope)), request.timeoutMillis(), TIMED_OUT);
+  }
+
+  private Promise<PartitionResponse> awaitLocalSteps(TransactionId id, CallbackScope scope) {
     List<ActiveTombstone> roots = listRoots(id);
-    Promise<PartitionResponse> overlaps =
-        Promise.all(roots.stream().map(root -> root.stepsDone).toList())
-            .map(
-                _ ->
-                    new PartitionResponse.Overlaps(
-                        roots.stream().flatMap(root -> root.getOverlaps().stream()).toList()));
-    return limitWait(confirmResponse(overlaps), request.timeoutMillis(), TIMED_OUT);
+    return Promise.all(roots.stream().map(root -> scope.awaitResult(root.stepsDone)).toList())
+        .then(_ -> spiller.awaitPendingDrained(id, scope))
+        .map(
+            spilled -> {
+              var overlaps = new LinkedHashSet<>(spilled.overlaps());
+              roots.forEach(root -> overlaps.addAll(root.getOverlaps()));
+              return new PartitionResponse.Overlaps(
+                  List.copyOf(overlaps), spilled.spilledBatchCount());
+            });
   }
 
   Promise<PartitionResponse> awaitRows(PartitionRequest.AwaitRows request) {
-    var writers = new ArrayList<LockOwner>();
+    var releases = new LinkedHashSet<Promise<Unit>>();
     for (byte[] key : request.keys()) {
-      writers.addAll(leadership.locks.findConflicts(new RowLock(key, LockMode.UPDATE)));
+      for (LockOwner writer : leadership.locks.findConflicts(new RowLock(key, LockMode.UPDATE))) {
+        releases.add(writer.requestRelease());
+      }
     }
     return limitWait(
-        Leadership.awaitReleases(writers).then(_ -> awaitTombstones(request)),
+        scope ->
+            Promise.all(releases.stream().map(scope::awaitResult).toList())
+                .then(_ -> awaitTombstones(request, scope)),
         request.timeoutMillis(),
         TIMED_OUT);
   }
 
   void handleTick() {
     runningRoots.forEach(ActiveTombstone::removeFinishedRanges);
+    spiller.handleTick();
   }
 
   Promise<PartitionResponse> listRunningRoots() {
     var progressByCascadeId = new TreeMap<TransactionId, PartitionResponse.CascadeProgress>();
-    for (ActiveTombstone active : tombstonesByRowKey.values()) {
-      if (!active.stepsDone.isDone() || runningRoots.contains(active)) {
-        PartitionResponse.CascadeProgress progress = active.getProgress();
-        progressByCascadeId.merge(
-            progress.cascadeId(), progress, PartitionResponse.CascadeProgress::merge);
-      }
-    }
+    Stream<PartitionResponse.CascadeProgress> heapProgress =
+        tombstonesByRowKey.values().stream()
+            .filter(active -> !active.stepsDone.isDone() || runningRoots.contains(active))
+            .map(ActiveTombstone::getProgress);
+    Stream.concat(heapProgress, spiller.streamProgress())
+        .forEach(
+            progress ->
+                progressByCascadeId.merge(
+                    progress.cascadeId(), progress, PartitionResponse.CascadeProgress::merge));
     return leadership.confirmResponse(
         new PartitionResponse.Tombstones(
             runningRoots.stream().map(ActiveTombstone::getStatus).toList(),
             List.copyOf(progressByCascadeId.values())));
   }
 
-  private Promise<PartitionResponse> awaitTombstones(PartitionRequest.AwaitRows request) {
+  private Promise<PartitionResponse> awaitTombstones(
+      PartitionRequest.AwaitRows request, CallbackScope scope) {
     var conditions = new ArrayList<Promise<Unit>>();
     for (byte[] key : request.keys()) {
       ActiveTombstone active = findTombstone(key);
       if (active != null) {
-        conditions.add(request.childrenOnly() ? active.completed : active.awaitRemoval());
+        conditions.add(
+            scope.awaitResult(request.childrenOnly() ? active.completed : active.awaitRemoval()));
       }
     }
-    Promise<PartitionResponse> done = Promise.all(conditions).map(_ -> PartitionResponse.DONE);
+    Promise<PartitionResponse> done =
+        Promise.all(conditions)
+            .then(_ -> awaitSpilledRemoval(request.keys(), scope))
+            .map(_ -> PartitionResponse.DONE);
     return request.keys().isEmpty() ? done : confirmResponse(done);
+  }
+
+  /** Completes when each of {@code rowKeys} has been seen without a tombstone outside the heap. */
+  private Promise<Unit> awaitSpilledRemoval(List<byte[]> rowKeys, CallbackScope scope) {
+    var remainingKeys = new ArrayDeque<>(rowKeys);
+    return Promise.repeatWhile(
+        () -> {
+          while (leadership.isActive()
+              && !remainingKeys.isEmpty()
+              && !hasInactiveTombstone(remainingKeys.getFirst())) {
+            remainingKeys.remove();
+          }
+          return remainingKeys.isEmpty()
+              ? Promise.of(false)
+              : scope
+                  .awaitResult(leadership.context.loop().sleep(SPILL_POLL_MILLIS))
+                  .map(_ -> true);
+        });
+  }
+
+  private boolean hasInactiveTombstone(byte[] rowKey) {
+    return findTombstone(rowKey) == null && leadership.state.findTombstone(rowKey) != null;
   }
 
   /**
@@ -186,12 +362,15 @@ final class TombstoneTracker {
   }
 
   private Promise<PartitionResponse> limitWait(
-      Promise<PartitionResponse> result, long timeoutMillis, PartitionResponse timeoutResponse) {
+      Function<CallbackScope, Promise<PartitionResponse>> wait,
+      long timeoutMillis,
+      PartitionResponse timeoutResponse) {
     var response = new Promise<PartitionResponse>();
-    result.forwardTo(response);
+    var scope = new CallbackScope();
+    wait.apply(scope).forwardTo(response);
     EventLoop.Timer timer =
         leadership.context.loop().schedule(timeoutMillis, () -> response.complete(timeoutResponse));
-    return response.andFinally(timer::cancel);
+    return response.andFinally(timer::cancel).andFinally(scope::close);
   }
 
   private @Nullable ActiveTombstone findTombstone(byte[] rowKey) {

@@ -7,6 +7,7 @@ import io.kindb.runtime.Deferrable;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.runtime.Relayable;
 import io.kindb.runtime.Service;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import io.kindb.runtime.WorkClass;
 import java.util.List;
@@ -332,13 +333,18 @@ public sealed interface PartitionRequest {
   }
 
   /**
-   * Waits until the roots of {@code cascadeId} in this partition have finished their steps. Yields
-   * {@code Overlaps} or {@code TimedOut}.
+   * Waits until the roots and spilled tombstones of {@code cascadeId} in this partition have
+   * finished their steps. Yields {@code Overlaps} or {@code TimedOut}.
    *
    * @param atAllParticipants whether this partition is the primary, and also asks the others
+   * @param atAllPartitions whether it asks every partition until none has such steps left
    */
   @Tag(51)
-  record AwaitSteps(TransactionId cascadeId, boolean atAllParticipants, long timeoutMillis)
+  record AwaitSteps(
+      TransactionId cascadeId,
+      boolean atAllParticipants,
+      long timeoutMillis,
+      @Since(4) boolean atAllPartitions)
       implements PartitionRequest {}
 
   /** Removes entries that their rows are known not to hold any more. Yields {@code Done}. */

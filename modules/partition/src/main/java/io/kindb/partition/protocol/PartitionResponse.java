@@ -1,6 +1,7 @@
 package io.kindb.partition.protocol;
 
 import io.kindb.catalog.RowProjection;
+import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,9 +161,14 @@ public sealed interface PartitionResponse {
       @Nullable String failure)
       implements PartitionResponse {}
 
-  /** The overlaps of the roots that {@code AwaitSteps} found. */
+  /**
+   * The overlaps of the tombstones that {@code AwaitSteps} found.
+   *
+   * @param spilledBatchCount the pending batches that this partition has ever had of the cascade
+   */
   @Tag(50)
-  record Overlaps(List<CascadeAddress> overlaps) implements PartitionResponse {}
+  record Overlaps(List<CascadeAddress> overlaps, @Since(4) long spilledBatchCount)
+      implements PartitionResponse {}
 
   /** {@code cascadeTableId} is the table of a tombstone that the drain waits for, or 0. */
   @Tag(17)

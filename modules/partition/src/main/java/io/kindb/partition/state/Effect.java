@@ -1,7 +1,9 @@
 package io.kindb.partition.state;
 
+import io.kindb.partition.protocol.CascadeAddress;
 import io.kindb.partition.protocol.Fence;
 import io.kindb.partition.protocol.HeldLocks;
+import io.kindb.partition.protocol.Tombstone;
 import io.kindb.partition.protocol.TransactionId;
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
@@ -74,4 +76,32 @@ public sealed interface Effect {
   @Tag(10)
   @Since(2)
   record HandOverLocks(List<HeldLocks> holders) implements Effect {}
+
+  /**
+   * Stores tombstones of one cascade as the next batch of one of its queues, and removes them from
+   * the heap.
+   *
+   * @param stepsDone selects the finished queue instead of the pending one
+   * @param overlaps the cascades that their steps have met
+   */
+  @Tag(20)
+  @Since(4)
+  record SpillTombstones(
+      List<Tombstone> tombstones, boolean stepsDone, List<CascadeAddress> overlaps)
+      implements Effect {}
+
+  /**
+   * Drops the batches below {@code endNumber} from a queue, and removes the tombstones of {@code
+   * removedRowKeys}. The same log entry has added the others to the finished queue.
+   */
+  @Tag(21)
+  @Since(4)
+  record DequeueTombstones(
+      TransactionId cascadeId, boolean stepsDone, long endNumber, List<byte[]> removedRowKeys)
+      implements Effect {}
+
+  /** Drops the {@link SpilledCascade} of a complete cascade, if its queues are empty. */
+  @Tag(22)
+  @Since(4)
+  record ForgetSpilledCascade(TransactionId cascadeId) implements Effect {}
 }

@@ -23,8 +23,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state of one partition (I3). Rows and entries are in storage. The rest is
- * short-lived, so it is kept in memory and reaches the disk only through the log and checkpoints.
+ * The replicated state of one partition (I3). Rows, entries and {@link SpillStore spilled
+ * tombstones} are in storage. The rest is short-lived, so it is kept in memory and reaches the disk
+ * only through the log and checkpoints.
  *
  * <p>Invariant: {@link #apply} never reads storage, so replaying the log over newer storage
  * converges.
@@ -37,12 +38,19 @@ public final class PartitionState {
       OutcomeTable.Image outcomes,
       List<Tombstone> tombstones,
       List<byte[]> staleEntryKeys,
-      @Since(2) List<HeldLocks> handedOverLocks) {}
+      @Since(2) List<HeldLocks> handedOverLocks,
+      @Since(4) List<SpilledCascade> spilledCascades) {}
 
   private static final Codec<Image> IMAGE_CODEC = RecordCodec.create(Image.class);
   private static final Image INITIAL_IMAGE =
       new Image(
-          Fence.INITIAL, List.of(), OutcomeTable.Image.EMPTY, List.of(), List.of(), List.of());
+          Fence.INITIAL,
+          List.of(),
+          OutcomeTable.Image.EMPTY,
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of());
   private static final byte[] ENTRY_VALUE = {};
   private static final int MIN_BATCH_WRITE_COUNT = 48;
 
@@ -50,6 +58,7 @@ public final class PartitionState {
   private final StorageSession storage;
   private final Map<TransactionId, Effect.Prepare> preparedById = new LinkedHashMap<>();
   private final Map<byte[], Tombstone> tombstonesByRowKey = KeyMap.createMap();
+  private final SpillStore spillStore;
   private final OutcomeTable outcomes;
 
   /** Entries in other partitions that this partition's rows no longer hold, oldest first. */
@@ -73,6 +82,7 @@ public final class PartitionState {
     fence = image.fence;
     handedOverLocks = image.handedOverLocks;
     staleEntryKeys = new ArrayList<>(image.staleEntryKeys);
+    spillStore = new SpillStore(partitionId, storage, image.spilledCascades);
     outcomes = new OutcomeTable(image.outcomes);
     image.prepared.forEach(prepare -> preparedById.put(prepare.id(), prepare));
     image.tombstones.forEach(this::putTombstone);
@@ -87,7 +97,8 @@ public final class PartitionState {
             outcomes.createImage(),
             List.copyOf(getTombstones()),
             staleEntryKeys,
-            handedOverLocks));
+            handedOverLocks,
+            List.copyOf(spillStore.getCascades())));
   }
 
   public Fence getFence() {
@@ -102,6 +113,11 @@ public final class PartitionState {
     return preparedById.values();
   }
 
+  public SpillStore getSpillStore() {
+    return spillStore;
+  }
+
+  /** Returns the tombstones in the heap, which include all roots. */
   public Collection<Tombstone> getTombstones() {
     return tombstonesByRowKey.values();
   }
@@ -114,7 +130,13 @@ public final class PartitionState {
     return handedOverLocks;
   }
 
+  /** May read storage, so it is for keys that have no row. */
   public @Nullable Tombstone findTombstone(byte[] rowKey) {
+    Tombstone tombstone = findHeapTombstone(rowKey);
+    return tombstone != null ? tombstone : spillStore.findTombstone(rowKey);
+  }
+
+  public @Nullable Tombstone findHeapTombstone(byte[] rowKey) {
     return tombstonesByRowKey.isEmpty() ? null : tombstonesByRowKey.get(rowKey);
   }
 
@@ -150,6 +172,12 @@ public final class PartitionState {
       case Effect.AdvanceFence advance -> fence = fence.advanceTo(advance.fence());
       case Effect.ForgetOutcomes forget -> outcomes.forgetOutcomes(forget);
       case Effect.HandOverLocks handover -> handedOverLocks = handover.holders();
+      case Effect.SpillTombstones spill -> {
+        spill.tombstones().forEach(tombstone -> tombstonesByRowKey.remove(tombstone.rowKey()));
+        spillStore.applySpill(spill);
+      }
+      case Effect.DequeueTombstones dequeue -> spillStore.applyDequeue(dequeue);
+      case Effect.ForgetSpilledCascade(TransactionId id) -> spillStore.forgetIfEmpty(id);
       case Effect.ComputeChecksum _ -> {}
     }
   }

@@ -87,12 +87,27 @@ public final class SimulatedCluster {
 
   public static SimulatedCluster start(
       long seed, int nodeCount, int partitionCount, CascadeThresholds thresholds) {
-    return start(seed, nodeCount, partitionCount, /* maxLoopCount= */ 3, thresholds);
+    return start(
+        seed, nodeCount, partitionCount, /* maxLoopCount= */ 3, thresholds, ClusterVersion.LATEST);
   }
 
   /** Returns a cluster whose nodes have one event loop each, as on two cores. */
   public static SimulatedCluster startWithOneLoop(long seed, int nodeCount, int partitionCount) {
-    return start(seed, nodeCount, partitionCount, /* maxLoopCount= */ 1, CascadeThresholds.DEFAULT);
+    return startInVersion(seed, nodeCount, partitionCount, ClusterVersion.LATEST);
+  }
+
+  /**
+   * As {@link #startWithOneLoop}, with nodes that support no version above {@code clusterVersion}.
+   */
+  public static SimulatedCluster startInVersion(
+      long seed, int nodeCount, int partitionCount, int clusterVersion) {
+    return start(
+        seed,
+        nodeCount,
+        partitionCount,
+        /* maxLoopCount= */ 1,
+        CascadeThresholds.DEFAULT,
+        clusterVersion);
   }
 
   private static SimulatedCluster start(
@@ -100,8 +115,10 @@ public final class SimulatedCluster {
       int nodeCount,
       int partitionCount,
       int maxLoopCount,
-      CascadeThresholds thresholds) {
+      CascadeThresholds thresholds,
+      int clusterVersion) {
     var cluster = new SimulatedCluster(new Simulation(seed), nodeCount, maxLoopCount, thresholds);
+    cluster.machines.forEach(machine -> machine.setMaxClusterVersion(clusterVersion));
     IntStream.range(0, nodeCount).forEach(cluster::startNode);
     AdminResponse response =
         cluster.simulation.await(
@@ -182,7 +199,9 @@ public final class SimulatedCluster {
               });
     }
     relationIds.removeAll(schema.getCatalog().collectRelationIds());
-    return relationIds.tailSet(Catalog.INITIAL.nextId());
+    // Spilled tombstones have negative relation ids.
+    relationIds.subSet(0, Catalog.INITIAL.nextId()).clear();
+    return relationIds;
   }
 
   /** {@code listener} sees each effect whenever a replica applies it. It must change nothing. */

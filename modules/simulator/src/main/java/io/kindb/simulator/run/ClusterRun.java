@@ -76,7 +76,8 @@ public final class ClusterRun {
     return new CascadeThresholds(
         choices.drawNumber(3, 12, defaults.maxLocalCost(), defaults.maxLocalCost()),
         choices.drawNumber(1, 8, defaults.minSubtreeRowCount()),
-        choices.drawNumber(1, 8, defaults.maxPointRemovalCount()));
+        choices.drawNumber(1, 8, defaults.maxPointRemovalCount()),
+        choices.drawNumber(1, 8 << 10, (int) defaults.memoryLimitBytes()));
   }
 
   private void createTables() {
