@@ -2,30 +2,65 @@ package io.kindb.catalog;
 
 import io.kindb.runtime.Since;
 import io.kindb.runtime.Tag;
-import java.util.Optional;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Identifies the latest transaction block that discarded data which it may have copied. An open
- * transaction that meets a new mark cannot tell whether the copy needed its buffered values.
+ * The <i>epochs</i> of the tables. A transaction block raises a table's epoch if its result depends
+ * on having read every earlier write. It has not read the buffered writes of open transactions, so
+ * those cannot commit in a later epoch. An epoch is the catalog version on which its block began.
  *
- * @param baseVersion the catalog version on which that block began
+ * @param baseVersion the lowest epoch of every table. Before cluster version 4, it is the only one
  */
 @Tag(5)
 @Since(3)
-public record CopyMark(long baseVersion) implements CatalogObject {
+public record CopyMark(long baseVersion, @Since(4) List<TableEpoch> tableEpochs)
+    implements CatalogObject {
   /** Reserved, and below every other id. */
   private static final int ID = 1;
+
+  private static final int TABLE_EPOCH_CLUSTER_VERSION = 4;
+
+  /** The epoch of one table. */
+  public record TableEpoch(int tableId, long epoch) {}
+
+  public static CopyMark getMark(Catalog catalog) {
+    return catalog.streamObjects(CopyMark.class).findAny().orElse(new CopyMark(0, List.of()));
+  }
+
+  public long getEpoch(int tableId) {
+    return tableEpochs.stream()
+        .filter(entry -> entry.tableId == tableId)
+        .mapToLong(TableEpoch::epoch)
+        .reduce(baseVersion, Math::max);
+  }
+
+  /**
+   * Returns the mark after a block that began on {@code base}, without the tables that were dropped
+   * before.
+   */
+  public static CopyMark raiseEpochs(Catalog base, Set<Integer> tableIds, int clusterVersion) {
+    if (clusterVersion < TABLE_EPOCH_CLUSTER_VERSION) {
+      return new CopyMark(base.version(), List.of());
+    }
+    CopyMark previous = getMark(base);
+    var epochsByTableId = new HashMap<Integer, TableEpoch>();
+    previous.tableEpochs.forEach(entry -> epochsByTableId.put(entry.tableId, entry));
+    tableIds.forEach(id -> epochsByTableId.put(id, new TableEpoch(id, base.version())));
+    return new CopyMark(
+        previous.baseVersion,
+        base.tables().stream()
+            .flatMap(table -> Stream.ofNullable(epochsByTableId.get(table.id())))
+            .toList());
+  }
 
   /** Returns {@code catalog} with this mark instead of its earlier one. */
   public Catalog applyTo(Catalog catalog) {
     return catalog.withObjects(
         Stream.concat(Stream.of(this), catalog.objects().stream().filter(other -> other.id() != ID))
             .toList());
-  }
-
-  public static Optional<CopyMark> findMark(Catalog catalog) {
-    return catalog.streamObjects(CopyMark.class).findAny();
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param creationStamp the stamp of the insert
  * @param columnStamps by column id, the stamp of a later change or 0; empty if there is none
  * @param values by column id
+ * @param fillStamp the stamp of the transaction block whose column fill wrote this version, or 0
  */
 public record Row(
     byte[] key,
@@ -24,9 +25,21 @@ public record Row(
     long keyStamp,
     long creationStamp,
     long[] columnStamps,
-    @Nullable Object[] values) {
+    @Nullable Object[] values,
+    long fillStamp) {
 
   static final long[] NO_STAMPS = {};
+
+  /** Creates a version that no column fill has written. */
+  public Row(
+      byte[] key,
+      long version,
+      long keyStamp,
+      long creationStamp,
+      long[] columnStamps,
+      @Nullable Object[] values) {
+    this(key, version, keyStamp, creationStamp, columnStamps, values, 0);
+  }
 
   /** Returns a new stamp. */
   public static long generateStamp(RandomGenerator random) {

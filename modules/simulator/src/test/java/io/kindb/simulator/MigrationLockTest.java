@@ -134,6 +134,47 @@ class MigrationLockTest {
         REPLACE_COLUMN, "INSERT INTO tasks (id) VALUES (0)", "ALTER TABLE tasks DROP points");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          LOCK TABLE tasks; ALTER TABLE tasks ADD score int DEFAULT 0; UPDATE tasks SET score = points | ALTER TABLE tasks DROP points
+          LOCK TABLE tasks; UPDATE tasks SET points = points * 100 | ALTER TABLE tasks RENAME points TO centipoints
+          LOCK TABLE tasks; CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM tasks | SELECT 1
+          """)
+  void insertThatIsBufferedAtTheLockFailsIfTheTableIsRead(String copy, String ending) {
+    // Until cluster version 4 is active, all tables share one epoch.
+    simulation.runUntil(
+        () -> cluster.getMachine(0).getProcess().getClusterVersion().getActive() >= 4);
+    SimulatedConnection unrelated = cluster.connect(2);
+    migration.query("ALTER TABLE tasks ALTER points SET DEFAULT 0");
+    holder.query("BEGIN; INSERT INTO tasks (id, points) VALUES (0, 77)");
+    unrelated.query("BEGIN; INSERT INTO projects VALUES (10)");
+    migration.query("BEGIN; %s; %s; COMMIT".formatted(copy, ending));
+
+    assertThat(holder.awaitResult("COMMIT").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    unrelated.query("COMMIT");
+  }
+
+  @Test
+  void bufferedReinsertOfACopiedValueFails() {
+    assertWriteFails(
+        REPLACE_COLUMN,
+        "DELETE FROM tasks WHERE id = 1; INSERT INTO tasks VALUES (1, 2, 1)",
+        "ALTER TABLE tasks DROP points");
+  }
+
+  @Test
+  void bufferedInsertDoesNotGetTheDefaultOfAReplacedColumn() {
+    migration.query("ALTER TABLE tasks ALTER points SET DEFAULT 0");
+    assertWriteFails(
+        "ALTER TABLE tasks DROP points",
+        "INSERT INTO tasks VALUES (0, 0, 77)",
+        "ALTER TABLE tasks ADD points int DEFAULT 0");
+  }
+
   @Test
   void bufferedWriteOfColumnThatLosesItsNameFails() {
     assertWriteFails(

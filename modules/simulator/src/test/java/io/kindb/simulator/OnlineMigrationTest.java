@@ -3,6 +3,7 @@ package io.kindb.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kindb.catalog.SqlState;
+import io.kindb.control.metadata.MetadataRequest;
 import io.kindb.partition.protocol.PartitionRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.simulator.cluster.SimulatedCluster;
@@ -241,6 +242,19 @@ class OnlineMigrationTest {
     other.query("ROLLBACK");
     simulation.await(update).requireSuccess();
     migration.query("COMMIT");
+  }
+
+  @Test
+  void rollbackToSavepointThatFailedIsRepeatedInFull() {
+    migration.query("BEGIN; SAVEPOINT s; ALTER TABLE tasks ALTER points TYPE text");
+    simulation.setCallDelay(call -> call instanceof MetadataRequest.AwaitCascades ? 60_000 : 0);
+    assertThat(migration.awaitResult("ROLLBACK TO s").getSqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    simulation.setCallDelay(_ -> 0);
+    migration.query("ROLLBACK TO s; INSERT INTO tasks (id) VALUES (0); COMMIT");
+
+    assertThat(other.query("SELECT count(*), sum(points) FROM tasks"))
+        .containsExactly(List.of(TASK_COUNT + 1, TASK_COUNT));
   }
 
   @Test

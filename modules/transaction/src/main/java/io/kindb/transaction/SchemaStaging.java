@@ -7,7 +7,9 @@ import io.kindb.catalog.SqlState;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * a later version appears, the changes were reversed, and the transaction fails with SQLSTATE
  * 40001.
  *
- * <p>The <i>changed tables</i> are those whose definition, or a foreign key at either end of which,
- * the transaction has changed. No method may be called while a statement runs.
+ * <p>The <i>changed tables</i> are those that the transaction has named in DDL, and those whose
+ * definition, or a foreign key at either end of which, it has changed. No method may be called
+ * while a statement runs.
  */
 public interface SchemaStaging {
   /** Returns the error of a transaction whose schema changes were reversed without its request. */
@@ -43,8 +46,14 @@ public interface SchemaStaging {
    */
   Promise<Unit> expandDeletes(Set<Integer> changedTableIds, Cancellation cancellation);
 
-  /** Makes later statements run under {@code catalog}, and converts the buffered rows to it. */
-  void setCatalog(Catalog catalog, Set<Integer> changedTableIds);
+  /**
+   * Makes later statements run under {@code catalog}, and converts the buffered rows to it.
+   *
+   * @param baseIdsByTableId for each changed table that existed before the transaction, and for
+   *     each rewritten copy of it, the id that it had then
+   */
+  void setCatalog(
+      Catalog catalog, Set<Integer> changedTableIds, Map<Integer, Integer> baseIdsByTableId);
 
   /** Makes the commit run under {@code catalog}, and pass its request to {@code decision} first. */
   void setCommitCatalog(Catalog catalog, Consumer<CommitRequest> decision);
@@ -63,16 +72,17 @@ public interface SchemaStaging {
   Promise<Unit> runValidation(Supplier<Promise<Unit>> validation);
 
   /**
-   * Returns the changed tables that the transaction may have copied from while others wrote them.
+   * Returns the changed tables that the transaction has read, and so may have copied from, by their
+   * ids before it.
    */
-  Set<Integer> listCopySourceIds();
+  SortedMap<Integer, SourceChange> describeCopySources();
 
   /**
-   * Fails with SQLSTATE 40001 if another session has written one of {@link #listCopySourceIds}
-   * since the transaction read it. A delete counts only with {@code checksDeletes}. Called after
-   * {@link #setCommitCatalog}, while the table is locked.
+   * Fails with SQLSTATE 40001 if another session has written one of {@link #describeCopySources}
+   * since the transaction read it. Called after {@link #setCommitCatalog}, while the table is
+   * locked.
    */
-  Promise<Unit> checkCopySource(int tableId, boolean checksDeletes, Cancellation cancellation);
+  Promise<Unit> checkCopySource(int tableId, Cancellation cancellation);
 
   SortedSet<Integer> listWrittenTableIds();
 

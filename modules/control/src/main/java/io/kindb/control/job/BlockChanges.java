@@ -18,6 +18,7 @@ import io.kindb.control.plan.CommitStage;
 import io.kindb.control.plan.SchemaChangePlanner;
 import io.kindb.control.plan.StagedCatalog;
 import io.kindb.control.plan.StatementStage;
+import io.kindb.control.plan.Step;
 import io.kindb.control.scan.BlockWorker;
 import io.kindb.kvclient.CommitRequest;
 import io.kindb.runtime.EventLoop;
@@ -100,12 +101,16 @@ final class BlockChanges implements StagedChanges {
           : Promise.failed(SchemaStaging.createReversedError());
     }
     StagedCatalog restored = history.get(savepoint).reserveIdsOf(history.getLast());
-    history.subList(savepoint, history.size()).clear();
-    history.add(restored);
-    lastIsSavepoint = true;
+    // After a failure the history is unchanged, so the next call plans the reversal again.
     return getJob()
         .runBatch(BatchPlan.planReversal(getJob().getPublished(), restored), new Promise<>())
-        .map(_ -> setCatalog(restored.view()));
+        .map(
+            _ -> {
+              history.subList(savepoint, history.size()).clear();
+              history.add(restored);
+              lastIsSavepoint = true;
+              return setCatalog(restored.view());
+            });
   }
 
   @Override
@@ -229,20 +234,18 @@ final class BlockChanges implements StagedChanges {
       BlockJob running, Consumer<CommitRequest> decision, StatementSettings settings) {
     var stage =
         new CommitStage(
-            history.getLast(), staging.listWrittenTableIds(), staging.listCopySourceIds());
+            history.getLast(), staging.listWrittenTableIds(), staging.describeCopySources());
     return running
-        .runBatch(stage.planBatch(), new Promise<>())
+        .runBatch(stage.planBatch(jobs.gateway().clusterVersion().getActive()), new Promise<>())
         .then(
             _ -> {
               staging.setCommitCatalog(
                   stage.createWriterCatalog().withVersion(running.getPublished().version()),
                   decision);
               return Tasks.runForEach(
-                  stage.getDroppedSourceIds(),
+                  stage.listCheckedSourceIds(),
                   1,
-                  tableId ->
-                      staging.checkCopySource(
-                          tableId, stage.discardsTable(tableId), settings.cancellation()));
+                  tableId -> staging.checkCopySource(tableId, settings.cancellation()));
             });
   }
 
@@ -271,7 +274,8 @@ final class BlockChanges implements StagedChanges {
   private Unit setCatalog(Catalog catalog) {
     staging.setCatalog(
         catalog.withVersion(getJob().getPublished().version()),
-        history.getLast().changedTableIds());
+        history.getLast().changedTableIds(),
+        history.getLast().mapToBaseIds());
     return Unit.VALUE;
   }
 
@@ -315,14 +319,17 @@ final class BlockChanges implements StagedChanges {
       header = jobHeader;
       base = catalog;
       change = binder.apply(catalog);
-      return new JobClient.PlannedJob(
-          new MetadataRequest.StartBlock(jobHeader),
+      List<Step> steps =
           change.lockedTableIds().isEmpty()
               ? SchemaChangePlanner.planChange(catalog, change)
               : new StatementStage(StagedCatalog.create(catalog), change)
                   .planStatement(Set.of(), renamer)
                   .batch()
-                  .steps());
+                  .steps();
+      // A statement that changes nothing still makes its table a copy source.
+      boolean needsJob = !steps.isEmpty() || !change.namedTableIds().isEmpty();
+      return new JobClient.PlannedJob(
+          needsJob ? new MetadataRequest.StartBlock(jobHeader) : null, steps);
     }
 
     Promise<Unit> stageChange(StatementSettings settings, Promise<Unit> cancellation) {

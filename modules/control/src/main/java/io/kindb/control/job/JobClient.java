@@ -20,15 +20,17 @@ import io.kindb.runtime.Unit;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** One event loop's requests about schema-change jobs. Each fails with a {@link SqlException}. */
 record JobClient(
     Gateway gateway, ImageFetcher fetcher, MetadataClient client, int maxCascadeWaitCount) {
+
   private static final int MAX_STATEMENT_LENGTH = 4_096;
   private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
 
-  /** The request that starts a job, and the steps of its statement; none if it changes nothing. */
-  record PlannedJob(MetadataRequest request, List<Step> steps) {}
+  /** The request that starts a job, or null if none is needed, and the steps of its statement. */
+  record PlannedJob(@Nullable MetadataRequest request, List<Step> steps) {}
 
   /**
    * Waits for a turn, and starts the job that {@code planner} returns. Yields its id, or nothing if
@@ -119,22 +121,21 @@ record JobClient(
       JobHeader header,
       BiFunction<Catalog, JobHeader, PlannedJob> planner,
       CascadeClearance clearance) {
-    List<Step> steps = List.of();
-    PlannedJob job;
+    PlannedJob job = null;
     try {
       job = planner.apply(base, header);
-      steps = job.steps();
     } finally {
-      if (steps.isEmpty()) {
+      if (job == null || job.request() == null) {
         client.sendOnce(new MetadataRequest.ReleaseTurn(header.requestId()));
       }
     }
-    if (steps.isEmpty()) {
+    MetadataRequest request = job.request();
+    if (request == null) {
       return Promise.of(Optional.of(Optional.empty()));
     }
     return clearance
-        .obtainClearance(header, base, steps)
-        .then(clear -> clear ? sendStart(header, job.request()) : Promise.of(Optional.empty()));
+        .obtainClearance(header, base, job.steps())
+        .then(clear -> clear ? sendStart(header, request) : Promise.of(Optional.empty()));
   }
 
   private Promise<Optional<Optional<Long>>> sendStart(JobHeader header, MetadataRequest request) {

@@ -47,7 +47,8 @@ public final class JobSubmitter implements SchemaChanger {
             statement,
             (base, header) -> {
               List<Step> steps = SchemaChangePlanner.planChange(base, binder.apply(base));
-              return new JobClient.PlannedJob(new MetadataRequest.StartJob(header, steps), steps);
+              return new JobClient.PlannedJob(
+                  steps.isEmpty() ? null : new MetadataRequest.StartJob(header, steps), steps);
             },
             cancellation)
         .then(jobId -> jobId.isEmpty() ? Promise.done() : followJob(jobId.get(), cancellation));

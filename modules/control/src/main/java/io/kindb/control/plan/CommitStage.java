@@ -10,7 +10,9 @@ import io.kindb.catalog.ElementState;
 import io.kindb.catalog.ForeignKey;
 import io.kindb.catalog.Index;
 import io.kindb.catalog.Table;
+import io.kindb.transaction.SourceChange;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -27,47 +29,42 @@ import java.util.stream.Stream;
  * name or default and which it has written. Such a table is <i>locked</i> from before the decision
  * until the publication: nobody reads or writes it, and its foreign keys are suspended, so its
  * definition can change in one version.
+ *
+ * <p>A <i>copy source</i> is a table that the block has named in DDL and then read. It is locked
+ * too, and checked for concurrent writes, unless those can be ordered after the block: its DDL is
+ * additive, it has overwritten no copy source, and it has inserted nothing into this one.
  */
 public final class CommitStage {
   private final StagedCatalog staged;
   private final Set<Integer> writtenTableIds;
-  private final NavigableMap<Integer, Table> baseTables;
+
   private final NavigableMap<Integer, Table> viewTables;
   private final NavigableMap<Integer, ForeignKey> viewKeys;
-  private final List<Integer> droppedSourceIds;
+  private final Set<Integer> checkedSourceIds;
+  private final Set<Integer> copySourceIds;
   private final Set<Integer> lockedTableIds = new TreeSet<>();
 
-  /** {@code copySourceIds} are the existing tables that the block may have copied data from. */
   public CommitStage(
-      StagedCatalog staged, Set<Integer> writtenTableIds, Set<Integer> copySourceIds) {
+      StagedCatalog staged,
+      Set<Integer> writtenTableIds,
+      Map<Integer, SourceChange> changesBySourceId) {
     this.staged = staged;
     this.writtenTableIds = writtenTableIds;
-    baseTables = Elements.mapById(staged.base().tables(), Table::id);
+
     viewTables = Elements.mapById(staged.view().tables(), Table::id);
     viewKeys = Elements.mapById(staged.view().foreignKeys(), ForeignKey::id);
-    droppedSourceIds =
-        staged.base().tables().stream()
-            .filter(table -> copySourceIds.contains(table.id()) && dropsData(table))
-            .map(Table::id)
-            .toList();
-    lockedTableIds.addAll(droppedSourceIds);
+    copySourceIds = changesBySourceId.keySet();
+    checkedSourceIds = new TreeSet<>(copySourceIds);
+    if (staged.additive() && !changesBySourceId.containsValue(SourceChange.OVERWRITES)) {
+      checkedSourceIds.removeIf(id -> changesBySourceId.get(id) == SourceChange.NONE);
+    }
+    lockedTableIds.addAll(checkedSourceIds);
     selectLockedTables();
   }
 
-  /**
-   * Returns the copy sources that lose data. They are locked, so that their rows can be checked.
-   */
-  public List<Integer> getDroppedSourceIds() {
-    return droppedSourceIds;
-  }
-
-  /** Returns whether a table of the base is dropped or truncated, or loses its name to another. */
-  public boolean discardsTable(int tableId) {
-    Table table = requireNonNull(baseTables.get(tableId));
-    int viewedId = staged.resolveTableId(tableId);
-    return !viewTables.containsKey(viewedId)
-        || viewTables.values().stream()
-            .anyMatch(other -> other.id() != viewedId && other.hasSameName(table));
+  /** Returns the copy sources that no other session may have written since the block read them. */
+  public List<Integer> listCheckedSourceIds() {
+    return List.copyOf(checkedSourceIds);
   }
 
   /**
@@ -75,13 +72,18 @@ public final class CommitStage {
    * committed under a version of this batch, which is transitional, so no dump has them without the
    * view.
    */
-  public BatchPlan planBatch() {
+  public BatchPlan planBatch(int clusterVersion) {
     List<BatchPlan.Stage> stages =
         List.of(
             new BatchPlan.Stage(createPreparedCatalog(false), List.of()),
             new BatchPlan.Stage(
                 createPreparedCatalog(true), List.of(), !writtenTableIds.isEmpty()));
-    return BatchPlan.create(staged, staged.shared(), stages, listPublishedCatalogs(), List.of());
+    return BatchPlan.create(
+        staged,
+        staged.shared(),
+        stages,
+        raiseEpochs(listPublishedCatalogs(), clusterVersion),
+        List.of());
   }
 
   /**
@@ -139,12 +141,6 @@ public final class CommitStage {
         }
       }
     } while (lockedTableIds.size() > previousCount);
-  }
-
-  private boolean dropsData(Table base) {
-    Table viewed = viewTables.get(staged.resolveTableId(base.id()));
-    return discardsTable(base.id())
-        || base.columns().stream().anyMatch(requireNonNull(viewed)::discardsColumn);
   }
 
   /**
@@ -224,14 +220,18 @@ public final class CommitStage {
         .filter(phase -> !phase.isBefore(Phase.PUBLISH))
         .map(transition::computeCatalog)
         .map(this::hideDroppedTables)
-        .map(this::markCopy)
         .toList();
   }
 
-  private Catalog markCopy(Catalog catalog) {
-    return droppedSourceIds.isEmpty()
-        ? catalog
-        : new CopyMark(staged.base().version()).applyTo(catalog);
+  /** Neither a lock nor the check covers the buffered writes of open transactions. */
+  private List<Catalog> raiseEpochs(List<Catalog> catalogs, int clusterVersion) {
+    var tableIds = new TreeSet<>(copySourceIds);
+    tableIds.retainAll(lockedTableIds);
+    return tableIds.isEmpty()
+        ? catalogs
+        : catalogs.stream()
+            .map(CopyMark.raiseEpochs(staged.base(), tableIds, clusterVersion)::applyTo)
+            .toList();
   }
 
   private Catalog hideDroppedTables(Catalog catalog) {

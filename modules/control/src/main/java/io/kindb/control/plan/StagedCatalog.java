@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The catalogs of a transaction block between two of its statements.
@@ -23,9 +24,10 @@ import java.util.Set;
  *     need it.
  * @param copiedTableIds the new tables that the job has filled. The rows of any other new table are
  *     only in the block's write buffer.
- * @param changedTableIds the tables whose definition, or a foreign key at either end of which,
- *     differs
+ * @param changedTableIds the tables that DDL has named, and those whose definition, or a foreign
+ *     key at either end of which, differs
  * @param copyIdsBySourceId for each rewritten table, the table that has taken over its rows
+ * @param additive whether all statements so far are {@link AdditiveChanges}
  */
 public record StagedCatalog(
     Catalog base,
@@ -33,10 +35,11 @@ public record StagedCatalog(
     Catalog shared,
     Set<Integer> copiedTableIds,
     Set<Integer> changedTableIds,
-    Map<Integer, Integer> copyIdsBySourceId) {
+    Map<Integer, Integer> copyIdsBySourceId,
+    boolean additive) {
   /** Returns the catalogs of a block that has not changed {@code base}. */
   public static StagedCatalog create(Catalog base) {
-    return new StagedCatalog(base, base, base, Set.of(), Set.of(), Map.of());
+    return new StagedCatalog(base, base, base, Set.of(), Set.of(), Map.of(), true);
   }
 
   /**
@@ -51,7 +54,24 @@ public record StagedCatalog(
         restored,
         copiedTableIds,
         changedTableIds,
-        copyIdsBySourceId);
+        copyIdsBySourceId,
+        additive);
+  }
+
+  /**
+   * Returns the id of each changed table of the base, by that id and by those of its rewritten
+   * copies.
+   */
+  public Map<Integer, Integer> mapToBaseIds() {
+    var baseIdsByTableId = new TreeMap<Integer, Integer>();
+    for (int baseId : changedTableIds) {
+      if (baseId < base.nextId()) {
+        for (Integer id = baseId; id != null; id = copyIdsBySourceId.get(id)) {
+          baseIdsByTableId.put(id, baseId);
+        }
+      }
+    }
+    return baseIdsByTableId;
   }
 
   /** Returns the id that the table has after the block's rewrites. */

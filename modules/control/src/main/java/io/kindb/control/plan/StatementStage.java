@@ -48,7 +48,7 @@ public final class StatementStage {
 
   private final StagedCatalog previous;
   private final ViewChange change;
-  private final List<Integer> lockedTableIds;
+  private final SchemaChange schemaChange;
   private final CatalogDelta delta;
   private final NavigableMap<Integer, ForeignKey> previousKeys;
   private final NavigableMap<Integer, Table> viewTables;
@@ -61,7 +61,7 @@ public final class StatementStage {
 
   public StatementStage(StagedCatalog previous, SchemaChange schemaChange) {
     this.previous = previous;
-    lockedTableIds = schemaChange.lockedTableIds();
+    this.schemaChange = schemaChange;
     change = ViewChange.compute(previous, schemaChange);
     delta = CatalogDelta.compute(previous.view(), change.view());
     previousKeys = Elements.mapById(previous.view().foreignKeys(), ForeignKey::id);
@@ -95,7 +95,7 @@ public final class StatementStage {
   /** Returns {@link StagedCatalog#changedTableIds} after the statement. */
   public Set<Integer> listChangedTableIds() {
     var tableIds = new TreeSet<>(previous.changedTableIds());
-    tableIds.addAll(lockedTableIds);
+    tableIds.addAll(schemaChange.namedTableIds());
     delta.tables().forEach(table -> tableIds.add(table.id()));
     previous.view().tables().stream()
         .map(Table::id)
@@ -134,14 +134,17 @@ public final class StatementStage {
       }
     }
     Catalog shared = createShared(sharedTables.values(), sharedKeys.values());
+    Set<Integer> changedTableIds = listChangedTableIds();
     var staged =
         new StagedCatalog(
             previous.base(),
             change.view(),
             shared,
             copiedTableIds,
-            listChangedTableIds(),
-            copyIdsBySourceId);
+            changedTableIds,
+            copyIdsBySourceId,
+            previous.additive()
+                && AdditiveChanges.isAdditive(previous, schemaChange, changedTableIds));
     List<BatchPlan.Stage> stages =
         List.of(
             new BatchPlan.Stage(createDeleteOnlyCatalog(), List.of()),
@@ -191,6 +194,7 @@ public final class StatementStage {
       sharedTables.computeIfPresent(
           table.id(), (_, shared) -> SharedTables.addElements(shared, table, renamer));
     }
+    List<Integer> lockedTableIds = schemaChange.lockedTableIds();
     lockedTableIds.forEach(this::suspendKeys);
     for (int tableId :
         Stream.concat(change.replacedTableIds().stream(), lockedTableIds.stream()).toList()) {

@@ -43,6 +43,7 @@ final class CatalogDraft {
   private final SortedMap<Integer, CatalogObject> objects = new TreeMap<>();
   private final SortedSet<Integer> truncatedTableIds = new TreeSet<>();
   private final SortedSet<Integer> lockedTableIds = new TreeSet<>();
+  private final SortedSet<Integer> namedTableIds = new TreeSet<>();
   private final SortedMap<Integer, RowConversion> conversionsByTableId = new TreeMap<>();
   private int nextId;
 
@@ -85,7 +86,8 @@ final class CatalogDraft {
         getClusterCatalog(),
         List.copyOf(truncatedTableIds),
         new TreeMap<>(conversionsByTableId),
-        List.copyOf(lockedTableIds));
+        List.copyOf(lockedTableIds),
+        List.copyOf(namedTableIds));
   }
 
   int allocateId() {
@@ -188,8 +190,11 @@ final class CatalogDraft {
   /** Returns the relation. If it is absent, throws 42P01 or, under IF EXISTS, returns null. */
   @Nullable CatalogRelation resolveRelation(QualifiedName name, boolean ifExists) {
     CatalogRelation relation = findRelation(name);
-    if (relation == null) {
-      skipMissingObject(name, ifExists, CatalogRelation.createUndefinedError(name));
+    switch (relation) {
+      case null -> skipMissingObject(name, ifExists, CatalogRelation.createUndefinedError(name));
+      case CatalogRelation.OfTable(Table table) -> namedTableIds.add(table.id());
+      case CatalogRelation.OfIndex index -> namedTableIds.add(index.table().id());
+      case CatalogRelation.OfSequence _ -> {}
     }
     return relation;
   }

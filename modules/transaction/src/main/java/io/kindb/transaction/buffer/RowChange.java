@@ -1,7 +1,10 @@
 package io.kindb.transaction.buffer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Row;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +70,14 @@ public record RowChange(
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether this PUT's value differs from that of {@code base} or, without one, from NULL.
+   */
+  public boolean writesColumn(int columnId) {
+    return !Objects.deepEquals(
+        requireNonNull(row).values()[columnId], base == null ? null : base.values()[columnId]);
   }
 
   /** Returns this change with other contents, at the same position of the buffer. */

@@ -31,6 +31,15 @@ public sealed interface RowWrite {
       return oldRow == null ? row.key() : oldRow.key();
     }
 
+    /**
+     * Returns this write with {@link Row#fillStamp} in its payload, unless {@code fillStamp} is 0.
+     */
+    public Put withFillStamp(long fillStamp) {
+      return fillStamp == 0
+          ? this
+          : new Put(table, oldRow, row, table.getRowCodec().encodeFilledPayload(row, fillStamp));
+    }
+
     public boolean changesPrimaryKey() {
       return oldRow != null && oldRow.creationStamp() != row.creationStamp();
     }

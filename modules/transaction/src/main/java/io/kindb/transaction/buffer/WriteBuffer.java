@@ -1,5 +1,6 @@
 package io.kindb.transaction.buffer;
 
+import static io.kindb.runtime.Invariants.checkLocalInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Edge;
@@ -57,6 +58,7 @@ public final class WriteBuffer {
   /** Links the two changes of each primary-key update. A truncation leaves unreachable links. */
   private final Int2IntMap movePositionsByRemovalPosition = new Int2IntOpenHashMap(0);
 
+  private Set<Integer> droppedTableIds = Set.of();
   private int liveRowCount;
   private long rowCount;
   private long byteCount;
@@ -104,6 +106,14 @@ public final class WriteBuffer {
         : exemptStatementCountsByKeyId.getOrDefault(edge.getForeignKey().id(), -1);
   }
 
+  /**
+   * Declares that the transaction itself has dropped the written tables that {@code view} lacks.
+   */
+  public void recordDroppedTables(Schema view) {
+    droppedTableIds = new TreeSet<>(writtenTableIds);
+    droppedTableIds.removeIf(tableId -> view.findTable(tableId) != null);
+  }
+
   /** Returns the tables in which a row is written. */
   public SortedSet<Integer> listChangedTableIds() {
     var tableIds = new TreeSet<Integer>();
@@ -111,6 +121,11 @@ public final class WriteBuffer {
       tableIds.add(change.tableId());
     }
     return tableIds;
+  }
+
+  /** Returns a view of all changes, including those that were replaced since. */
+  public List<RowChange> listChanges() {
+    return Collections.unmodifiableList(log);
   }
 
   /** Visits every row that was written to the table, including those that were replaced since. */
@@ -341,7 +356,7 @@ public final class WriteBuffer {
 
   /**
    * Returns the net effect of the changes after the first {@code size}, in the order of writing. It
-   * omits the tables that {@code schema} lacks, which the transaction has dropped.
+   * omits the tables that {@code schema} lacks, which must be {@link #recordDroppedTables dropped}.
    */
   public List<RowDelta> collectDeltas(Schema schema, int size) {
     var deltas = new ArrayList<RowDelta>(log.size() - size);
@@ -360,10 +375,17 @@ public final class WriteBuffer {
 
   private void addDelta(Schema schema, int size, RowChange change, List<RowDelta> deltas) {
     TableSchema table = schema.findTable(change.tableId());
+    if (table == null) {
+      checkLocalInvariant(
+          droppedTableIds.contains(change.tableId()),
+          "catalog version=%d lacks tableId=%d, which has buffered rows",
+          schema.getVersion(),
+          change.tableId());
+      return;
+    }
     boolean keysAreDistinct = log.size() == latestChanges.size();
-    if (table != null
-        && (keysAreDistinct
-            || requireNonNull(latestChanges.get(change.key())).position() == change.position())) {
+    if (keysAreDistinct
+        || requireNonNull(latestChanges.get(change.key())).position() == change.position()) {
       RowChange earlier = findChange(change.key(), size);
       deltas.add(new RowDelta(table, earlier == null ? change.base() : earlier.row(), change));
     }

@@ -61,6 +61,9 @@ final class BodyAttempt implements RowAccess {
   private boolean schemaUsed;
   private boolean retryDisabled;
 
+  /** The table that the statement updates, until its first read. Otherwise 0. */
+  private int updatedTableId;
+
   BodyAttempt(
       TransactionState state,
       Schema schema,
@@ -150,11 +153,14 @@ final class BodyAttempt implements RowAccess {
 
   @Override
   public void updateRow(TableSchema table, Row row, @Nullable Object[] values) {
-    writes.addWrite(RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom()));
+    writes.addWrite(
+        RowWrite.createPut(table, row, values, state.getGateway().loop().getRandom())
+            .withFillStamp(state.getTransactionSchema().getFillStamp()));
   }
 
   @Override
   public @Nullable ColumnFill beginFill(TableSchema table, IntPredicate isAssigned) {
+    updatedTableId = table.getId();
     return state.getTransactionSchema().canFill(table, isAssigned)
         ? new StoredColumnFill(state, this, table, isAssigned, cancellation)
         : null;
@@ -381,7 +387,9 @@ final class BodyAttempt implements RowAccess {
 
   private Promise<Unit> prepareRead(TableSchema table) {
     if (isCopySource(table)) {
-      state.getTransactionSchema().getCopySources().recordRead(table.getId(), snapshot);
+      boolean isInPlace = table.getId() == updatedTableId;
+      updatedTableId = isInPlace ? 0 : updatedTableId;
+      state.getTransactionSchema().getCopySources().recordRead(table.getId(), snapshot, isInPlace);
     }
     return state.prepareRead(schema, table, cancellation);
   }

@@ -1,55 +1,111 @@
 package io.kindb.transaction.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kindb.catalog.Row;
-import io.kindb.catalog.RowCodec;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.SqlState;
 import io.kindb.catalog.Table;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.RetryException;
 import io.kindb.kvclient.read.KeyReader;
 import io.kindb.kvclient.read.Snapshot;
 import io.kindb.runtime.Promise;
 import io.kindb.runtime.Unit;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import io.kindb.transaction.SchemaStaging;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The existing tables that a block has read after changing them, and so may have copied data from.
+ * The existing tables that a block has read after naming them in DDL, and so may have copied data
+ * from. They are identified by their ids before the block.
  *
  * <p>PostgreSQL keeps other writers out of such a table. Here they continue, and what they write
- * after the read is not copied. If the block then discards the table or a column, that write would
- * be lost. So it commits only if no row is newer than its first read, apart from its own fills. If
- * it discards the whole table, no row may have been deleted either.
+ * after the read is not copied. So the commit can check that no row is newer than the first read,
+ * apart from the block's own fills, and that none has been deleted.
  */
 final class CopySources {
+  private final long fillStamp;
   private final SortedMap<Integer, Snapshot> firstSnapshotsByTableId = new TreeMap<>();
-  private final LongSet ownCommitTimestamps = new LongOpenHashSet(0);
   private final Set<Integer> writtenTableIds = new TreeSet<>();
 
-  /** {@code snapshot} must be certain. That of a table's first read stays pinned. */
-  void recordRead(int tableId, Snapshot snapshot) {
-    firstSnapshotsByTableId.computeIfAbsent(tableId, _ -> snapshot.createCopy());
+  /** The tables that have been read-only for other sessions since before their first snapshot. */
+  private final Set<Integer> lockedTableIds = new TreeSet<>();
+
+  /**
+   * The tables whose values may have left their rows. In any other, a delete removes the copy too.
+   */
+  private final Set<Integer> exportedTableIds = new TreeSet<>();
+
+  private Map<Integer, Integer> baseIdsByTableId = Map.of();
+
+  CopySources(long fillStamp) {
+    this.fillStamp = fillStamp;
   }
 
-  void recordOwnCommit(long timestamp) {
-    ownCommitTimestamps.add(timestamp);
+  /** Returns the {@link Row#fillStamp} of the row versions that the block's fills write. */
+  long getFillStamp() {
+    return fillStamp;
+  }
+
+  /**
+   * Follows a change of the block's catalog.
+   *
+   * @param newBaseIdsByTableId see {@link SchemaStaging#setCatalog}
+   * @param hasSnapshot whether later reads use a snapshot that has been taken already
+   */
+  void setTables(
+      Map<Integer, Integer> newBaseIdsByTableId,
+      IntPredicate isWritableByOthers,
+      boolean hasSnapshot) {
+    baseIdsByTableId = newBaseIdsByTableId;
+    if (!hasSnapshot) {
+      baseIdsByTableId.values().stream()
+          .filter(id -> !getTableIds().contains(id))
+          .forEach(lockedTableIds::add);
+    }
+    lockedTableIds.removeIf(isWritableByOthers::test);
+  }
+
+  /**
+   * Returns whether a read of {@code viewedId}, a table of the block's catalog, must be recorded.
+   */
+  boolean isTracked(int viewedId) {
+    return baseIdsByTableId.containsKey(viewedId);
+  }
+
+  int getBaseId(int viewedId) {
+    return requireNonNull(baseIdsByTableId.get(viewedId));
+  }
+
+  boolean hasUnreadTable() {
+    return !getTableIds().containsAll(baseIdsByTableId.values());
+  }
+
+  /**
+   * {@code snapshot} must be certain. That of a table's first read stays pinned.
+   *
+   * @param isInPlace whether this is the one read with which an UPDATE finds its rows
+   */
+  void recordRead(int viewedId, Snapshot snapshot, boolean isInPlace) {
+    int tableId = getBaseId(viewedId);
+    firstSnapshotsByTableId.computeIfAbsent(tableId, _ -> snapshot.createCopy());
+    if (!isInPlace) {
+      exportedTableIds.add(tableId);
+    }
   }
 
   /** Notes a row that the block has read, since it may be replaced or deleted before the check. */
   void recordRow(int tableId, Row row) {
-    if (isConcurrentWrite(tableId, row.version())) {
+    if (isConcurrentWrite(tableId, row)) {
       writtenTableIds.add(tableId);
     }
-  }
-
-  boolean hasOwnCommits() {
-    return !ownCommitTimestamps.isEmpty();
   }
 
   Set<Integer> getTableIds() {
@@ -57,27 +113,32 @@ final class CopySources {
   }
 
   /**
-   * Fails with SQLSTATE 40001 if another session has inserted or updated a row of {@code table},
-   * which is locked, or, with {@code checksDeletes}, has deleted one.
+   * Fails with SQLSTATE 40001 if another session has written {@code table}, which is locked, since
+   * its first read.
    *
    * @param readerFactory reads at a snapshot or, for null, the newest rows
    */
   Promise<Unit> checkTable(
-      Table table, boolean checksDeletes, Function<@Nullable Snapshot, KeyReader> readerFactory) {
-    if (writtenTableIds.contains(table.id())) {
-      return Promise.failed(createError(table));
+      TableSchema table, Function<@Nullable Snapshot, KeyReader> readerFactory) {
+    if (lockedTableIds.contains(table.getId())) {
+      return Promise.done();
+    }
+    if (writtenTableIds.contains(table.getId())) {
+      return Promise.failed(createError(table.getTable()));
     }
     return TableScan.visitRows(
             readerFactory.apply(null),
-            table.id(),
-            value -> {
-              if (isConcurrentWrite(table.id(), RowCodec.getVersion(value))) {
-                throw createError(table);
+            table,
+            row -> {
+              if (isConcurrentWrite(table.getId(), row)) {
+                throw createError(table.getTable());
               }
             })
         .then(
             rowCount ->
-                checksDeletes ? checkRowCount(table, rowCount, readerFactory) : Promise.done());
+                exportedTableIds.contains(table.getId())
+                    ? checkRowCount(table.getTable(), rowCount, readerFactory)
+                    : Promise.done());
   }
 
   void close() {
@@ -100,11 +161,11 @@ final class CopySources {
                         : failure));
   }
 
-  private boolean isConcurrentWrite(int tableId, long version) {
+  private boolean isConcurrentWrite(int tableId, Row row) {
     Snapshot snapshot = firstSnapshotsByTableId.get(tableId);
     return snapshot != null
-        && version > snapshot.getTimestamp()
-        && !ownCommitTimestamps.contains(version);
+        && row.version() > snapshot.getTimestamp()
+        && row.fillStamp() != fillStamp;
   }
 
   private static SqlException createError(Table table) {
@@ -114,7 +175,7 @@ final class CopySources {
                 .formatted(table.name()))
         .withField(
             SqlException.Field.DETAIL,
-            "This transaction drops, truncates or replaces data that it may have copied, so that write could be lost.")
+            "This transaction drops, renames or overwrites data that it may have copied, so that write could be lost.")
         .withField(SqlException.Field.HINT, "Begin the transaction with LOCK TABLE.");
   }
 }

@@ -16,7 +16,6 @@ import io.kindb.catalog.TableSchema;
 import io.kindb.runtime.Codec;
 import io.kindb.runtime.RecordCodec;
 import io.kindb.transaction.buffer.BufferConverter;
-import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.RowDelta;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.WriteScope;
@@ -26,7 +25,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The commit checks unique keys and references under the new version anyway. So the transaction
  * fails, with SQLSTATE 40001, only if a table or column that it wrote is gone or has lost its name
- * to another, if one of its rows violates a new NOT NULL or CHECK constraint, or if a referential
- * action that it relied on has changed.
+ * to another, if such a table has a new {@link CopyMark epoch}, if one of its rows violates a new
+ * NOT NULL or CHECK constraint, or if a referential action that it relied on has changed.
  */
 final class SchemaAdoption {
   private static final Codec<Table> TABLE_CODEC = RecordCodec.create(Table.class);
@@ -49,11 +47,14 @@ final class SchemaAdoption {
   /** Moves the scope's buffer from {@code previous} to its schema. */
   static void moveWrites(Schema previous, WriteScope scope) {
     WriteBuffer buffer = scope.buffer();
+    CopyMark previousMark = CopyMark.getMark(previous.getCatalog());
+    CopyMark mark = CopyMark.getMark(scope.schema().getCatalog());
     var alteredTables = new ArrayList<TableSchema>();
     for (TableSchema table :
         buffer.collectDeltas(previous, 0).stream().map(RowDelta::table).distinct().toList()) {
       TableSchema current = scope.schema().findTable(table.getId());
       if (current == null
+          || mark.getEpoch(table.getId()) != previousMark.getEpoch(table.getId())
           || hasLostName(table, scope.schema())
           || !listActions(current.getParentEdges())
               .containsAll(listActions(table.getParentEdges()))) {
@@ -69,10 +70,7 @@ final class SchemaAdoption {
           SqlState.SERIALIZATION_FAILURE,
           "a foreign key was changed during a transaction that deletes rows");
     }
-    boolean mayHaveCopied =
-        !CopyMark.findMark(previous.getCatalog())
-            .equals(CopyMark.findMark(scope.schema().getCatalog()));
-    alteredTables.forEach(table -> checkWrittenColumns(scope, table, mayHaveCopied));
+    alteredTables.forEach(table -> checkWrittenColumns(scope, table));
     alteredTables.forEach(table -> convertRows(scope, table));
   }
 
@@ -103,12 +101,10 @@ final class SchemaAdoption {
   }
 
   /**
-   * The change may have copied a column before it discarded it, without the buffered values. If no
-   * change has copied anything, an insert may lose a column that has a default, since an
-   * application that no longer knows the column still writes that.
+   * An insert may lose a dropped column that has a default, since an application that no longer
+   * knows the column still writes that. That excludes a column whose name another has taken.
    */
-  private static void checkWrittenColumns(
-      WriteScope scope, TableSchema table, boolean mayHaveCopied) {
+  private static void checkWrittenColumns(WriteScope scope, TableSchema table) {
     Table current = scope.schema().getTable(table.getId()).getTable();
     List<Column> discardedColumns =
         table.getTable().columns().stream().filter(current::discardsColumn).toList();
@@ -120,10 +116,14 @@ final class SchemaAdoption {
         .forEachPut(
             table.getId(),
             change -> {
-              boolean mayLoseDefaults = change.base() == null && !mayHaveCopied;
+              boolean isInsert = change.base() == null && change.originKey() == null;
               if (discardedColumns.stream()
-                  .filter(column -> !(mayLoseDefaults && hasDefault(column)))
-                  .anyMatch(column -> writesColumn(change, column))) {
+                  .filter(
+                      column ->
+                          !(isInsert
+                              && hasDefault(column)
+                              && current.findColumn(column.name()) == null))
+                  .anyMatch(column -> change.writesColumn(column.id()))) {
                 throw createAlteredError(table);
               }
             });
@@ -136,12 +136,6 @@ final class SchemaAdoption {
 
   private static boolean hasDefault(Column column) {
     return column.defaultExpression() != null || column.identity() != Column.Identity.NONE;
-  }
-
-  private static boolean writesColumn(RowChange change, Column column) {
-    return !Objects.deepEquals(
-        requireNonNull(change.row()).values()[column.id()],
-        change.base() == null ? null : change.base().values()[column.id()]);
   }
 
   /** A rollback to a savepoint can bring any buffered row back, so all of them must be valid. */

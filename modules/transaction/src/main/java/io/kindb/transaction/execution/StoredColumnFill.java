@@ -121,7 +121,9 @@ final class StoredColumnFill implements ColumnFill {
    */
   private Promise<List<Assignment>> commitBatch(List<Assignment> batch, boolean parentWasMissing) {
     var batchState = new TransactionState(state.getResources(), IsolationLevel.READ_COMMITTED);
-    batchState.getTransactionSchema().joinBlock(settings.minCatalogVersion());
+    batchState
+        .getTransactionSchema()
+        .joinBlock(settings.minCatalogVersion(), getSources().getFillStamp());
     return new StatementRun<>(
             batchState,
             StatementKind.AUTOCOMMIT,
@@ -129,12 +131,7 @@ final class StoredColumnFill implements ColumnFill {
             rows -> updateBatch(batchState, rows, batch, parentWasMissing))
         .execute()
         .andFinally(batchState::close)
-        .handle(
-            declined -> {
-              getSources().recordOwnCommit(batchState.getCommitTimestamp());
-              return Promise.of(declined);
-            },
-            failure -> handleFailure(batch, parentWasMissing, failure));
+        .recover(failure -> handleFailure(batch, parentWasMissing, failure));
   }
 
   /**

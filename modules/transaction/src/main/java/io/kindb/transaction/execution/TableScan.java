@@ -2,6 +2,8 @@ package io.kindb.transaction.execution;
 
 import io.kindb.catalog.KeyCodec;
 import io.kindb.catalog.Keys;
+import io.kindb.catalog.Row;
+import io.kindb.catalog.TableSchema;
 import io.kindb.kvclient.read.KeyCursor;
 import io.kindb.kvclient.read.KeyRange;
 import io.kindb.kvclient.read.KeyReader;
@@ -23,9 +25,9 @@ final class TableScan {
     return visitPages(keys, tableId, _ -> Promise.done());
   }
 
-  /** Passes each row's stored value to {@code visitor}, and yields the row count. */
-  static Promise<Long> visitRows(KeyReader keys, int tableId, Consumer<byte[]> visitor) {
-    return visitPages(keys, tableId, page -> visitItems(keys, page, visitor));
+  /** Passes each row to {@code visitor}, and yields the row count. */
+  static Promise<Long> visitRows(KeyReader keys, TableSchema table, Consumer<Row> visitor) {
+    return visitPages(keys, table.getId(), page -> visitItems(keys, table, page, visitor));
   }
 
   private static Promise<Long> visitPages(
@@ -48,7 +50,7 @@ final class TableScan {
 
   /** Large rows do not come with their page, and are read a few at a time. */
   private static Promise<Unit> visitItems(
-      KeyReader keys, List<KeyValue> items, Consumer<byte[]> visitor) {
+      KeyReader keys, TableSchema table, List<KeyValue> items, Consumer<Row> visitor) {
     int[] visitedCount = {0};
     return Promise.repeatWhile(
         () ->
@@ -57,9 +59,9 @@ final class TableScan {
                 .map(
                     rows -> {
                       for (StoredRow row : rows) {
-                        visitedCount[0]++;
+                        byte[] key = items.get(visitedCount[0]++).key();
                         if (row.value() != null) {
-                          visitor.accept(row.value());
+                          visitor.accept(table.getRowCodec().decodeRow(key, row.value()));
                         }
                       }
                       return visitedCount[0] < items.size();

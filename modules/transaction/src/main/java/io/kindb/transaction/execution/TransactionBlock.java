@@ -63,7 +63,9 @@ final class TransactionBlock implements Transaction {
                       rows.getSchema().getCatalog(databaseId), constraintNames, deferred));
           return Promise.done();
         };
-    StatementKind kind = deferred ? StatementKind.IN_BLOCK : StatementKind.RECHECK;
+    // Unlike IN_BLOCK, a RECHECK takes no REPEATABLE READ snapshot. Without writes, it checks
+    // nothing.
+    StatementKind kind = deferred && hasWrites() ? StatementKind.IN_BLOCK : StatementKind.RECHECK;
     return state
         .getTransactionSchema()
         .expandDeletes(settings.cancellation())

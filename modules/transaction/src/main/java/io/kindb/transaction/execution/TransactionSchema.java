@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kindb.catalog.Catalog;
 import io.kindb.catalog.ElementState;
+import io.kindb.catalog.Row;
 import io.kindb.catalog.Schema;
 import io.kindb.catalog.SqlException;
 import io.kindb.catalog.Table;
@@ -18,7 +19,9 @@ import io.kindb.runtime.Unit;
 import io.kindb.transaction.Cancellation;
 import io.kindb.transaction.RowToLock;
 import io.kindb.transaction.SchemaStaging;
+import io.kindb.transaction.SourceChange;
 import io.kindb.transaction.buffer.BufferConverter;
+import io.kindb.transaction.buffer.RowChange;
 import io.kindb.transaction.buffer.WriteBuffer;
 import io.kindb.transaction.constraint.PendingConstraints;
 import io.kindb.transaction.constraint.WriteScope;
@@ -26,7 +29,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -68,6 +73,8 @@ final class TransactionSchema implements SchemaStaging {
 
   /** For a batch of a block's {@link ColumnFill}, that block's version; otherwise 0. */
   private long blockVersion;
+
+  private long fillStamp;
 
   TransactionSchema(TransactionState state) {
     this.state = state;
@@ -144,23 +151,24 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   /** Makes this transaction a part of the block whose staged elements {@code version} holds. */
-  void joinBlock(long version) {
+  void joinBlock(long version, long blockFillStamp) {
     blockVersion = version;
+    fillStamp = blockFillStamp;
+  }
+
+  /** Returns the {@link Row#fillStamp} of this transaction's updates. */
+  long getFillStamp() {
+    return fillStamp;
   }
 
   /** Returns whether a read of the table belongs in {@link CopySources}. */
   boolean isCopySource(int tableId) {
-    return base != null
-        && !validating
-        && changedTableIds.contains(tableId)
-        && isWritableByOthers(tableId);
+    return copySources != null && !validating && copySources.isTracked(tableId);
   }
 
   /** Returns whether the next statement needs a certain snapshot, for {@link CopySources}. */
   boolean hasUnreadCopySource() {
-    return isStaging()
-        && changedTableIds.stream()
-            .anyMatch(id -> isCopySource(id) && !getCopySources().getTableIds().contains(id));
+    return copySources != null && copySources.hasUnreadTable();
   }
 
   void close() {
@@ -203,10 +211,7 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   CopySources getCopySources() {
-    if (copySources == null) {
-      copySources = new CopySources();
-    }
-    return copySources;
+    return requireNonNull(copySources);
   }
 
   /** Adds the record of the decision to the commit of a transaction that has changed the schema. */
@@ -232,6 +237,7 @@ final class TransactionSchema implements SchemaStaging {
     Schema schema = compileCatalog(catalog, Set.of());
     adoptSchema(schema);
     base = schema;
+    copySources = new CopySources(Row.generateStamp(state.getGateway().loop().getRandom()));
   }
 
   @Override
@@ -259,14 +265,17 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   @Override
-  public void setCatalog(Catalog catalog, Set<Integer> tableIds) {
+  public void setCatalog(
+      Catalog catalog, Set<Integer> tableIds, Map<Integer, Integer> baseIdsByTableId) {
     Schema previous = state.getBuffer().getSize() == 0 ? null : getCurrent();
     current = null;
     stagedCatalog = catalog;
     changedTableIds = tableIds;
+    getCopySources().setTables(baseIdsByTableId, this::isWritableByOthers, hasRepeatableSnapshot());
     if (previous == null) {
       return;
     }
+    state.getBuffer().recordDroppedTables(getCurrent());
     for (TableSchema table : getCurrent().getTables()) {
       if (state.getBuffer().mayHaveChanges(table.getId())) {
         new BufferConverter(state.getBuffer(), table)
@@ -299,16 +308,26 @@ final class TransactionSchema implements SchemaStaging {
   }
 
   @Override
-  public Set<Integer> listCopySourceIds() {
-    return state.getBuffer().getSize() > 0 || getCopySources().hasOwnCommits()
-        ? getCopySources().getTableIds()
-        : Set.of();
+  public SortedMap<Integer, SourceChange> describeCopySources() {
+    var changesByTableId = new TreeMap<Integer, SourceChange>();
+    getCopySources().getTableIds().forEach(id -> changesByTableId.put(id, SourceChange.NONE));
+    if (changesByTableId.isEmpty()) {
+      return changesByTableId;
+    }
+    for (RowChange change : state.getBuffer().listChanges()) {
+      if (getCopySources().isTracked(change.tableId())) {
+        Table table =
+            requireNonNull(base).getTable(getCopySources().getBaseId(change.tableId())).getTable();
+        changesByTableId.computeIfPresent(
+            table.id(), (_, earlier) -> earlier.addChange(table, change));
+      }
+    }
+    return changesByTableId;
   }
 
   @Override
-  public Promise<Unit> checkCopySource(
-      int tableId, boolean checksDeletes, Cancellation cancellation) {
-    Table table = requireNonNull(base).getTable(tableId).getTable();
+  public Promise<Unit> checkCopySource(int tableId, Cancellation cancellation) {
+    TableSchema table = requireNonNull(base).getTable(tableId);
     Function<@Nullable Snapshot, KeyReader> readerFactory =
         snapshot ->
             new KeyReader(
@@ -316,8 +335,7 @@ final class TransactionSchema implements SchemaStaging {
                 requireNonNull(commitSchema),
                 snapshot,
                 state.createCancellationCheck(cancellation));
-    return retryReads(
-        () -> getCopySources().checkTable(table, checksDeletes, readerFactory), cancellation);
+    return retryReads(() -> getCopySources().checkTable(table, readerFactory), cancellation);
   }
 
   @Override

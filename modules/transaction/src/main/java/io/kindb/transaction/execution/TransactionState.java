@@ -53,7 +53,6 @@ final class TransactionState {
    */
   private long retainedLockMark;
 
-  private long commitTimestamp;
   private boolean usedConflictLookup;
   private boolean closed;
 
@@ -254,17 +253,11 @@ final class TransactionState {
   }
 
   /** Records the committed transaction, whose commit has released its locks. */
-  void recordCommit(Schema schema, List<RowDelta> deltas, long timestamp) {
-    commitTimestamp = timestamp;
+  void recordCommit(Schema schema, List<RowDelta> deltas) {
     deltas.forEach(delta -> resources.chains().recordCommit(schema, delta));
     if (locks != null) {
       locks.recordCommit();
     }
-  }
-
-  /** Returns 0 unless the transaction has committed writes. */
-  long getCommitTimestamp() {
-    return commitTimestamp;
   }
 
   /** Ends the transaction. The result completes when its locks are released. */

@@ -182,7 +182,7 @@ final class WriteAttempt {
 
   private Promise<Unit> finishCommit(List<RowDelta> deltas, CommitOutcome.Committed result) {
     committed = true;
-    state.recordCommit(scope.schema(), deltas, result.timestamp());
+    state.recordCommit(scope.schema(), deltas);
     var cascadeRoots = new ArrayList<byte[]>(0);
     for (RowDelta delta : deltas) {
       if (result.mayCascade() && CascadeWait.isRoot(delta)) {
